@@ -6,4 +6,6 @@ State: open
 - **Symptom:** with 25,000 callers that retry after 250 ms, failures came up to 4.9 s late.
 - **Cause:** B7 delays failures, so that the retries leave the store some CPU.
 - **Tried:** [returning on time](deadlines.md) made the goodput collapse, and shedding gained only a fifth.
+- **Reviewed again:** no wait in `failurePacer` can hang, and none outlasts the run time of the batches before it by more than as much again, or a millisecond for each. Each waiting caller is a goroutine of the application, which the node cannot limit.
+- **Check restored:** `TestPromises` again excuses late calls only during the injected fault. It had been extended because the test began batches after its overload should have ended, which it no longer does.
 - **Test:** `TestCallsReturnNearTheirDeadlineInOverload`, an expected failure.

@@ -251,7 +251,7 @@ func (p *promiseRun) breakLinks() time.Duration {
 
 func (p *promiseRun) overloadCluster() time.Duration {
 	p.run.BeginFault(promises.Stall, listProcessNames(p.nodes...)...)
-	p.run.StartOverload(faultDuration)
+	p.goroutines.Go(func() { p.run.Overload(faultDuration) })
 	return faultDuration + p.options.timeout
 }
 

@@ -71,7 +71,7 @@ func (r *Run) BeginFault(kind FaultKind, processNames ...string) {
 	r.history.faults = append(r.history.faults, fault{Kind: kind, ProcessNames: processNames, Start: r.getTime(), RepairedAt: never, End: never})
 }
 
-// RecordStall records a stall of all processes.
+// RecordStall records a stall of the whole machine.
 func (r *Run) RecordStall(start, end time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

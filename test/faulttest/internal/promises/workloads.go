@@ -211,11 +211,9 @@ func (r *Run) repeatOldWrite() {
 	}
 }
 
-// StartOverload offers thousands of acquires and writes at once for duration. It records a stall
-// until the last batch has ended, which after an outage may be on a later process.
-func (r *Run) StartOverload(duration time.Duration) {
+// Overload offers thousands of acquires and writes at once for duration.
+func (r *Run) Overload(duration time.Duration) {
 	var senders sync.WaitGroup
-	startedAt := time.Now()
 	deadline := r.getTime() + duration
 	for range 8 * r.config.Scale {
 		senders.Go(func() {
@@ -229,16 +227,17 @@ func (r *Run) StartOverload(duration time.Duration) {
 				for index := range batch {
 					batch[index].Action, batch[index].Value = pickOne(acquire, enqueue), r.newID()
 				}
-				if !slices.ContainsFunc(r.sendBatch(r.pickProcess(), batch), (*call).isOK) {
+				process := r.pickProcess()
+				if r.getTime() >= deadline {
+					return // An outage has outlasted the overload.
+				}
+				if !slices.ContainsFunc(r.sendBatch(process, batch), (*call).isOK) {
 					time.Sleep(retryInterval)
 				}
 			}
 		})
 	}
-	r.workers.Go(func() {
-		senders.Wait()
-		r.RecordStall(startedAt, time.Now())
-	})
+	senders.Wait()
 }
 
 // runQueue is the only client of its key. It stops at the first call whose effect it cannot learn.
