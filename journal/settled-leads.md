@@ -1,0 +1,9 @@
+# Leads that were no bugs
+
+Models tried these, and found the behaviour intended.
+
+- **`INCRBYFLOAT` differs from Valkey.** 50,000 random pairs agreed with Valkey 9.1, also in `HINCRBYFLOAT`. Of 83 special pairs, only hexadecimal numbers and those beyond the range of a double differed, which the manual excludes.
+- **`Drain` takes 5 s more than its period.** It waits for a moment without requests, for at most the node's timeout. With a period of 1 s it took 6.0 s beside eight writers that never paused, and 1.0 s if they paused for 20 ms. No successful write took over 300 ms, and none failed before the node had left.
+- **`/v1/status` omits another node's drain delay.** It is one node's view, by its definition. `/v1/overview` shows the delay, and `safe-to-stop` and `drain` ask every member.
+- **A slow member that has rejoined delays locates.** By the code, only those that find no handle, until their timeout, and only until that member has verified its handles. Without its answer, "no handle" could be wrong (K102).
+- **K200's script still reports memory in use.** Those are idle records of available keys, which the script counts after 15 s although `idle_release` is a minute. Of about 20,000, 325 remained after 155 s, when the script passes, and their number was still falling. No acquire failed.
