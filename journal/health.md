@@ -143,6 +143,5 @@ The simulator found most of these, with random pairs of lasting faults.
 ## Limits
 
 - A link that loses packets but still delivers through TCP answers late, and so counts as a queue. It gets no relay.
-- A round trip that exceeds the span of nine pings, 675 ms, or comes near it, is under-reported: a simulated 620 ms was measured as 88 to 567 ms. In an overload, that can delay a demotion as `slow`.
 - A node that is expelled before it has tested its links, or that restarts, may join once more before it resigns.
 - A node that is slow only under its roles gets them back every 256 s, until its next demotion. Without that limit, a repaired node stayed demoted for 34 minutes after its fourth demotion.

@@ -43,4 +43,4 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - `TestCrashIsNotTakenForInvalidConfiguration` accepts `SIGSEGV` as well as `SIGABRT`, because in 2 of 288 runs the process died of it partway through the dump of its goroutines.
 - A node drops a spare's background copies after a step of its clock (M20), and `TestOverviewHasTheLoadOfOtherNodes` now waits to avoid that.
 - The tests of zones in `admin` retry a verdict until it passes, so they would hide an occasional wrong one.
-- Not yet restored: the excuses for late calls (97297df, K25), the threshold for slow links (ab2d906, K36), expulsions when all data links break (e944d94, K34), and `requireUnlessStalled`.
+- Not yet restored: the excuses for late calls (97297df, K25), and `requireUnlessStalled`.

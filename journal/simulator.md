@@ -243,7 +243,7 @@ A schedule now costs 0.12 s of CPU, so a million take 33 core-hours. No check ta
 Another 24,150 ran while the experiments of ab2d906 were written. Seed 301,905,412 of 855f5bc gave a wrong answer, which [Failed acquires](failed-acquires.md) explains.
 
 **One defect remains (M15).** In seed 301,309,107, a coordinator lost its links to both others. It had a relay after 0.30 s, but its next renewal left 65 ms later, and it was expelled for 0.1 s.
-A renewal at each switch of the control path should close that, and was not built.
+[K34](bug-k34-working-nodes-expelled.md) has the fix.
 
 The others were errors of a check or of the schedule:
 

@@ -85,6 +85,7 @@ func (c *Core) TickMembership() {
 	}
 	c.advanceDrain()
 	c.updateExitWatcher()
+	control.layer.UpdateLeaderRelay(c.monitor.FindControlRelay)
 	control.layer.Tick()
 	c.publishTimeReference()
 	c.monitor.TickControl(control.layer.GetAssessment())

@@ -30,7 +30,7 @@ func (o observation) exceeds(limit time.Duration) bool {
 // CompareReports finds the slow members and disks (D2), and updates the overload signal (D4).
 func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 	observations, lateCount := d.collectObservations(), 0
-	var roundTrips, syncDelays []time.Duration
+	var roundTrips, syncDelays, readDelays []time.Duration
 	for _, observed := range observations {
 		if roundTrips = append(roundTrips, observed.delays[0]); len(observed.delays) >= minObserverCount && !observed.hasFastLink {
 			lateCount++
@@ -43,9 +43,15 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		if state.report.SyncDelay > 0 && !state.demotion.Has(clustermap.SlowDisk) {
 			syncDelays = append(syncDelays, state.report.SyncDelay)
 		}
+		if state.report.ReadDelay > 0 {
+			readDelays = append(readDelays, state.report.ReadDelay)
+		}
 	}
 	// In an idle cluster only a demoted member syncs, so the others' last delay must serve.
 	d.usualSyncDelay = cmp.Or(findUsualDelay(syncDelays), d.usualSyncDelay)
+
+	// A reader also waits for a processor after each read, so the minimum rises in an overload too.
+	usualReadDelay := max(findUsualDelay(readDelays), SlowRead/slowDelayFactor)
 
 	signals, usualRoundTrip := FaultSignals{}, findUsualDelay(roundTrips)
 	for _, state := range d.members {
@@ -57,7 +63,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		if observed := observations[state.incarnation]; observed.exceeds(max(d.config.SlowRoundTrip, factor*usualRoundTrip)) {
 			signals[state.incarnation] |= clustermap.Slow
 		}
-		if d.usualSyncDelay > 0 && state.report.SyncDelay > max(d.config.SlowSync, factor*d.usualSyncDelay) {
+		if d.usualSyncDelay > 0 && state.report.SyncDelay > max(d.config.SlowSync, factor*d.usualSyncDelay) || state.report.ReadDelay > factor*usualReadDelay {
 			signals[state.incarnation] |= clustermap.SlowDisk
 		}
 		if state.report.IsDiskFailed {

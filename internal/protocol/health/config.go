@@ -62,6 +62,8 @@ const (
 	FormatVersion = 4
 	// HeartbeatInterval is the longest time between two heartbeats of a running node's watcher.
 	HeartbeatInterval = time.Second
+	// SlowRead is the time that the reads of a slow disk exceed, however fast the others are (D2).
+	SlowRead = 20 * time.Millisecond
 )
 
 // Markers (B5).
@@ -96,6 +98,9 @@ const (
 	// minObserverCount keeps a slow member, to which all peers seem slow, from
 	// getting one of them demoted.
 	minObserverCount = 2
+	// A peer stays observed for formerObservationFactor times PeerTimeout after a change of members,
+	// up to maxObservedPeers in all.
+	formerObservationFactor, maxObservedPeers = 2, 9
 	// A delay is slow if it is slowDelayFactor times the usual one. In an overload all are
 	// late, and by very different amounts.
 	slowDelayFactor     = 4

@@ -31,6 +31,8 @@ type Detector struct {
 	overloadedUntil, usualSyncDelay time.Duration
 	// connectedAt estimates when the members that have joined will have connected to each other.
 	connectedAt time.Duration
+	// hasResignation is set if the latest ListFailures found a member in a minority.
+	hasResignation bool
 }
 
 // memberState is what the leader knows about the health of one member.
@@ -46,6 +48,8 @@ type memberState struct {
 	renewedAt, confirmedAt time.Duration
 	// grantDueAt is when its renewals should show the oldest unconfirmed grant, or 0.
 	grantDueAt time.Duration
+	// firstPauseAt is the first renewal since its last new grant that counted because of a pause, or 0.
+	firstPauseAt time.Duration
 	// excusedUntil is the end of the silence that does not count.
 	excusedUntil time.Duration
 	// isInWidespreadSilence is set from a silence of many members until its next complete renewal.
@@ -99,8 +103,13 @@ func (d *Detector) RecordRenewal(incarnation clustermap.Incarnation, renewal Ren
 	state := d.byIncarnation[incarnation]
 	// After a pause, the member may renew before it reads the grant.
 	wasPaused := state.hasRenewed && now-state.renewedAt >= lease/2
-	if renewal.HasNewGrant || wasPaused && now >= state.grantDueAt {
-		state.grantDueAt = 0
+	if renewal.HasNewGrant {
+		state.grantDueAt, state.firstPauseAt = 0, 0
+	} else if wasPaused && now >= state.grantDueAt {
+		// Renewals that pass through only one of several relays resemble a series of pauses.
+		if state.firstPauseAt = cmp.Or(state.firstPauseAt, now); now-state.firstPauseAt < d.config.PeerTimeout {
+			state.grantDueAt = 0
+		}
 	}
 	if !state.report.IsInMinority {
 		state.resignedAt = now
@@ -200,15 +209,19 @@ func listSilentMembers(silent []*memberState, now, timeout time.Duration) (failu
 //
 // A member may be in a minority only because it lacks a peer that is worse off. So only those
 // with the most failing links leave, and every resignation starts again unless the membership
-// is settled, with no member silent or leaving.
+// is settled, with no member silent or leaving. A member that has not tested all of its links
+// may lack as many, so a resignation also waits for those tests, for up to MaxSilence.
 func (d *Detector) listResignations(isSettled bool, now, timeout time.Duration) (failures []Failure) {
 	var resigning []*memberState
-	maxFailingCount := 0
+	maxFailingCount, hasUntestedLinks := 0, false
 	for _, state := range d.members {
-		if maxFailingCount = max(maxFailingCount, state.report.FailingLinkCount); state.report.IsInMinority {
+		maxFailingCount, hasUntestedLinks = max(maxFailingCount, state.report.FailingLinkCount), hasUntestedLinks || state.report.HasUntestedLinks
+		// A member that lacks most links resigns once they have timed out.
+		if state.report.IsInMinority || d.LacksMostLinks(state.incarnation) {
 			resigning = append(resigning, state)
 		}
 	}
+	d.hasResignation = slices.ContainsFunc(resigning, func(state *memberState) bool { return state.report.IsInMinority })
 	worst := slices.DeleteFunc(slices.Clone(resigning), func(state *memberState) bool { return state.report.FailingLinkCount < maxFailingCount })
 	if !isSettled || !d.leavesMajority(resigning, len(worst)) {
 		for _, state := range resigning {
@@ -216,7 +229,8 @@ func (d *Detector) listResignations(isSettled bool, now, timeout time.Duration) 
 		}
 	}
 	for _, state := range worst {
-		if duration := state.renewedAt - state.resignedAt; duration >= d.config.MaxSilence || duration >= timeout*maxBackoffFactor/testsPerLease && now >= state.starvedUntil {
+		duration, isCertain := state.renewedAt-state.resignedAt, now >= state.starvedUntil && !hasUntestedLinks
+		if state.report.IsInMinority && (duration >= d.config.MaxSilence || duration >= timeout*maxBackoffFactor/testsPerLease && isCertain) {
 			failures = append(failures, Failure{Incarnation: state.incarnation, Reason: clustermap.ReasonUnreachable})
 		}
 	}
@@ -244,7 +258,7 @@ func (d *Detector) LacksMostLinks(incarnation clustermap.Incarnation) bool {
 // Assess returns what a grant tells the member.
 func (d *Detector) Assess(incarnation clustermap.Incarnation, now time.Duration) Assessment {
 	state := d.byIncarnation[incarnation]
-	return Assessment{IsOverloaded: d.IsOverloaded(now), IsSuspected: state != nil && state.isSuspected}
+	return Assessment{IsOverloaded: d.IsOverloaded(now), IsSuspected: state != nil && state.isSuspected, NeedsLinkTests: d.hasResignation}
 }
 
 // IsOverloaded reports whether most members have recently answered late (D4).

@@ -2,7 +2,6 @@ package health
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,14 +10,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
-
-func TestRoundTripNearWindowIsMeasured(t *testing.T) {
-	const roundTrip = 9 * testPingInterval
-	medians := sampleRoundTrips(new(roundTrips), time.Second, time.Minute, roundTrip)
-	require.NotEmpty(t, medians)
-	lowest := slices.Min(medians[len(medians)/2:])
-	knownissue.ExpectFailure(t, "K36", func(t knownissue.T) { require.Greater(t, lowest, roundTrip*3/4) })
-}
 
 // The link models TCP: a lost segment delays itself and all later ones by a retransmission timeout, which doubles.
 func TestLinkWithHeavyLossIsRelayed(t *testing.T) {

@@ -105,6 +105,37 @@ func (m *Monitor) testAllLinks(now time.Duration) {
 	}
 }
 
+// refreshLinkSurvey tests the links that seem to work, and reports whether each of them has replied
+// within the link timeout. A resignation takes longer, so those replies followed its cause.
+func (m *Monitor) refreshLinkSurvey(current *directory, now time.Duration) (isComplete bool) {
+	timeout, isComplete := m.getLinkTimeout(false), true
+	for _, peer := range current.members {
+		if link := &peer.dataPath; peer != m.self && !link.isFailing() {
+			age := now - link.repliedAt.load()
+			if isComplete = isComplete && age <= timeout; age > timeout/2 {
+				m.dataRouter.beginSearch(peer, causeOtherLinks, now)
+			}
+		}
+	}
+	m.surveyLinks(current)
+	return isComplete
+}
+
+// retestDirectLink answers a direct test from a peer that seems unreachable with a test of its own.
+// After a repair, the member whose back-off ends last would otherwise seem to be the only one with broken links.
+func (m *Monitor) retestDirectLink(peer *Peer) {
+	if peer == nil || !peer.dataPath.isActive.Load() {
+		return
+	}
+	m.dataRouter.mutex.Lock()
+	defer m.dataRouter.mutex.Unlock()
+	link, now := &peer.dataPath, m.readClock()
+	if link.relay.Load() == nil && link.isFailing() && now >= link.lastTestAt+m.testTimeout.load() {
+		link.lastTestAt = now
+		peer.sendPing(nil, &Ping{Lane: wire.DataLane, TestedAt: now})
+	}
+}
+
 func (m *Monitor) isUnreachable(peer *Peer) bool {
 	s := &peer.dataPath.search
 	mayBeWaiting := !peer.hasDirectLinkWorked.Load() && !peer.wasHeard.Load() || peer.controlPath.repliedAt.load() > s.startedAt || m.isOverloaded.Load()
@@ -135,13 +166,13 @@ type linkCounts struct {
 
 func (c *linkCounts) add(link *path, isUnreachable, isLastinglyRelayed bool) {
 	c.total++
-	switch isRelayed := link.relay.Load() != nil; {
-	case !isRelayed && !link.isSearching():
-		c.working++
-	case isRelayed || link.search.roundCount > 1:
+	switch {
+	case link.isFailing():
 		if c.failing++; isUnreachable || isLastinglyRelayed {
 			c.broken++
 		}
+	case !link.isSearching():
+		c.working++
 	}
 	c.hasUnreachablePeer = c.hasUnreachablePeer || isUnreachable
 }

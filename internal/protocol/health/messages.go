@@ -13,6 +13,10 @@ const (
 	KindEnvelope
 )
 
+// surveyFormatVersion is the first format in which the leader can ask for tests of all links (M8),
+// and in which members report the delay of their reads (D2).
+const surveyFormatVersion = 5
+
 // NewMessage returns an empty message of the given kind, or nil if the kind does not
 // belong to this package.
 func NewMessage(kind wire.Kind) wire.Message {
@@ -93,6 +97,8 @@ type Report struct {
 	RoundTrips []RoundTrip
 	// SyncDelay is how long a mutation takes to become durable, or 0 if there was none.
 	SyncDelay time.Duration
+	// ReadDelay is how long a read of the replica log takes, or 0 if there were too few.
+	ReadDelay time.Duration
 	// Unreachable lists peers that answer on no path. The renewal encodes it separately.
 	Unreachable []clustermap.Incarnation
 	// FailingLinkCount counts the direct links that are relayed, or have failed a test.
@@ -100,6 +106,8 @@ type Report struct {
 	// IsInMinority says that the member lacks most direct links, and asks for its expulsion (M8).
 	IsInMinority bool
 	IsDiskFailed bool
+	// HasUntestedLinks says that FailingLinkCount may be too low, because some other link has no recent reply.
+	HasUntestedLinks bool
 }
 
 // Code implements wire.Codable.
@@ -117,6 +125,10 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.Bool(c, &r.IsDiskFailed)
 	wire.Bool(c, &r.IsInMinority)
 	wire.Int(c, &r.FailingLinkCount)
+	if c.Version() >= surveyFormatVersion {
+		wire.Bool(c, &r.HasUntestedLinks)
+		wire.Int(c, &r.ReadDelay)
+	}
 }
 
 // RoundTrip is the median time in which a peer answers on the data lane, or that of a
@@ -143,6 +155,8 @@ type Assessment struct {
 	IsOverloaded bool
 	// IsSuspected says that a peer reports the recipient as unreachable (M8).
 	IsSuspected bool
+	// NeedsLinkTests says that a resignation waits for every member to test all of its links (M8).
+	NeedsLinkTests bool
 }
 
 // Code implements wire.Codable.
@@ -150,5 +164,8 @@ func (a *Assessment) Code(c *wire.Codec) {
 	wire.Bool(c, &a.IsOverloaded)
 	if c.Version() >= FormatVersion {
 		wire.Bool(c, &a.IsSuspected)
+	}
+	if c.Version() >= surveyFormatVersion {
+		wire.Bool(c, &a.NeedsLinkTests)
 	}
 }

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"sync"
@@ -39,13 +40,14 @@ type Monitor struct {
 	report  atomic.Pointer[Report]
 
 	// TickControl sets these from the latest grant.
-	testTimeout               atomicTime
-	isOverloaded, isSuspected atomic.Bool
+	testTimeout                               atomicTime
+	isOverloaded, isSuspected, needsLinkTests atomic.Bool
 	// hasTraffic is set by every data frame, so that an idle cluster sends no pings.
 	hasTraffic      atomic.Bool
 	forwardedFrames atomic.Uint64
 	histogram       roundTripHistogram
 	reception       reception
+	readDelay       atomicTime
 }
 
 // NewMonitor returns the monitor of the node at address. Only TickControl calls isCoordinator.
@@ -72,6 +74,7 @@ func (m *Monitor) TickControl(assessment Assessment, leaseDuration time.Duration
 	m.testTimeout.store(leaseDuration / testsPerLease)
 	m.isOverloaded.Store(assessment.IsOverloaded)
 	m.isSuspected.Store(assessment.IsSuspected)
+	m.needsLinkTests.Store(assessment.NeedsLinkTests)
 	m.controlRouter.mutex.Lock()
 	defer m.controlRouter.mutex.Unlock()
 	m.controlRouter.tick(m.readClock())
@@ -99,12 +102,16 @@ func (m *Monitor) TickData(syncDelay time.Duration) {
 	}
 	m.dataRouter.tick(now)
 	if now >= m.sampler.nextSampleAt {
+		hasTestedLinks := m.needsLinkTests.Load() && current.self != 0 && m.refreshLinkSurvey(current, now)
 		m.report.Store(&Report{
-			RoundTrips: m.sampleRoundTrips(now), SyncDelay: syncDelay,
+			RoundTrips: m.sampleRoundTrips(now), SyncDelay: syncDelay, ReadDelay: m.readDelay.load(), HasUntestedLinks: !hasTestedLinks,
 			Unreachable: m.links.unreachable, FailingLinkCount: m.links.counts.failing, IsInMinority: m.links.isInMinority,
 		})
 	}
 }
+
+// SetReadDelay sets the ReadDelay of the following reports. It takes no lock.
+func (m *Monitor) SetReadDelay(delay time.Duration) { m.readDelay.store(delay) }
 
 // GetReport takes no lock.
 func (m *Monitor) GetReport() Report { return *m.report.Load() }
@@ -129,6 +136,21 @@ func (m *Monitor) ExpectFrame(address string, lane wire.Lane) {
 		defer m.controlRouter.mutex.Unlock()
 		m.controlRouter.expectAnswer(m.ensurePeer(address), m.readClock())
 	}
+}
+
+// FindControlRelay returns the address of a member that has completed a round trip to address on
+// the control lane, or "" unless the direct link is in doubt.
+func (m *Monitor) FindControlRelay(address string) string {
+	peer := m.FindPeer(address)
+	if peer == nil {
+		return ""
+	}
+	m.controlRouter.mutex.Lock()
+	defer m.controlRouter.mutex.Unlock()
+	if relay := cmp.Or(peer.controlPath.search.candidate, peer.controlPath.relay.Load()); relay != nil {
+		return relay.address
+	}
+	return ""
 }
 
 // RecordControlFrame notes a frame of membership from address.
@@ -172,6 +194,9 @@ func (m *Monitor) ReceivePing(fromAddress, relayAddress string, header wire.Head
 
 // handleTest passes a reply or a proposal to its router.
 func (m *Monitor) handleTest(fromAddress string, relay *Peer, test *Ping) {
+	if !test.IsReply && relay == nil && test.Lane == wire.DataLane {
+		m.retestDirectLink(m.FindPeer(fromAddress))
+	}
 	if !test.IsReply && (relay == nil || !test.ProposesRelay) || !m.directory.Load().canRelay() {
 		return
 	}

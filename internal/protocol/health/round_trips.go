@@ -23,6 +23,8 @@ type roundTrips struct {
 	samples []roundTripSample
 	// lastPingAt includes the pings that got no sample.
 	lastPingAt time.Duration
+	// lastDelay is the round trip of the latest reply, which may be to a ping without a sample.
+	lastDelay time.Duration
 	// minimums are the lowest round trips of the current and the previous baselinePeriod.
 	minimums     [2]time.Duration
 	periodEndsAt time.Duration
@@ -32,7 +34,7 @@ type roundTrips struct {
 func (r *roundTrips) discardSamples() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.samples, r.bandwidth = nil, bandwidthTest{}
+	r.samples, r.lastDelay, r.bandwidth = nil, 0, bandwidthTest{}
 }
 
 // recordPing never replaces an outstanding sample, or no delay could exceed the span of
@@ -41,7 +43,7 @@ func (r *roundTrips) recordPing(since, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.lastPingAt < since {
-		r.samples = r.samples[:0]
+		r.samples, r.lastDelay = r.samples[:0], 0
 	}
 	r.lastPingAt = now
 	if len(r.samples) == roundTripWindow && r.samples[0].answeredAt != 0 {
@@ -57,6 +59,9 @@ func (r *roundTrips) recordReply(sentAt, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.bandwidth.recordReply(sentAt, now)
+	if sentAt != 0 {
+		r.lastDelay = now - sentAt
+	}
 	for index := range r.samples {
 		if sample := &r.samples[index]; sample.answeredAt == 0 && sample.sentAt <= sentAt {
 			sample.answeredAt = now
@@ -79,8 +84,8 @@ func (r *roundTrips) getBaseline() time.Duration {
 	return min(r.minimums[0], r.minimums[1])
 }
 
-// computeMedian needs a whole window, and a ping after since. An outstanding ping
-// counts with its age.
+// computeMedian needs a whole window, and a ping after since. An outstanding ping counts with its age,
+// or with the latest round trip if that is longer: all samples are young if the window spans only one round trip.
 func (r *roundTrips) computeMedian(since, now time.Duration) (median time.Duration, isKnown bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -89,7 +94,9 @@ func (r *roundTrips) computeMedian(since, now time.Duration) (median time.Durati
 	}
 	var delays [roundTripWindow]time.Duration
 	for index, sample := range r.samples {
-		delays[index] = cmp.Or(sample.answeredAt, now) - sample.sentAt
+		if delays[index] = sample.answeredAt - sample.sentAt; sample.answeredAt == 0 {
+			delays[index] = max(now-sample.sentAt, r.lastDelay)
+		}
 	}
 	slices.Sort(delays[:])
 	return delays[roundTripWindow/2], true
@@ -144,6 +151,26 @@ type roundTripSampler struct {
 	nextSampleAt time.Duration
 	// phase varies the interval, which could otherwise match a CPU quota's period.
 	phase float64
+	// observed has the peers that the current map assigns to this node, and then those of recent maps.
+	observed []observedPeer
+}
+
+type observedPeer struct {
+	*Peer
+	// assignedAt is when the map last assigned it to this node.
+	assignedAt time.Duration
+}
+
+// updateObservedPeers keeps the peers that were assigned since the given time. Each change of members
+// gives most of them other observers, which need a whole window before they can report.
+func (s *roundTripSampler) updateObservedPeers(current *directory, since, now time.Duration) {
+	s.observed = slices.DeleteFunc(s.observed, func(former observedPeer) bool {
+		return current.self == 0 || former.assignedAt < since || former.member.Load() == nil || slices.Contains(current.observed, former.Peer)
+	})
+	for index, peer := range current.observed {
+		s.observed = slices.Insert(s.observed, index, observedPeer{peer, now})
+	}
+	s.observed = s.observed[:min(len(s.observed), maxObservedPeers)]
 }
 
 // sampleRoundTrips pings the observed peers, and returns the medians that are known.
@@ -154,14 +181,16 @@ func (m *Monitor) sampleRoundTrips(now time.Duration) (measured []RoundTrip) {
 	current, since := m.directory.Load(), now-m.config.PeerTimeout
 	// An idle cluster must still show whether a slow member has recovered.
 	isActive := m.hasTraffic.Swap(false) || current.hasSlowMember
-	for _, peer := range current.observed {
+	sampler.updateObservedPeers(current, now-formerObservationFactor*m.config.PeerTimeout, now)
+	for _, peer := range sampler.observed {
 		ping, baseline := &Ping{Lane: wire.DataLane, SentAt: now}, peer.roundTrips.getBaseline()
 		isDue := peer.roundTrips.needsSample(&m.config, isActive, now)
-		if delay, isKnown := peer.roundTrips.computeMedian(since, now); isKnown {
-			// Padding would only add to a queue.
-			if limit := max(m.config.SlowRoundTrip, slowDelayFactor*baseline); delay <= limit && isDue && current.canRelay() {
-				ping.Padding = peer.roundTrips.beginBandwidthTest(&m.config, limit, now)
-			}
+		delay, isKnown := peer.roundTrips.computeMedian(since, now)
+		// Padding would only add to a queue. It begins before the window is full, or the first reports would show a narrow link as fast.
+		if limit := max(m.config.SlowRoundTrip, slowDelayFactor*baseline); baseline != 0 && delay <= limit && isDue && current.canRelay() {
+			ping.Padding = peer.roundTrips.beginBandwidthTest(&m.config, limit, now)
+		}
+		if isKnown {
 			measured = append(measured, RoundTrip{peer.getMember().Incarnation, max(delay, peer.roundTrips.getPaddedDelay()), baseline})
 		}
 		if isDue {

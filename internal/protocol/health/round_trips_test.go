@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,6 +37,15 @@ func TestRoundTripLongerThanWindowIsMeasured(t *testing.T) {
 		}
 	}
 	require.Greater(t, slowCount, len(medians)/2)
+}
+
+func TestRoundTripNearWindowIsMeasured(t *testing.T) {
+	for _, intervalCount := range []time.Duration{7, 8, 9, 10, 14, 20} {
+		roundTrip := intervalCount * testPingInterval
+		medians := sampleRoundTrips(new(roundTrips), time.Second, time.Minute, roundTrip)
+		require.NotEmpty(t, medians)
+		require.Equal(t, roundTrip, slices.Min(medians[len(medians)/2:]))
+	}
 }
 
 func TestPingsLostBeforeIdlePeriodAreForgotten(t *testing.T) {

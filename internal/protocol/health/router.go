@@ -85,6 +85,11 @@ func (p *path) isSearching() bool {
 	return p.search.causes&^causeSilence != 0 || p.search.causes != 0 && p.silence.Load() >= searchedSilence
 }
 
+// isFailing reports whether the direct link is relayed, or has failed a test.
+func (p *path) isFailing() bool {
+	return p.relay.Load() != nil || p.isSearching() && p.search.roundCount > 1
+}
+
 type relayPreference func(relay, target *clustermap.Member) bool
 
 // router chooses the paths of one lane. The control lane has its own, so that a lease
@@ -237,7 +242,16 @@ func (r *router) selectRelays(target *Peer, seed uint64) (relays []*Peer) {
 		})
 	}
 	// The control lane uses few links, so only the data lane knows which of the others are broken.
-	addRelay(func(relay *Peer) bool { return relay.dataPath.relay.Load() == nil })
+	// Its first choice is a coordinator, and a node's links to all of them can break together.
+	preferredCount := len(relays)
+	if r.lane == wire.ControlLane {
+		addRelay(func(relay *Peer) bool {
+			return relay.dataPath.relay.Load() == nil && !r.preferences[0](relay.getMember(), target.getMember())
+		})
+	}
+	if len(relays) == preferredCount {
+		addRelay(func(relay *Peer) bool { return relay.dataPath.relay.Load() == nil })
+	}
 	return relays
 }
 

@@ -85,7 +85,7 @@ func (d *leader) getDemotionRecord(member *clustermap.Member) *demotionRecord {
 
 // reviewDemotions runs once per renewal interval.
 func (d *leader) reviewDemotions() {
-	table, now, interval := &d.demotions, d.getTableTime(), d.getLeaseDuration()/renewalsPerLease
+	table, now, interval := d.demotions, d.getTableTime(), d.getLeaseDuration()/renewalsPerLease
 	if now < table.reviewedAt+interval {
 		return
 	}

@@ -26,6 +26,16 @@ func (l *Layer) IsGrantOverdue() bool {
 	return m.incarnation != 0 && l.now.Monotonic-m.grantedAt > 2*m.leaseDuration/renewalsPerLease
 }
 
+// UpdateLeaderRelay asks findRelay for a member through which the leader's address answers, and renews
+// through a new one at once. The lease could end before both ends have switched their paths (M15).
+func (l *Layer) UpdateLeaderRelay(findRelay func(address string) string) {
+	m, relay := &l.member, findRelay(l.discovery.leader.Address)
+	if relay != "" && relay != m.testedRelay {
+		l.expediteRenewal()
+	}
+	m.testedRelay = relay
+}
+
 // IsCoordinator reports whether the registry lists name.
 func (l *Layer) IsCoordinator(name string) bool {
 	return l.discovery.registry.Coordinators.findByName(name) != nil

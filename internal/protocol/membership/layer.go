@@ -159,7 +159,7 @@ func (l *Layer) receiveUnlessStopped(fromAddress string, message wire.Message) {
 }
 
 // routeToLeader serves a request if this node leads. Otherwise it relays a
-// lease request (M2), or tells the sender where the leader is.
+// lease request (M2), and tells the sender where the leader is unless a coordinator relays.
 func (l *Layer) routeToLeader(fromAddress string, message wire.Message) {
 	if l.isLeader() {
 		l.coordinator.leader.receive(fromAddress, message)
@@ -171,7 +171,8 @@ func (l *Layer) routeToLeader(fromAddress string, message wire.Message) {
 	request, isLeaseRequest := message.(*leaseRequest)
 	if !isLeaseRequest || l.coordinator == nil {
 		l.host.Send(fromAddress, l.newDiscoveryMessage(false))
-	} else if request.Origin == "" {
+	}
+	if isLeaseRequest && request.Origin == "" {
 		relayed := *request
 		relayed.Origin = fromAddress
 		l.host.Send(l.discovery.leader.Address, &relayed)

@@ -23,7 +23,7 @@ type leader struct {
 	rounds      roundQueue
 	joiners     map[string]*joiner
 	reported    reportedMember
-	demotions   demotionTable
+	demotions   *demotionTable
 	removals    []operatorRemoval
 	time        timeSource
 	settings    settingsPlan
@@ -49,9 +49,9 @@ func newLeader(c *coordinator) *leader {
 		logPlanner:         placement.NewLogPlanner(l.config.Placement),
 		leases:             newLeaseTable(l.config.Health, c.log.Term, c.formerLeases, l.now.Monotonic, c.state.getMaxLeaseDuration()),
 		joiners:            map[string]*joiner{},
-		demotions:          demotionTable{records: map[string]*demotionRecord{}},
 		coordinatorHeardAt: map[uint64]time.Duration{},
 	}
+	d.demotions = &d.leases.demotions
 	d.witnesses.nextCheckpointAt = l.now.Monotonic + l.config.CheckpointInterval
 	d.synchronizeLeases(0)
 	if l.member.assessment.IsOverloaded {

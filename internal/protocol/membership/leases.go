@@ -34,6 +34,8 @@ type leaseTable struct {
 	// together with that, because a rise in between would make table time jump.
 	maxUnconfirmedTime time.Duration
 	detector           *health.Detector
+	// demotions outlasts a term with the table, or a coordinator's crash loop would prevent every demotion.
+	demotions demotionTable
 }
 
 // lease is what the leader knows about one member.
@@ -67,6 +69,7 @@ func newLeaseTable(config health.Config, term uint64, former *leaseTable, now, l
 	return &leaseTable{
 		term: term, members: map[clustermap.Incarnation]*lease{}, detector: health.NewDetector(config),
 		confirmedAt: now, maxUnconfirmedTime: leaseDuration / renewalsPerLease,
+		demotions: demotionTable{records: map[string]*demotionRecord{}},
 	}
 }
 

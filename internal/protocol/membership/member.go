@@ -47,6 +47,8 @@ type member struct {
 	relayAnswered bool
 	// nextRelayAt spaces the attempts of a large cluster while no relay answers.
 	nextRelayAt time.Duration
+	// testedRelay is the address of a member that has just reached the leader for this one, or empty (M15).
+	testedRelay string
 
 	// health outlasts the incarnation.
 	health     health.Report
@@ -165,7 +167,7 @@ func (l *Layer) handleJoinReply(fromAddress string, reply *joinReply) {
 	}
 }
 
-// sendLeaseRequest renews with the leader, and also through another coordinator
+// sendLeaseRequest renews with the leader, and also through another member
 // if the leader has missed a renewal (M2).
 func (l *Layer) sendLeaseRequest() {
 	m := &l.member
@@ -181,6 +183,10 @@ func (l *Layer) sendLeaseRequest() {
 	l.stats.LeaseRequests++
 	l.host.Send(l.discovery.leader.Address, request)
 	if l.now.Monotonic-m.directContactAt < m.leaseDuration/renewalsPerLease*3/2 {
+		return
+	}
+	if m.testedRelay != "" {
+		l.host.Send(m.testedRelay, request)
 		return
 	}
 	relays := slices.DeleteFunc(l.discovery.registry.Coordinators.listRaftVoters(), func(entry clustermap.Coordinator) bool {

@@ -158,8 +158,7 @@ func (e *experiment) saturateTwoNodes() {
 func (e *experiment) slowDownNodeInOverload() {
 	n := e.shuffleFollowers()[0]
 	e.beginCongestion(e.settings.config.Membership.Health.SlowRoundTrip / 6)
-	// An outstanding ping counts only with its age, so the round trip is twice the threshold.
-	defer n.process.beginSlowLink(e.drawDuration(e.lease*9/4, e.lease*5/2))()
+	defer n.process.beginSlowLink(e.drawDuration(e.lease*3/2, e.lease*7/4))()
 	e.expectDemotion(clustermap.Slow, n)
 }
 

@@ -154,8 +154,7 @@ func (e *experiment) narrowOneLink() {
 	e.expectThroughout(12*e.lease, "D3: a demotion in an idle cluster", func() bool { return e.getDemotion(n).Has(clustermap.Slow) })
 }
 
-// cutAllDataLinks expects no expulsion once every member has reported that, since no majority would
-// remain. Until then, those that have tested all links seem worse off than the others (M8).
+// cutAllDataLinks expects no expulsion, since no majority would remain (M8).
 func (e *experiment) cutAllDataLinks() {
 	e.demotable = e.nodes
 	e.keepMoving(e.nodes)
@@ -163,16 +162,8 @@ func (e *experiment) cutAllDataLinks() {
 	e.network.intercept = func(sent *packet) bool {
 		return sent.toAddress != sent.fromAddress && sent.getKind() >= wire.FirstCoreKind
 	}
-	var incompleteAt time.Duration
-	e.expectThroughout(16*e.lease, "M8: the membership of most nodes", func() bool {
-		if slices.ContainsFunc(e.listProcesses(), func(p *process) bool { return p.core.GetLinkMonitor().GetReport().FailingLinkCount < len(e.nodes)-1 }) {
-			incompleteAt, e.expellable = e.now, e.nodes
-		} else if e.now > incompleteAt+e.lease*3/2 { // A renewal, and the wait of M3.
-			e.expellable = nil
-		}
-		return 2*len(e.invariants.newest.Members) > len(e.nodes)
-	})
-	e.network.intercept, e.expellable = nil, e.nodes
+	e.runFor(16 * e.lease)
+	e.network.intercept = nil
 }
 
 // queueOneLink expects a link that answers late to be used again at once, since a relay would hide its queue (B5).

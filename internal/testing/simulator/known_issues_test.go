@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
@@ -60,20 +59,5 @@ func TestCrashBesideSlowVoterStallsNoRecordForLong(t *testing.T) {
 
 		acquireKeys(s.listOthers(slow, crashed)[0])
 		knownissue.AllowFailure(t, "K24", func(t knownissue.T) { require.Less(t, s.now-crashedAt, maxRecoveryTime) })
-	})
-}
-
-func TestFailureOfAllDataLinksExpelsNobody(t *testing.T) {
-	chosen := newProductionSettings(4)
-	chosen.zoneCount, chosen.skipsRules = fullCopyCount, true
-	runOnHealthyCluster(t, chosen, func(s *script) {
-		s.runFor(2 * time.Second)
-		require.Zero(t, s.invariants.expulsionCount)
-		s.network.intercept = func(sent *packet) bool {
-			return sent.toAddress != sent.fromAddress && sent.getKind() >= wire.FirstCoreKind
-		}
-
-		s.runTakeovers(s.nodes[:1], 5*time.Second)
-		knownissue.AllowFailure(t, "K34", func(t knownissue.T) { require.Zero(t, s.invariants.expulsionCount) })
 	})
 }
