@@ -1,9 +1,13 @@
-# K85: a disk with slow reads is never demoted
+# K85: a disk with slow reads was never demoted
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a tester.
-- **Symptom:** with reads of 50 ms on one voter, a backup wrote 1 of 33 MB in a minute, under the status `healthy`. With reads of 8 s, the voter is demoted and restored every 8 s, which the test does not cover.
-- **Cause:** only syncs are timed, and `mergeScanReplies` cuts a page at the shortest reply. The late return of a hung read counts as a recovery.
-- **Tried:** no fix has been built.
-- **Test:** `TestDiskWithSlowReadsIsDemotedOrBypassed`, an expected failure.
+- **Symptom:** with reads of 50 ms on one voter, a backup wrote 1 of 33 MB in a minute, under the status `healthy`. With reads of 8 s, the voter was demoted and restored every 8 s.
+- **Cause:** only syncs were timed. A scan cut each page at the shortest reply, and the late return of a hung read counted as a recovery.
+- **Fix:** a node reports the median of its last nine reads, or the age of one in progress, and the leader demotes an outlier as `slow_disk`. So a hung read now also gets that reason's back-off.
+  While reads are slow, the node probes its log, because a disk without replicas gets no other reads.
+  A scan asks a demoted voter for no values. Omitting that voter altogether would make every key doubtful (R16).
+- **Limits:** the report needs format 5. The page cache may answer the probes, and then only the back-off of D3 keeps the disk demoted.
+- **Cost:** five atomic operations for each read, and up to 20 probes a second on a slow disk.
+- **Tests:** `TestDiskWithSlowReadsStaysDemotedUntilItIsRepaired`, `TestSlowReadsDemoteOnlyAnOutlier`, `TestScanTakesNoValuesFromDemotedVoter`.

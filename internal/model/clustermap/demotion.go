@@ -10,7 +10,7 @@ type Demotion uint8
 const (
 	// Slow means that the member answers its peers much later than others do.
 	Slow Demotion = 1 << iota
-	// SlowDisk means that its syncs take much longer than those of others.
+	// SlowDisk means that its syncs or reads take much longer than those of others.
 	SlowDisk
 	// FailedDisk means that its disk is full, hung or failed, and stores nothing.
 	FailedDisk

@@ -37,7 +37,7 @@ type ScanPage struct {
 	// hold state that outlives a deletion, such as locks.
 	Retained []Entry
 	// Doubtful has the highest copies that may never commit. Only the owner of
-	// such a key knows its state (R16).
+	// such a key knows its state (R16). They may lack their values.
 	Doubtful []Entry
 	// NextKey is the afterKey of the next page, unless Done is set.
 	NextKey string
@@ -61,6 +61,9 @@ type scan struct {
 	replies             []*ScanReply
 	// hasUnsettledKeys is false if the replies may have a format without that field.
 	hasUnsettledKeys bool
+	// headerVoter is a demoted voter that is asked for no values, or 0. headerReply is its reply.
+	headerVoter clustermap.Incarnation
+	headerReply *ScanReply
 }
 
 // Scan reads one page of the keys above afterKey from the voters, and moves
@@ -78,8 +81,23 @@ func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, options
 		c.lastScanID++
 		now := c.sender.Now().Monotonic
 		state := &scan{options: options, startedAt: now, deadline: now + timeout, done: done}
+		if options.WithValues {
+			state.headerVoter = c.selectHeaderVoter(partition)
+		}
 		c.scans[c.lastScanID] = c.startRequest(request{kind: scanKind, partition: partition, key: afterKey, id: c.lastScanID, scan: state})
 	}
+}
+
+// selectHeaderVoter returns a demoted voter of partition, or 0. Its values would set the pace of the scan.
+// A copy that is not doubtful is on a majority, so another voter sends its value (R16).
+func (c *Client) selectHeaderVoter(partition clustermap.PartitionID) clustermap.Incarnation {
+	voters := c.clusterMap.Partitions[partition].Voters
+	for _, voter := range voters {
+		if len(voters) > 1 && c.clusterMap.IsMember(voter.Incarnation) && !c.clusterMap.IsHealthyVoter(voter.Incarnation) {
+			return voter.Incarnation
+		}
+	}
+	return 0
 }
 
 func (c *Client) handleScanReply(from clustermap.Incarnation, reply *ScanReply) {
@@ -88,6 +106,9 @@ func (c *Client) handleScanReply(from clustermap.Incarnation, reply *ScanReply) 
 		return
 	}
 	outstanding.scan.replies = append(outstanding.scan.replies, reply)
+	if from == outstanding.scan.headerVoter {
+		outstanding.scan.headerReply = reply
+	}
 	if !c.hasScanQuorum(outstanding) {
 		return
 	}
@@ -122,6 +143,11 @@ func (c *Client) isResponsive(voter clustermap.Incarnation) bool {
 
 func (c *Client) finishScanWithPage(finished *request) {
 	hasAllVoters, voterCount := len(c.listSilentVoters(finished)) == 0, len(c.getConfiguration(finished).Voters)
+	if replies, index := finished.scan.replies, slices.Index(finished.scan.replies, finished.scan.headerReply); index >= 0 {
+		// Of equal copies, the merge takes that of the earliest reply.
+		replies[index], replies[len(replies)-1] = replies[len(replies)-1], replies[index]
+		hasAllVoters = hasAllVoters && voterCount > 1
+	}
 	c.finishScan(finished, mergeScanReplies(finished.scan.replies, voterCount, hasAllVoters && finished.scan.hasUnsettledKeys), nil)
 }
 
@@ -148,7 +174,7 @@ func mergeScanReplies(replies []*ScanReply, voterCount int, isComplete bool) Sca
 			}
 		}
 	}
-	slices.SortFunc(entries, func(a, b Entry) int {
+	slices.SortStableFunc(entries, func(a, b Entry) int {
 		return cmp.Or(strings.Compare(a.Key, b.Key), b.Copy.Version.Compare(a.Copy.Version))
 	})
 	page.Entries = entries[:0]

@@ -31,6 +31,8 @@ type faultyFileSystem struct {
 	// readMutex blocks reads while it is locked, and createMutex blocks Create.
 	readMutex, createMutex         sync.RWMutex
 	pendingReadCount, failureCount atomic.Int64
+	// readDelay is in nanoseconds.
+	readDelay atomic.Int64
 }
 
 func (s *faultyFileSystem) countFailure(err error) error {
@@ -63,6 +65,7 @@ type faultyFile struct {
 func (f faultyFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.faults.pendingReadCount.Add(1)
 	defer f.faults.pendingReadCount.Add(-1)
+	time.Sleep(time.Duration(f.faults.readDelay.Load()))
 	f.faults.readMutex.RLock()
 	defer f.faults.readMutex.RUnlock()
 	if f.faults.lacksMemory.Load() {

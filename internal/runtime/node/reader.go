@@ -29,6 +29,7 @@ type readerPool struct {
 	nextWakeAt atomic.Int64
 	// hasWork is set unless waiting and finished are empty.
 	hasWork atomic.Bool
+	timer   readTimer
 
 	mutex    sync.Mutex
 	buffer   [readerCount]*replication.Read
@@ -51,6 +52,7 @@ func (n *Node) runReader() {
 			n.readers.isWaking.Store(false)
 			n.serveReads()
 			n.Flush()
+			n.runDueProbe()
 		case <-n.closed:
 			return
 		}
@@ -72,8 +74,9 @@ func (n *Node) serveReads() {
 		} else {
 			n.readers.nextWakeAt.Store(int64(startedAt + slowReadTime))
 		}
-		result.Copy, result.Found, result.Err = n.replicas.Get(result.Read.Partition, result.Read.Key)
-		isSlow = n.clock.getElapsed()-startedAt >= slowReadTime
+		isSlow = n.timeRead(startedAt, func() {
+			result.Copy, result.Found, result.Err = n.replicas.Get(result.Read.Partition, result.Read.Key)
+		}) >= slowReadTime
 	}
 }
 

@@ -53,6 +53,7 @@ func (n *Node) checkHealth() {
 	now := n.clock.getElapsed()
 	n.watchdog.pauses.recordCheck(now)
 	n.checkDisk(now)
+	n.checkReads(now)
 	n.checkDataPath(now)
 	n.monitor.CheckLease(now)
 	n.monitor.CheckBacklog(now)

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/versioned"
@@ -26,6 +27,16 @@ func (l *Log) Get(partition uint32, key string) (versioned.Copy, bool, error) {
 		l.maintenanceSignal.Raise()
 	}
 	return read.Copy, read.location != 0, err
+}
+
+// ProbeRead reads one byte at a random position of the log, so that the caller can time the disk.
+// It ignores errors, since compaction may recycle the segment meanwhile.
+func (l *Log) ProbeRead() {
+	l.mutex.Lock()
+	probed := l.segments[rand.IntN(len(l.segments))]
+	file, offset := probed.file, rand.Int64N(max(probed.end, 1))
+	l.mutex.Unlock()
+	_, _ = file.ReadAt(make([]byte, 1), offset)
 }
 
 // repeatFailedRead clears the failure of the last failed Get once its key is readable.

@@ -168,7 +168,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"M15 the control lane tests relays behind broken links", "health.TestControlLaneTestsNoRelayThatDataLaneCannotReach",
-		replaceText("protocol/health/router.go", "{ return relay.dataPath.relay.Load() == nil }", "{ return true }"),
+		replaceText("protocol/health/router.go", "return relay.dataPath.relay.Load() == nil && !r.preferences[0]", "return !r.preferences[0]"),
 	},
 	{
 		"M15 a draining relay stays", "health.TestUnreliableRelayIsReplacedWithoutLoss",
@@ -205,5 +205,33 @@ var healthMutations = []mutation{
 	{
 		"D4 a slow disk takes the slot of a slow member", "membership.TestSlowDiskDoesNotTakeSlotOfSlowMember",
 		forceFalse("protocol/membership/demotion.go", "reason == clustermap.Slow"),
+	},
+	{
+		"M8 a resignation waits for no tests of links", "membership.TestResignationWaitsForTestsOfAllLinks",
+		forceFalse("protocol/health/detector.go", "state.report.HasUntestedLinks"),
+	},
+	{
+		"M8 a member lags by its back-off after a repair", "simulator.TestFailureOfAllDataLinksExpelsNobody",
+		skipStatement("protocol/health/monitor.go", "m.retestDirectLink(m.FindPeer(fromAddress))"),
+	},
+	{
+		"M15 a renewal waits until both ends have a relay", "simulator.TestMemberWithoutLinksToCoordinatorsStays",
+		skipStatement("protocol/core/control.go", "control.layer.UpdateLeaderRelay(c.monitor.FindControlRelay)"),
+	},
+	{
+		"M16 pauses excuse a missing grant for ever", "membership.TestMemberThatReceivesNothingIsExpelledAlthoughFewRenewalsArrive",
+		forceTrue("protocol/health/detector.go", "now-state.firstPauseAt < d.config.PeerTimeout"),
+	},
+	{
+		"D2 a change of members ends the observation", "simulator.TestDemotionIsPromptWhileMembersChange",
+		forceTrue("protocol/health/round_trips.go", "former.assignedAt < since"),
+	},
+	{
+		"D2 slow reads demote nobody", "membership.TestSlowReadsDemoteOnlyAnOutlier",
+		forceFalse("protocol/health/comparison.go", "state.report.ReadDelay > factor*usualReadDelay"),
+	},
+	{
+		"R16 a scan returns the copy without a value", "replication.TestScanTakesNoValuesFromDemotedVoter",
+		skipStatement("protocol/replication/scan.go", "outstanding.scan.headerReply = reply"),
 	},
 }
