@@ -32,7 +32,7 @@ func (e *Entry) Code(c *wire.Codec) {
 	wire.String(c, &e.Record)
 }
 
-// isExpired reports whether neither contents nor locks remain at now, in Unix milliseconds.
+// isExpired reports whether no contents, lock or numbering of a queue remains at now, in Unix milliseconds.
 func (e *Entry) isExpired(now int64) bool {
 	expiresAt := e.Record.ExpiresAt()
 	hasContents := e.Record.Exists() && (expiresAt == 0 || expiresAt > now)

@@ -32,10 +32,7 @@ func (s *state) expire(context *Context) (changed bool) {
 		s.resetIdleExpiry(context)
 		changed = true
 	}
-	if s.queue.isRemoved() && !context.keepsQueueNumbering() {
-		s.queue, changed = Queue{}, true
-	}
-	return changed
+	return s.endRemovedQueue(context) || changed
 }
 
 func (s *state) resetIdleExpiry(context *Context) {

@@ -36,7 +36,23 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q2 a restore reuses sequence numbers", "record.TestQueueNumberingContinuesWhileTokenIsLive",
-		replaceText("model/record/apply.go", "if !e.context.keepsQueueNumbering() {", "{"),
+		replaceText("model/record/queue_numbering.go", "source.renumberAfter(previous.lastSequence)", "source"),
+	},
+	{
+		"Q2 the numbering ends with the token", "record.TestSequenceNumbersNeverRepeat",
+		forceTrue("model/record/queue_numbering.go", "c.FormatVersion < baseFormatVersion"),
+	},
+	{
+		"Q2 a purge forgets the numbering", "record.TestSequenceNumbersNeverRepeat",
+		skipStatement("model/record/record.go", "return endOfTime"),
+	},
+	{
+		"Q2 a draft continues a numbering that has ended", "record.TestDraftConflictsWithEndOfNumbering",
+		forceFalse("model/record/draft.go", "source.queue.getBase() < e.queue.getBase()"),
+	},
+	{
+		"Q3 a later queue accepts a plain number", "record.TestSequenceNumbersNeverRepeat",
+		forceFalse("model/record/cursor.go", "cursor.Sequence < q.getBase()"),
 	},
 	{
 		"Q2 format 3 stores a removed queue", "record.TestFormat3HasNoRemovedQueueAndNoNewFailure",

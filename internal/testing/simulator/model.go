@@ -15,6 +15,8 @@ type recordState struct {
 	queue queueState
 	// isQueueRemoved is set while queue only keeps the numbering for a live token (Q2).
 	isQueueRemoved bool
+	// isNumberingEnded is set from the end of that token until the next enqueue.
+	isNumberingEnded bool
 	// expiry, idleTimeout and lock are the operations that set them, or nil.
 	expiry, idleTimeout, lock *operation
 	lockVersion               versioned.Version
@@ -33,6 +35,8 @@ type specification struct {
 	clockError time.Duration
 	// hasUsedFormat3 also allows the behaviour of a queue without Q2 and Q3.
 	hasUsedFormat3 bool
+	// hasUsedFormerFormat also allows a numbering to start again after its token.
+	hasUsedFormerFormat bool
 }
 
 func (s specification) buildModel() porcupine.Model {
@@ -83,12 +87,15 @@ func (s specification) listExpiries(state recordState, o *operation) []recordSta
 		candidates = append(candidates, expired)
 	}
 	for _, candidate := range candidates {
-		// The numbering can restart only if the token has ended.
+		if candidate.isQueueRemoved && s.hasUsedFormat3 {
+			candidates = append(candidates, candidate.restartNumbering())
+		}
 		if candidate.isQueueRemoved {
-			if candidate.queue, candidate.isQueueRemoved = (queueState{}), false; !s.hasUsedFormat3 {
-				candidate.endToken()
-			}
+			candidate.endToken()
 			candidates = append(candidates, candidate)
+		}
+		if candidate.isNumberingEnded && s.hasUsedFormerFormat {
+			candidates = append(candidates, candidate.restartNumbering())
 		}
 	}
 	if !s.mayHaveExpired(state.lock, o) {
@@ -116,16 +123,22 @@ func (s specification) mustHaveExpired(setter, o *operation) bool {
 func (r *recordState) endToken() {
 	r.hasHandle, r.acquire = false, nil
 	if r.isQueueRemoved {
-		r.queue, r.isQueueRemoved = queueState{}, false
+		r.queue.lastSequence++
+		r.isQueueRemoved, r.isNumberingEnded = false, true
 	}
 	if r.value == 0 {
 		r.idleTimeout = nil
 	}
 }
 
+func (r recordState) restartNumbering() recordState {
+	r.queue, r.isQueueRemoved, r.isNumberingEnded = queueState{}, false, false
+	return r
+}
+
 // deleteContents keeps the idle timeout and the queue's numbering if the record may have a session.
 func (r recordState) deleteContents(o *operation) recordState {
-	r.value, r.expiry, r.queue.entries, r.isQueueRemoved = 0, nil, "", r.queue.lastSequence != 0
+	r.value, r.expiry, r.queue.entries, r.isQueueRemoved = 0, nil, "", r.queue.lastSequence != 0 && !r.isNumberingEnded
 	if !o.followsAcquire {
 		r.endToken()
 	}
@@ -193,7 +206,7 @@ func (r recordState) applyWrite(o *operation) (recordState, bool) {
 			r.expiry = nil
 		}
 	case o.action == actionEnqueue:
-		r.value, r.queue, r.isQueueRemoved = o.getValue(), r.queue.enqueue(o.getValue()), false
+		r.value, r.queue, r.isQueueRemoved, r.isNumberingEnded = o.getValue(), r.queue.enqueue(o.getValue()), false, false
 	case o.action == actionTrimQueue && r.queue.trim(o.getTrimmedSequence()) != r.queue:
 		r.queue = r.queue.trim(o.getTrimmedSequence())
 	case o.action == actionSetExpiring:

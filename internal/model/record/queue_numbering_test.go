@@ -1,0 +1,92 @@
+package record
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newOwnerWithBases(t *testing.T) *owner {
+	o := newOwner(t)
+	o.context.FormatVersion = baseFormatVersion
+	return o
+}
+
+func (o *owner) buildDraft(operations ...Operation) Operation {
+	draft, drafted := Draft{FormatVersion: o.context.FormatVersion}, o.record
+	for _, operation := range operations {
+		drafted, _ = draft.Apply(drafted, operation, DefaultMaxBytes)
+	}
+	return draft.BuildCommit(drafted, "")
+}
+
+func TestSequenceNumbersNeverRepeat(t *testing.T) {
+	source := newOwner(t)
+	source.run(Enqueue("new"))
+	removals := map[string]func(o *owner){
+		"deletion": func(o *owner) { o.run(Delete()) },
+		"string":   func(o *owner) { o.run(Set("value", 0)); o.run(Delete()) },
+		"expiry":   func(o *owner) { o.run(SetExpiry(1)); o.context.Now += 2; o.run(GetType()) },
+		"draft":    func(o *owner) { o.run(o.buildDraft(Delete())) },
+		"session": func(o *owner) {
+			o.setSession(true, true)
+			o.run(Delete())
+			o.setSession(false, false)
+			o.run(GetType())
+		},
+	}
+	creations := map[string]func(o *owner){
+		"enqueue": func(o *owner) { o.run(Enqueue("new")) },
+		"draft":   func(o *owner) { o.run(o.buildDraft(Enqueue("new"))) },
+		"restore": func(o *owner) { o.run(Restore(source.record).With(IfAbsent)) },
+		"session": func(o *owner) { o.setSession(true, true); o.run(Enqueue("new")); o.setSession(false, false) },
+	}
+	for removalName, removeQueue := range removals {
+		for creationName, createQueue := range creations {
+			t.Run(removalName+"/"+creationName, func(t *testing.T) {
+				o := newOwnerWithBases(t)
+				require.EqualValues(t, 1, o.run(Enqueue("old")).Number)
+				for range 3 {
+					oldSequence := uint64(o.run(Enqueue("old")).Number)
+					oldCursor := o.record.Queue().GetCursor(oldSequence)
+					removeQueue(o)
+					require.False(t, o.record.Exists())
+					require.Equal(t, endOfTime, o.record.RetainUntil())
+					nextSequence := o.record.Queue().LastSequence() + 1
+					createQueue(o)
+
+					for _, operation := range []Operation{ReadQueue(1, 9), ReadQueue(oldSequence, 9), TrimQueue(oldSequence), TrimQueueThrough(oldCursor)} {
+						require.ErrorIs(t, o.run(operation).Err(), ErrQueueReset)
+					}
+					read := ReadQueue(0, 9)
+					page, missedCount, err := read.DecodeQueue(o.run(read))
+					require.NoError(t, err)
+					require.Zero(t, missedCount)
+					require.Equal(t, 1, page.Len())
+					require.Equal(t, nextSequence, page.LastSequence())
+					require.Greater(t, nextSequence, oldSequence)
+					require.NoError(t, o.run(TrimQueue(nextSequence-1)).Err())
+					require.EqualValues(t, 1, o.run(TrimQueueThrough(page.GetCursor(nextSequence))).Number)
+				}
+			})
+		}
+	}
+}
+
+func TestDraftConflictsWithEndOfNumbering(t *testing.T) {
+	o := newOwnerWithBases(t)
+	o.setSession(true, true)
+	o.runStep(Enqueue("old"), Delete())
+	commit := o.buildDraft(Enqueue("new"))
+	o.setSession(false, false)
+
+	require.ErrorIs(t, o.run(commit).Err(), ErrRevisionMismatch)
+	require.NoError(t, o.run(o.buildDraft(Enqueue("new"))).Err())
+}
+
+func TestOwnerWithOutdatedFormatKeepsBase(t *testing.T) {
+	o := newOwnerWithBases(t)
+	o.runStep(Enqueue("old"), Delete())
+	o.context.FormatVersion = baseFormatVersion - 1
+	require.EqualValues(t, 3, o.run(Enqueue("new")).Number)
+}
