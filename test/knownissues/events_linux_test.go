@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // eventRetryInterval is the documented time between the deliveries of an unacknowledged event.
@@ -97,6 +96,5 @@ func TestLossNoticeOutlastsReconnect(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, broken.Close())
 
-	notices := holder.listRows("ROAM.LOST", "lost", 2000)
-	knownissue.ExpectFailure(t, "K18", func(t knownissue.T) { require.Len(t, notices, 1) })
+	require.Len(t, holder.listRows("ROAM.LOST", "lost", 20000), 1)
 }

@@ -76,6 +76,10 @@ type connection struct {
 	// autoReleased holds the handles that end with the connection.
 	autoReleased map[*acquisition]struct{}
 	unsentTokens []unsentToken
+	// deliveries has the replies of ROAM.LOST that no later command has confirmed.
+	deliveries []*delivery
+	// isReset is set if the input has ended with a reset.
+	isReset bool
 	// stalledAt is when the reader began to wait for the first call in the pipeline, or zero.
 	stalledAt time.Time
 	// receivedBytesAtStall is the budget's receivedBytes at stalledAt.
@@ -127,6 +131,7 @@ func (c *connection) serveClient() {
 	c.waitUntilIdle()
 	c.releaseHandles()
 	c.flushOutput()
+	c.repeatDeliveries(c.isReset || c.isBroken)
 	c.mutex.Unlock()
 	close(stopResponder)
 	responder.Wait()

@@ -3,6 +3,7 @@ package resp
 import (
 	"errors"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/access"
@@ -19,6 +20,9 @@ func (c *connection) readCommands() {
 		c.mutex.Lock()
 		if errors.Is(err, errSlowClient) {
 			c.handleSocketError(err)
+		}
+		if c.isReset = errors.Is(err, syscall.ECONNRESET); size > 0 {
+			c.confirmDeliveries()
 		}
 		consumed := c.runBatch(input)
 		if err != nil || c.isClosing {

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -88,7 +89,9 @@ type noticeQueues struct {
 	noticeCount int
 	// isDropped has the names of the dropped queues that nobody has read since.
 	isDropped map[string]bool
-	// added is closed by the next addNotice. It is nil if nobody waits.
+	// deliveries has the unconfirmed replies of all queues, oldest first.
+	deliveries []*delivery
+	// added is closed once there may be more to take. It is nil if nobody waits.
 	added chan struct{}
 }
 
@@ -112,6 +115,10 @@ func (n *noticeQueues) addNotice(name string, lost notice) {
 	}
 	n.queues[name].notices = append(n.queues[name].notices, lost)
 	n.noticeCount++
+	n.wakeReaders()
+}
+
+func (n *noticeQueues) wakeReaders() {
 	if n.added != nil {
 		close(n.added)
 		n.added = nil
@@ -127,13 +134,17 @@ func (n *noticeQueues) dropStalestQueue() {
 	}
 	n.noticeCount -= len(n.queues[stalest].notices)
 	delete(n.queues, stalest)
+	n.recordGap(stalest)
+}
+
+func (n *noticeQueues) recordGap(queueName string) {
 	for name := range n.isDropped {
 		if len(n.isDropped) < maxDroppedQueues {
 			break
 		}
 		delete(n.isDropped, name)
 	}
-	n.isDropped[stalest] = true
+	n.isDropped[queueName] = true
 }
 
 // takeGap reports once that a queue has been dropped (N10).
@@ -146,9 +157,12 @@ func (n *noticeQueues) takeGap(name string) bool {
 
 // takeNotices removes the oldest notices of a queue. If there are none, it returns a
 // channel that is closed when there may be.
-func (n *noticeQueues) takeNotices(name string) ([]notice, <-chan struct{}) {
+func (n *noticeQueues) takeNotices(name string) (*delivery, <-chan struct{}) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if repeat := n.takeRepeat(name); repeat != nil {
+		return repeat, nil
+	}
 	queue := n.queues[name]
 	if queue == nil {
 		if n.added == nil {
@@ -157,17 +171,17 @@ func (n *noticeQueues) takeNotices(name string) ([]notice, <-chan struct{}) {
 		return nil, n.added
 	}
 	count := min(len(queue.notices), maxNoticesPerReply)
-	taken := queue.notices[:count]
+	taken := slices.Clone(queue.notices[:count])
 	queue.notices, queue.readAt = queue.notices[count:], time.Now()
 	n.noticeCount -= count
 	if len(queue.notices) == 0 {
 		delete(n.queues, name)
 	}
-	return taken, nil
+	return n.addDelivery(&delivery{queueName: name, notices: taken}), nil
 }
 
 // waitForNotices takes notices from a queue, and returns nil if ctx ends first.
-func (n *noticeQueues) waitForNotices(ctx context.Context, name string) ([]notice, error) {
+func (n *noticeQueues) waitForNotices(ctx context.Context, name string) (*delivery, error) {
 	for !n.takeGap(name) {
 		taken, added := n.takeNotices(name)
 		if taken != nil {
@@ -206,7 +220,13 @@ func (c *connection) runWaitForNotices(arguments []string, _ requestOptions) err
 	// The reader goes on, so that a client that disconnects takes no notices.
 	c.waitInBackground(timeout, func(ctx context.Context) (func(*replyWriter), int, error) {
 		taken, err := c.server.notices.waitForNotices(ctx, name)
-		return func(w *replyWriter) { writeNotices(w, taken, withReasons) }, len(taken), err
+		if taken == nil {
+			return func(w *replyWriter) { writeNotices(w, nil, withReasons) }, 0, err
+		}
+		return func(w *replyWriter) {
+			writeNotices(w, taken.notices, withReasons)
+			c.trackDelivery(taken)
+		}, len(taken.notices), nil
 	})
 	return nil
 }

@@ -169,7 +169,7 @@ func TestNoticeQueuesDropTheStalestQueue(t *testing.T) {
 	taken, _ := queues.takeNotices("abandoned")
 	require.Empty(t, taken)
 	taken, _ = queues.takeNotices("7")
-	require.Equal(t, []notice{{token: 7}}, taken)
+	require.Equal(t, []notice{{token: 7}}, taken.notices)
 }
 
 func TestRequestIDsBeyondTheLimitAreRefusedAndNeverAppliedTwice(t *testing.T) {
