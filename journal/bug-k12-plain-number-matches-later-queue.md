@@ -1,25 +1,27 @@
 # K12: a plain sequence number skips and trims unread entries of a recreated queue
 
-State: open
+State: fixed
 
 **Found** by a model, by review, and shown on real processes by a tester. A consumer read 7 entries without `WITHCURSORS`. The key expired and got 8 new entries.
 The read after 7 returned only the eighth, and the trim through it removed all eight.
 
-**Cause.** A plain number has no queue id (Q3), and without a live token a new queue starts at 1.
+**Cause.** A plain number has no queue id (Q3), and without a live token a new queue started at 1.
 
-**No fix keeps the released interface.** It promises three things: a new queue without a token starts at 1, the default reply has plain numbers, and a read or a trim accepts them.
-Take two consumers of the new queue: one has the 7 from the old queue, and one has just read the new entries 1 to 7. Reads change no state, and may come through any node.
-Both send the same bytes to the same state. The first needs a reset and the second needs entry 8, so one of them gets a wrong answer.
+**Fix.** A key's numbers never repeat (Q2). The tombstone keeps the last one and is never purged, and backups carry it. The next queue starts two above it,
+so every earlier number is below the queue's base and fails as a reset, as a cursor does. A read from 0 misses nothing. It needs format 5, because an old owner drops the number.
 
-These were weighed, and not built:
+Two consumers with the same 7, one from each queue, send the same bytes to the same state. So a complete fix either refuses plain numbers or never repeats one.
 
-| Option | Why not |
+| Option | Programs that it breaks |
 |---|---|
-| Continue the numbering after the token's end | Programs and both history checkers rely on the documented 1. It is complete only if no tombstone of a queue is ever purged, or if new keys no longer start at 1 |
-| Return cursors by default, and refuse plain numbers without a token | Complete, but it changes the type in every default reply, and breaks each program that uses plain numbers on a queue that is never recreated |
-| Refuse only the numbers that an earlier queue has reached | A consumer that reads from 0 after the reset could then not trim until the new queue had outgrown the old one. A purge also forgets that bound |
-| Remember on the connection which queue it last read | It misses a pool or a reconnect, and gives a pool false resets |
+| Never repeat a number, and keep it in the key (chosen) | Those that count a recreated queue from 1. Their first read or trim with such a number fails as a reset, but `QueueAfter` has no error and yields every entry |
+| Cursors by default, and no plain numbers | All that use `TrimQueue`, `QueueAfter` or the default reply, including both examples. Accepting numbers under a token would still take one from an earlier session |
+| A floor for each partition, or from the purge cutoff | All that count any queue from 1, and only from the first purge on, so never in their tests |
+| Keep the number for a fixed time | None, but the bug returns after that time |
 
-The second is the fix, for a release that may break the interface. Until then, cursors are safe: `WITHCURSORS`, `Record.ReadQueue` and `TrimQueueThrough`.
+**Cost.** Each key that has had a queue keeps a tombstone on three voters and an entry in each backup, with 53 bytes of value. Nothing frees it. A string under such a key is 36 bytes longer.
 
-**Test.** `TestPlainNumberSkipsNoEntryOfRecreatedQueue`, expected to fail.
+**What remains.** A queue that was removed before format 5 has left no number ([K40](bug-k40-fixes-need-raised-format.md)). For a restore of the whole cluster, see [K390](bug-k390-restored-cluster-repeats-queue-numbers.md).
+
+**Tests.** `TestPlainNumberSkipsNoEntryOfRecreatedQueue`, `TestSequenceNumbersNeverRepeat`, `TestDraftConflictsWithEndOfNumbering`, `TestRestoreKeepsNumberingOfRemovedAndRecreatedQueues`.
+The models of the simulator and of the fault tests expected the restart at 1, and now expect the exact base.

@@ -2,8 +2,20 @@
 
 State: open
 
-- **Found by:** models that reviewed the project, in its journal or manual.
-- **Symptom:** if the connection breaks while a notice is on its way, no later call returns it.
-- **Cause:** neither option has a cursor or an acknowledgement, so a notice is removed when it is written.
-- **Tried:** `LEASE` with `ROAM.NOTICES` has a cursor, and replaces both. The old options were deprecated, not fixed.
-- **Test:** `TestLossNoticeOutlastsReconnect`, an expected failure.
+**Found** by models that reviewed the project. If the connection broke while a notice was on its way, no later call returned it.
+
+**Cause.** Neither option has a cursor or an acknowledgement, so a notice was removed when it was written.
+
+**Fix for `QUEUE`.** A reply of `ROAM.LOST` stays until its connection sends another command. Otherwise the next call repeats it, after that connection's end or 1 s, which covers a half-open one.
+It is repeated once, and up to 16 more times after resets. The cost is duplicates: a client that connects for each call gets each notice twice. A node keeps up to 1,024 such replies.
+
+**Why no fix is complete.**
+
+- `QUEUE`: a client that reads a reply and closes, and a proxy that drops the reply and closes, send the node the same packets. With unlimited repeats the first would get the same notices for ever, and never block.
+  With any limit the second loses them. Likewise, a command that crosses a lost reply looks like a confirmation.
+- `PUSH`: the acquire names only its connection, so no later connection can be known as the same client's. Pushing to all would send each client the keys and tokens of the others.
+  The client does see its connection break, and its next use of the token is fenced.
+
+`LEASE` with `ROAM.NOTICES` has a cursor, and replaces both.
+
+**Tests.** `TestLossNoticeOutlastsReconnect`, `TestLossNoticeOutlastsRepeatedResets`, `TestUnconfirmedLossNoticeIsRepeatedOnce`, `TestNextCommandConfirmsLossNotice`. `TestPushedNoticeOutlastsReconnect` is expected to fail.
