@@ -1,11 +1,14 @@
 # K32: a crash hangs if standard error is blocked
 
-State: open
+State: fixed
 
 - **Found by:** models that reviewed the project, in its journal or manual.
-- **Symptom:** with a full pipe as standard error, a fatal signal or a panic does not end the process.
-- **Cause:** the Go runtime writes the traceback itself, with a blocking write.
-- **Tried:** `O_NONBLOCK` [was rejected](process-environment.md), because other processes share the flag. A liveness probe ends the hang.
-- **Considered, not built:** the exit watcher cannot end the process, because the runtime writes to standard error before it writes to the crash output (`writeErrData`).
-  A private non-blocking reopening does not exist for a socket, such as journald's, and would truncate long tracebacks. A kernel timer would also kill a node that was only paused.
-- **Test:** `TestCrashExitsWithBlockedLogDestination`, an expected failure.
+- **Symptom:** with a full pipe as standard error, a fatal signal or a panic did not end the process.
+- **Cause:** the Go runtime writes the traceback itself, with blocking writes, after it has stopped all goroutines.
+- **Fix:** on Linux, unless standard error is a file, `serve` makes descriptor 2 a pipe to a child process. That copies the text on, and discards it once a write has taken 2 s. The log still goes directly to the original.
+  The pipe has one page, so that little is lost if the child is killed with a container's first process. If the child ends, the node restores the descriptor.
+- **Rejected:** `O_NONBLOCK`, because other processes share the flag. A kill by the exit watcher, because the runtime writes to standard error before it writes to the crash output, and a container's first process cannot be killed from inside.
+  A private non-blocking reopening does not exist for a socket, such as journald's.
+- **Cost:** one more idle process for each node. In a container, the last 8 KiB of a dump can be missing.
+- **Limit:** a program that embeds a node owns its standard error, and macOS has no relay.
+- **Tests:** `TestCrashExitsWithBlockedLogDestination`, `TestCrashIsPrintedWithAndWithoutRelay`.

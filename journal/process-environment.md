@@ -11,7 +11,7 @@
 An old answer can name an address that another node has since received, and a link would stay connected to that node. So a connection from an old answer is kept only if the peer
 advertises the name that was dialled.
 
-The runtime writes a panic to standard error itself. If that is blocked too, the process hangs until its liveness probe fails. Records still in the queue at a crash are lost.
+The runtime writes a panic to standard error itself. A [child process](bug-k32-crash-hangs-on-blocked-stderr.md) keeps that from blocking. Records still in the queue at a crash are lost.
 
 ## Running the deployment files
 

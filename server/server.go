@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,6 +48,9 @@ type Config struct {
 	// write all records. It is valid only on loopback addresses, and meant for
 	// development. See journal/default-password.md.
 	NoPassword bool
+	// CheckConnection, if not nil, gets the addresses of each new TCP connection, which
+	// is closed if it returns an error. It delays the next one, so it must not block.
+	CheckConnection func(local, remote *net.TCPAddr) error
 	// CertificateFile and KeyFile are PEM files. They turn on TLS for both TCP
 	// ports, and are reloaded when they change.
 	CertificateFile, KeyFile string
@@ -122,6 +126,9 @@ func (c Config) needsGeneratedPassword() bool {
 func (c Config) loadPolicy() (policy access.Policy, err error) {
 	policy = access.Policy{Password: c.Password, ReadOnlyPassword: c.ReadOnlyPassword, CertificateFile: c.CertificateFile, KeyFile: c.KeyFile}
 	logger := cmp.Or(c.Logger, slog.Default())
+	if c.CheckConnection != nil {
+		policy.Filter = access.NewFilter(c.CheckConnection, logger)
+	}
 	if policy.PasswordFile, err = access.LoadPasswordFile(c.PasswordFile, logger); err != nil {
 		return policy, fmt.Errorf("config: PasswordFile: %w", err)
 	}

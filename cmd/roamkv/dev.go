@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/roamkv/roamkv/internal/command/daemon"
 	"github.com/roamkv/roamkv/internal/command/devcluster"
 )
 
@@ -19,10 +20,20 @@ func newDevCommand() *cobra.Command {
 		Use:   "dev",
 		Short: "Run a local cluster for development",
 		Long: `Run a cluster of real processes on 127.0.0.1, without passwords, until interrupted.
+On Linux, it accepts only clients of the current user and root.
 Once it is ready, cluster.json in the data directory describes each node, with the
 command that restarts it. A node that dies is not restarted.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runDevCluster(command, config) },
+	}
+	allowsAllUsers := command.Flags().Bool("all-users", false, "let every local user read and write")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !*allowsAllUsers {
+			err := daemon.CheckSameUserSupport()
+			if config.SameUserOnly = err == nil; err != nil {
+				command.PrintErrln("Every local user can read and write this cluster, because", err)
+			}
+		}
+		return runDevCluster(command, config)
 	}
 	command.Flags().IntVar(&config.NodeCount, "nodes", 3, "number of nodes, each in a zone of its own")
 	command.Flags().StringVar(&config.Directory, "data-dir", "", "`directory` to keep the cluster in (default: a temporary one, deleted on exit)")

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/command/daemon"
 	"github.com/roamkv/roamkv/internal/command/terminal"
 )
 
@@ -22,6 +23,7 @@ const (
 )
 
 func main() {
+	daemon.EnableStderrRelay()
 	roamkv.EnableExitWatcher()
 	os.Exit(runCommand(terminal.NewSignalContext(), os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 }

@@ -29,6 +29,9 @@ func newServeCommand() *cobra.Command {
 			return flags.printSettings(command.OutOrStdout())
 		}
 		daemon.AbortOnCrash()
+		if command.ErrOrStderr() == os.Stderr {
+			command.SetErr(daemon.RelayStderr())
+		}
 		// A write to the log would otherwise end the process if a pipe is closed, or stop it in the background of a terminal.
 		signal.Ignore(syscall.SIGPIPE, syscall.SIGTTOU)
 		signals := make(chan os.Signal, 16)

@@ -33,6 +33,8 @@ type Settings struct {
 	Node   roamkv.Config
 	Server server.Config
 
+	// SameUserOnly closes the TCP connections of other local users.
+	SameUserOnly bool
 	DrainTimeout time.Duration
 	LogLevel     slog.Level
 	LogFormat    string
@@ -61,6 +63,7 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	definePath(&listeners.PasswordFile, "password-file", "file with the password of the Redis and HTTP ports (default: a random one in DATA_DIR/password)")
 	definePath(&listeners.ReadOnlyPasswordFile, "read-only-password-file", "file with a password that permits only reads")
 	flags.BoolVar(&listeners.NoPassword, "no-password", false, "let every local user read and write through the loopback ports")
+	flags.BoolVar(&s.SameUserOnly, "same-user-only", false, "accept Redis and HTTP connections only from this host's current user and root (Linux)")
 	definePath(&listeners.CertificateFile, "tls-cert-file", "PEM certificate of the Redis and HTTP ports")
 	definePath(&listeners.KeyFile, "tls-key-file", "PEM private key of that certificate")
 	flags.BoolVar(&listeners.EnablePprof, "pprof", false, "serve Go profiles under /debug/pprof/")
@@ -105,6 +108,10 @@ func (s *Settings) Resolve() error {
 		check("advertise-address", err)
 	}
 	problems = append(problems, renameFields(s.Server.Validate()))
+	if s.SameUserOnly {
+		check("same-user-only", CheckSameUserSupport())
+		s.Server.CheckConnection = checkPeerUser
+	}
 	addresses := []string{s.Node.ListenAddress, s.Server.ClientAddress, s.Server.HTTPAddress}
 	for index, setting := range []string{"listen-address", "client-address", "http-address"} {
 		if address := addresses[index]; address != "" && !strings.HasSuffix(address, ":0") && slices.Contains(addresses[:index], address) {

@@ -49,6 +49,8 @@ type Config struct {
 	// TokenFloor and AwaitedBackup are those of [roamkv.ClusterOptions]. Only a new cluster accepts them.
 	TokenFloor    uint64
 	AwaitedBackup string
+	// SameUserOnly keeps other local users out, although the nodes have no password.
+	SameUserOnly bool
 	// OnExit is called when a node's process ends, other than by Stop.
 	OnExit func(node Node, state *os.ProcessState)
 }
@@ -199,6 +201,9 @@ func (c Config) describeNode(index int) Node {
 		"--client-address", node.ClientAddress,
 		"--http-address", node.HTTPAddress,
 		"--no-password",
+	}
+	if c.SameUserOnly {
+		node.Command = append(node.Command, "--same-user-only")
 	}
 	for seed := range min(c.NodeCount, maxSeedCount) {
 		node.Command = append(node.Command, "--join", c.formatAddress(seed*PortsPerNode))

@@ -55,10 +55,11 @@ func (p Policy) ListenTCP(address string) (net.Listener, *tls.Config, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	listener, err := net.ListenTCP("tcp", resolved)
+	unfiltered, err := net.ListenTCP("tcp", resolved)
 	if err != nil {
 		return nil, nil, err
 	}
+	listener := p.Filter.wrapListener(unfiltered)
 	if certificates == nil {
 		return listener, nil, nil
 	}

@@ -34,6 +34,8 @@ type Policy struct {
 	// CertificateFile and KeyFile are the server's PEM files. They turn on TLS,
 	// and are reloaded after FollowCertificate.
 	CertificateFile, KeyFile string
+	// Filter, if not nil, applies to TCP listeners.
+	Filter *Filter
 
 	certificates *certificateSource
 }

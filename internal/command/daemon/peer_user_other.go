@@ -1,0 +1,10 @@
+//go:build !linux
+
+package daemon
+
+import (
+	"errors"
+	"net"
+)
+
+func checkPeerUser(_, _ *net.TCPAddr) error { return errors.New("it requires Linux") }
