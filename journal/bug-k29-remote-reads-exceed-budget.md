@@ -10,5 +10,6 @@ State: fixed
 - **Rejected:** repeating a dropped read, which could then see a later write of its own pipeline. Making a connection's first read wait, which lets reads of a failed node block all clients.
 - **Cost:** by default a connection has at most 64 reads of values in progress, and the node about 256 plus one for each connection. In two runs on a loaded machine, one connection with pipelines of 1,000 `GET`s fell from 50,000–52,000/s to 27,000–29,000/s, and 50 with pipelines of 16 from 50,000–52,000/s to 45,000–49,000/s.
 - **Measured:** the two connections added 234 MiB.
-- **Limit:** the result of a write, such as `GETSET`, is never dropped, so each connection can exceed the budget by one of them until it is disconnected.
-- **Tests:** `TestPipelinedRemoteReadsStayWithinBudget`, `TestLargeResultsAfterSmallOnesStayWithinBudget`, `TestOverdrawnBudgetRefusesOnlyReadsOfLargeValues`.
+- **Corrected:** 50 connections then still held 412 MiB, because their shares began only at the whole budget, and added half of it. They now begin at half, which lowers the node's 256 reads to 128. The effect on throughput was not measured.
+- **Limit:** each connection may still await one result ([K432](bug-k432-one-result-for-each-connection.md)).
+- **Tests:** `TestPipelinedRemoteReadsStayWithinBudget`, `TestLargeResultsAfterSmallOnesStayWithinBudget`, `TestOverdrawnBudgetRefusesOnlyReadsOfLargeValues`, `TestAwaitedResultsOfManyPipelinesFitBudget`.

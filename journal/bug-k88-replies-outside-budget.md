@@ -9,5 +9,5 @@ State: fixed
 - **Rejected:** refusing a large `EXEC`. The size of its reply is known only after its writes are applied.
 - **Cost:** further scans wait for their turn. `KEYS` now always fails above `max_output_bytes`; before, its last partitions could exceed that.
 - **Measured:** the transaction added 77 MiB, and the 60 `KEYS` 610 MiB, garbage included.
-- **Limit:** `SCAN` still returns at least one whole partition, because its cursor is a partition.
-- **Tests:** `TestTransactionOfMultiGetsStaysWithinBudget`, `TestReplyLargerThanBudgetIsSentInParts`, `TestKeyScansAreChargedAndAllComplete`.
+- **Large partitions:** a `SCAN` page at first had at least one whole partition. Its cursor now also has a hash bucket, so a page fits `max_output_bytes`. Each such page reads the whole partition again, and a node of 54dce99 refuses that cursor.
+- **Tests:** `TestTransactionOfMultiGetsStaysWithinBudget`, `TestReplyLargerThanBudgetIsSentInParts`, `TestKeyScansAreChargedAndAllComplete`, `TestScanSplitsPartitionThatExceedsPage`.

@@ -169,10 +169,10 @@ func newReleaseCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "release KEY",
 		Short: "End the handle of a record",
-		Long:  "End the handle that 'roamkv locate' shows, on whichever node it is. Its holder is told, and its token never works again. The record stays.",
+		Long:  "End the record's handle, on whichever node it is, even if it is detached or waits to resume. Its holder is told, and its token never works again. The record stays.",
 		Args:  cobra.ExactArgs(1),
 	}
-	command.Flags().Uint64("token", 0, "end only this `token`, which need not have a current handle")
+	command.Flags().Uint64("token", 0, "end only this `token`")
 	command.Flags().Bool("abandon", false, "also cause the handle's holder-loss event")
 	addClientFlags(command, defaultClientTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
 		released, err := client.ReleaseHandle(ctx, buildRecordQuery(command, arguments[0], "token", "abandon"))

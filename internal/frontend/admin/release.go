@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -17,7 +19,7 @@ type Release struct {
 	Token uint64 `json:"token,string"`
 }
 
-// ReleaseHandle ends the token in query, or else that of the key's current handle.
+// ReleaseHandle ends the token in query, or else the key's live one.
 func (c *Client) ReleaseHandle(ctx context.Context, query url.Values) (Release, error) {
 	return callEndpoint[Release](ctx, c, http.MethodPost, "/v1/release", query, "")
 }
@@ -46,9 +48,22 @@ func (s *Server) selectToken(ctx context.Context, key string, query url.Values) 
 	if query.Has("token") {
 		return parseParameter(query, "token", 0, func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) })
 	}
-	location, err := s.store.Locate(ctx, key)
-	if err == nil && location.Token == 0 {
-		err = newError(CodeNotFound, "key %q has no current handle", key)
+	if location, err := s.store.Locate(ctx, key); err != nil || location.Token != 0 {
+		return location.Token, err
 	}
-	return location.Token, err
+	// A handle on a node outside the cluster can still resume. Its token is in the record, which a read gives an owner.
+	if err := s.store.Execute(ctx, &node.Request{Key: key, Operations: []record.Operation{record.GetType()}, KeepsOwner: true}); err != nil {
+		return 0, err
+	}
+	locate := node.Request{Action: clientapi.Locate, Key: key}
+	if err := s.store.Execute(ctx, &locate); err != nil {
+		return 0, err
+	}
+	if token := cmp.Or(locate.Location.Token, locate.Location.LiveToken); token != 0 {
+		return token, nil
+	}
+	if locate.Location.Owner == 0 {
+		return 0, newError(CodeUnavailable, "the record of key %q has lost its owner meanwhile", key)
+	}
+	return 0, newError(CodeNotFound, "key %q has no current handle", key)
 }

@@ -129,14 +129,15 @@ func (u *usage) addAwaitedBytes(delta int) {
 }
 
 // awaitsTooMuch reports whether the results that the connection awaits could
-// exceed maxOwnBytes, or its share of what the budget has left. With ignoresOthers,
+// exceed maxOwnBytes, or its share of what the budget has left. The shares begin at half of the
+// budget, because they add a quarter, and each connection one more result. With ignoresOthers,
 // the results that other connections await do not reduce what is left.
 func (u *usage) awaitsTooMuch(maxOwnBytes int, ignoresOthers bool) bool {
-	ownBytes, awaitedBytes := u.ownAwaitedBytes.Load(), u.awaitedBytes.Load()
+	ownBytes, awaitedBytes, threshold := u.ownAwaitedBytes.Load(), u.awaitedBytes.Load(), u.maxBytes/2
 	if ignoresOthers {
-		awaitedBytes = ownBytes
+		awaitedBytes, threshold = ownBytes, u.maxBytes
 	}
-	return ownBytes >= int64(maxOwnBytes) || u.isAboveShare(ownBytes, u.usedBytes.Load()+awaitedBytes, u.maxBytes)
+	return ownBytes >= int64(maxOwnBytes) || u.isAboveShare(ownBytes, u.usedBytes.Load()+awaitedBytes, threshold)
 }
 
 // hasRoom reports whether the connection may allocate size bytes now.

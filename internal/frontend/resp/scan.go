@@ -36,6 +36,8 @@ type scanOptions struct {
 	count       int64
 	typeName    string
 	omitsValues bool
+	// A page ends once its keys have maxBatchBytes, and one batch of partitions adds at most as much again.
+	maxBatchBytes int
 }
 
 func parseCursor(argument string) (uint64, error) {
@@ -95,7 +97,7 @@ func (c *connection) runCount([]string, requestOptions) error {
 
 // runScan runs: SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]
 //
-// The cursor is the next partition, so it needs no state and is valid on any node.
+// The cursor is the next partition and a bucket in it, so it needs no state and is valid on any node.
 func (c *connection) runScan(arguments []string, _ requestOptions) error {
 	cursor, err := parseCursor(arguments[0])
 	if err != nil {
@@ -105,6 +107,7 @@ func (c *connection) runScan(arguments []string, _ requestOptions) error {
 	if err != nil {
 		return err
 	}
+	options.maxBatchBytes = c.server.config.MaxOutputBytes / 2
 	c.runKeyScan(math.MaxInt, func(ctx context.Context, memory *scanMemory) (func(*replyWriter), error) {
 		keys, next, err := c.server.scanKeys(ctx, cursor, maxScanPartitions, &options, memory)
 		return func(w *replyWriter) { writeScanPage(w, next, keys) }, err
@@ -117,7 +120,7 @@ func (c *connection) runKeys(arguments []string, _ requestOptions) error {
 	if err != nil {
 		return err
 	}
-	options.count = math.MaxInt64
+	options.count, options.maxBatchBytes = math.MaxInt64, math.MaxInt
 	c.runKeyScan(c.server.config.MaxOutputBytes, func(ctx context.Context, memory *scanMemory) (func(*replyWriter), error) {
 		keys, _, err := c.server.scanKeys(ctx, 0, math.MaxUint32, &options, memory)
 		return func(w *replyWriter) { w.writeBulkArray(keys...) }, err
@@ -125,14 +128,15 @@ func (c *connection) runKeys(arguments []string, _ requestOptions) error {
 	return nil
 }
 
-// scanKeys reads whole partitions from cursor on, in batches that double, until
+// scanKeys reads partitions from cursor on, in batches that double, until
 // it has enough keys. It returns the next cursor, which is 0 at the end.
 func (s *Server) scanKeys(ctx context.Context, cursor, maxPartitions uint64, options *scanOptions, memory *scanMemory) ([]string, uint64, error) {
 	if s.node.Self() == 0 {
 		return nil, 0, fmt.Errorf("%w: the node is not a member of the cluster", clientapi.ErrUnavailable)
 	}
 	partitionCount := uint64(len(s.node.Map().Partitions))
-	if cursor >= partitionCount {
+	partition, firstBucket := splitScanCursor(cursor)
+	if partition >= partitionCount || firstBucket >= bucketCount {
 		return nil, 0, errInvalidCursor
 	}
 	if cursor == 0 {
@@ -141,39 +145,40 @@ func (s *Server) scanKeys(ctx context.Context, cursor, maxPartitions uint64, opt
 		}
 	}
 	var keys []string
-	end, keyBytes := min(cursor+maxPartitions, partitionCount), 0
-	for batchSize := uint64(1); cursor < end && int64(len(keys)) < options.count && keyBytes <= s.config.MaxOutputBytes; {
-		batchSize = min(batchSize, end-cursor)
-		batch, err := s.scanPartitions(ctx, clustermap.PartitionID(cursor), int(batchSize), options, memory)
-		if err != nil {
+	end, keyBytes := min(partition+maxPartitions, partitionCount), 0
+	for batchSize := uint64(1); partition < end && int64(len(keys)) < options.count && keyBytes <= options.maxBatchBytes; {
+		batch := slices.Repeat([]keyRange{{endBucket: bucketCount}}, int(min(batchSize, end-partition)))
+		batch[0].firstBucket = firstBucket
+		if err := s.scanPartitions(ctx, clustermap.PartitionID(partition), batch, options, memory); err != nil {
 			return nil, 0, err
 		}
-		keys, keyBytes = append(keys, batch...), keyBytes+measureArguments(batch)
-		cursor, batchSize = cursor+batchSize, min(2*batchSize, maxScanConcurrency)
+		for _, found := range batch {
+			if keys, keyBytes = append(keys, found.keys...), keyBytes+found.keyBytes; found.endBucket < bucketCount {
+				return keys, joinScanCursor(partition, found.endBucket), nil
+			}
+			partition++
+		}
+		firstBucket, batchSize = 0, min(2*batchSize, maxScanConcurrency)
 	}
-	return keys, cursor % partitionCount, nil
+	return keys, partition % partitionCount, nil
 }
 
-// scanPartitions returns the matching keys of consecutive partitions.
-func (s *Server) scanPartitions(ctx context.Context, first clustermap.PartitionID, count int, options *scanOptions, memory *scanMemory) ([]string, error) {
-	keys := make([][]string, count)
+// scanPartitions adds the matching keys of consecutive partitions to ranges.
+func (s *Server) scanPartitions(ctx context.Context, first clustermap.PartitionID, ranges []keyRange, options *scanOptions, memory *scanMemory) error {
 	literalPrefix := options.pattern[:strings.IndexAny(options.pattern+"*", `*?[\`)]
 	selection := node.ScanOptions{Prefix: strings.Clone(literalPrefix), WithValues: options.typeName != ""}
 	group, ctx := errgroup.WithContext(ctx)
-	for index := range keys {
+	for index := range ranges {
 		group.Go(func() (err error) {
 			for page := (node.ScanPage{}); !page.Done && err == nil; {
 				if page, err = s.node.Scan(ctx, first+clustermap.PartitionID(index), page.NextKey, selection); err == nil {
-					previousCount := len(keys[index])
-					keys[index] = options.appendMatchingKeys(keys[index], page.Entries)
-					err = memory.chargeKeys(ctx, keys[index][previousCount:])
+					err = memory.chargeKeys(ctx, ranges[index].addKeys(options.appendMatchingKeys(nil, page.Entries), options.maxBatchBytes/len(ranges)))
 				}
 			}
 			return err
 		})
 	}
-	err := group.Wait()
-	return slices.Concat(keys...), err
+	return group.Wait()
 }
 
 func (o *scanOptions) appendMatchingKeys(keys []string, entries []node.ScanEntry) []string {

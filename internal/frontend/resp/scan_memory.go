@@ -64,11 +64,10 @@ func (m *scanMemory) releaseSlots() {
 	<-m.usage.scans
 }
 
-// chargeKeys records that the scan keeps keys, and waits until it may read more.
-func (m *scanMemory) chargeKeys(ctx context.Context, keys []string) error {
+// chargeKeys records that the scan keeps size bytes more of keys, and waits until it may read more.
+func (m *scanMemory) chargeKeys(ctx context.Context, size int) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	size := measureArguments(keys)
 	m.usage.addBytes(size)
 	if m.chargedBytes += size; m.chargedBytes > m.maxBytes {
 		return newError("ERR the matching keys exceed %d bytes: use SCAN", m.maxBytes)

@@ -90,6 +90,9 @@ func (l *Layer) handleHolderQuery(from clustermap.Incarnation, message *holderQu
 		if h := e.handle; h != nil {
 			answered.Token, answered.AcquiredAt = h.token, h.acquiredAt
 		}
+		if stored := decodeMetadata(e.metadata).Token; stored.isLive() {
+			answered.LiveToken = stored.Token
+		}
 	}
 	l.host.Send(from, answered)
 }
@@ -109,6 +112,7 @@ func (l *Layer) handleHolderAnswer(from clustermap.Incarnation, message *holderA
 	}
 	if from == location.Owner {
 		location.Token, location.AcquiredAt, location.RecordBytes = message.Token, message.AcquiredAt, message.RecordBytes
+		location.LiveToken = message.LiveToken
 	}
 	switch {
 	case location.Token != 0 || len(attempt.rejoined) == 0 && !attempt.awaitsOwner:
@@ -138,6 +142,7 @@ type holderAnswer struct {
 	RecordBytes int
 	// IsVerified is set if the sender has no unverified handle of any key. It is false before format 5.
 	IsVerified bool
+	LiveToken  uint64
 }
 
 func (*holderAnswer) Kind() wire.Kind { return kindHolderAnswer }
@@ -151,5 +156,6 @@ func (m *holderAnswer) Code(c *wire.Codec) {
 	}
 	if c.Version() >= 5 {
 		wire.Bool(c, &m.IsVerified)
+		wire.Uint(c, &m.LiveToken)
 	}
 }
