@@ -9,6 +9,6 @@ State: fixed
   The pipe has one page, so that little is lost if the child is killed with a container's first process. If the child ends, the node restores the descriptor.
 - **Rejected:** `O_NONBLOCK`, because other processes share the flag. A kill by the exit watcher, because the runtime writes to standard error before it writes to the crash output, and a container's first process cannot be killed from inside.
   A private non-blocking reopening does not exist for a socket, such as journald's.
-- **Cost:** one more idle process for each node. In a container, the last 8 KiB of a dump can be missing.
+- **Cost:** one more idle process for each node, with 16 MiB resident, which includes the shared executable. In a container, the last 8 KiB of a dump can be missing.
 - **Limit:** a program that embeds a node owns its standard error, and macOS has no relay.
 - **Tests:** `TestCrashExitsWithBlockedLogDestination`, `TestCrashIsPrintedWithAndWithoutRelay`.

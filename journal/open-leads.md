@@ -6,33 +6,22 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 - After random faults had ended, one node's acquires timed out for over 15 s, on overloaded cores.
 - With a lease of 30 s, a node that was frozen during `step-time` answered `TIME` with the old time. A timed id made from it would lie in the future.
-- A flood of `ROAM.DEPARTURES` with a future cursor timed out other nodes' writes in 2 of 3 runs, but the control was slow too.
-- Without a fault, 3 of 220,000 commands got `TRYAGAIN` because the latest acquire was not known yet. Under its own traffic, `Drain` always took 5 s more than its period.
-- `INCRBYFLOAT` differed from Valkey, probably for stored values outside the range of a double.
+- Without a fault, 3 of 220,000 commands got `TRYAGAIN` because the latest acquire was not known yet.
 
 ## From the code
 
-- With `memory` durability, a crash of all nodes during a restore may end with exit code 0 and missing records.
-- One server of a source without `HPTTL` turns off the check for expiring fields for the whole import. `import --match` on a cluster exits with 3 for other databases' keys that do not match.
 - A failed acquire may stall a holder whose logged writes cannot reach a blocked partition.
 - A mass expiry may keep a crashed node's log from being removed, which blocks scans and backups.
 - A node whose own replicas have filled its disk never discards them.
 - An owner log's batch that passes its checksum but does not decode panics. `hasBatchAt` accepts any tag, so a crafted value could make an intact log look corrupt.
-- `WATCH` of an absent key writes before the check of memory, perhaps also with the read-only password. Repeated short outages could keep a busy record's request log full.
-- `serve` exits with 2 if its clock is past its certificate's end. The warning about a missed renewal is absent if three nodes have three certificates.
-- If the load balancer itself crashes, the MQTT example publishes the wills at once.
-- `/v1/status` does not show another node's drain delay, `safe-to-stop --zone` checks only the zone's present members, and `remove` can time out where a large cluster scales a long lease.
-- A backup through a load balancer during a roll may send `creation_id` to an old node, which refuses it. `closeIfStalled` may disconnect a slow but steady HTTP reader. One slow member that has rejoined may delay every locate.
+- Repeated short outages could keep a busy record's request log full.
 
 ## Limits of fixes, which have no expected failure yet
 
 - K7, K281: a close that the network delays, or that waits behind over 12 MiB of commands or while clients use over a quarter of their memory, still lets an abandoned command run.
 - K9: an acquire that times out in its own node's queue does not restart a grace period. The crash of 200 nodes that ended 84 sessions was not repeated.
-- K102: while the holder's node is outside the cluster, `release` needs `--token`.
-- K200: its script leaves 11% of the memory limit in use, against its threshold of 10%, probably for reads of available keys. With a short `idle_release` nothing remains.
 - K280: no event follows if the key is acquired on another node meanwhile, or its record stores seven replaced tokens.
-- K340: `/v1/keys`, bulk requests and large PUTs still hold their memory while they wait for a failed node. K341: beside 256 blocked reads, a pipeline takes a round trip for each read. K29: 50 connections held up to 412 MiB of a budget of 256.
-- K88: a `SCAN` page has at least one whole partition, and a write's result is never dropped.
+- K341: beside 128 blocked reads, a pipeline takes a round trip for each read.
 
 ## Checks that are weaker than they could be
 
@@ -43,4 +32,4 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - `TestCrashIsNotTakenForInvalidConfiguration` accepts `SIGSEGV` as well as `SIGABRT`, because in 2 of 288 runs the process died of it partway through the dump of its goroutines.
 - A node drops a spare's background copies after a step of its clock (M20), and `TestOverviewHasTheLoadOfOtherNodes` now waits to avoid that.
 - The tests of zones in `admin` retry a verdict until it passes, so they would hide an occasional wrong one.
-- Not yet restored: the excuses for late calls (97297df, K25), and `requireUnlessStalled`.
+- Not yet restored: `requireUnlessStalled`.
