@@ -80,6 +80,7 @@ func (r recordRef) executeStep(ctx context.Context, option Option, turn clientap
 	// A composite literal would take a copy of the request on each waiting caller's stack.
 	request.Key, request.Operations, request.Results = r.key, c.operations[:0], c.results[:0]
 	request.RequestID, request.ConfirmRead, request.Turn = option.requestID, option.confirmRead, turn
+	request.HasNoPredecessor = true
 	if r.handle != nil {
 		request.Token = r.handle.Token()
 	}

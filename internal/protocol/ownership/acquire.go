@@ -29,7 +29,8 @@ const (
 	refusedForContention
 	refusedForGeneration
 	refusedForToken
-	// refusedWithoutLease comes from an owner whose token may be out of date (H4).
+	// refusedWithoutLease comes from an owner whose token may be out of date (H4), or whose record
+	// cannot leave yet (L5). The origin retries.
 	refusedWithoutLease
 	// refusedForRepeat answers a copy of the attempt that created the record's token (H5).
 	refusedForRepeat

@@ -34,6 +34,9 @@ func (l *Layer) startForward(o *origin) {
 		ConfigNumber: l.getBatchConfigNumber(o.key),
 		Turn:         o.queue[0].request.Turn,
 	}}
+	if l.isTurnRead(o, o.queue[0]) {
+		f.batch.Turn = duringTurn
+	}
 	f.lacksLabels = l.clusterMap.GetFormatVersion() < record.LabelFormatVersion
 	size, hasOrderedRead, justifiesMove := 0, false, false
 	for ; len(o.queue) > 0 && len(f.tasks) < l.config.MaxBatchCalls; o.queue = o.queue[1:] {
@@ -54,7 +57,7 @@ func (l *Layer) startForward(o *origin) {
 		// A retried batch runs its reads again. They would then see the writes
 		// that follow them, so those go in the next batch.
 		isBlocked := hasOrderedRead && !isRepeatable
-		if len(f.tasks) > 0 && (isBlocked || size > l.config.MaxBatchBytes || !f.canInclude(request)) {
+		if len(f.tasks) > 0 && (isBlocked || size > l.config.MaxBatchBytes || !f.canInclude(t)) {
 			break
 		}
 		hasOrderedRead = hasOrderedRead || isRepeatable && !request.Unordered
@@ -73,8 +76,12 @@ func (l *Layer) startForward(o *origin) {
 	l.sendForward(o)
 }
 
-// canInclude reports whether request may follow the first call of the batch.
-func (f *forward) canInclude(request *Request) bool {
+// canInclude reports whether t may follow the first call of the batch.
+func (f *forward) canInclude(t *task) bool {
+	request := t.request
+	if f.batch.Turn == duringTurn {
+		return t.mayRunDuringTurn() && request.Token == 0
+	}
 	return request.Action == clientapi.Execute && request.Token == 0 && request.Turn == clientapi.NoTurn &&
 		f.batch.Turn == clientapi.NoTurn && f.batch.Calls[0].ReleasedToken == 0
 }
@@ -128,8 +135,7 @@ func (l *Layer) handleExecuted(message *answer) {
 	f := o.forward
 	o.pausedUntil = 0
 	if f.batch.Turn == clientapi.BeginTurn && f.hasPendingTask() {
-		// A later batch would wait at the owner, in front of the turn's end.
-		o.pausedUntil = l.now.Monotonic + l.config.TurnTimeout
+		o.turnEndsAt = l.now.Monotonic + l.config.TurnTimeout
 	}
 	for index, encoded := range message.Outcomes {
 		if t := f.tasks[index]; !t.isDone() {

@@ -47,7 +47,11 @@ func (l *Layer) decideTransfer(e *entry) {
 		l.stopServing(e)
 		return
 	}
-	contended := l.startContention(e)
+	l.refuseTransfer(e, refused)
+}
+
+func (l *Layer) refuseTransfer(e *entry, refused refusal) {
+	p, contended := e.pipeline, l.startContention(e)
 	contended.refusedSequence, contended.refusal = p.transfer.NewSequence, refused
 	l.answerTransfer(p.transfer, transferRefused)
 	p.transfer, p.abandonAt = nil, 0
@@ -60,7 +64,7 @@ func (p *pipeline) hasAcquirer() bool { return p.acquirer != nil && !p.acquirer.
 func (l *Layer) stopServing(e *entry) {
 	p := l.startPipeline(e)
 	if !p.isLeaving {
-		p.abandonAt = l.now.Monotonic + l.config.HandoverTimeout
+		p.stoppedAt, p.abandonAt = l.now.Monotonic, l.now.Monotonic+l.config.HandoverTimeout
 	}
 	p.isLeaving, p.turn = true, turnState{}
 	e.readable.setVisible(false)
@@ -73,7 +77,10 @@ func (l *Layer) stopServing(e *entry) {
 func (l *Layer) giveUpRecord(e *entry) {
 	if l.replicator.Flush(e.key) {
 		l.stopServing(e)
-		e.pipeline.abandonAt = l.now.Monotonic
+		if e.pipeline.abandonAt = l.now.Monotonic; e.pipeline.transfer != nil && l.drain == nil && l.isFlushBlocked(e) {
+			l.refuseTransfer(e, refusal{Cause: refusedWithoutLease})
+			l.resumeServing(e)
+		}
 		return
 	}
 	message, committed, isIdle := e.pipeline.transfer, e.getCommitted(), e.pipeline.isIdle()
@@ -96,14 +103,26 @@ func (l *Layer) giveUpRecord(e *entry) {
 	}
 }
 
+// isFlushBlocked reports whether the flush of e, which is leaving, waits for failed voters (L5).
+// Without a lease, the map may not show their failure.
+func (l *Layer) isFlushBlocked(e *entry) bool {
+	return l.lacksQuorum(e.key) || l.now.Monotonic >= e.pipeline.stoppedAt+l.config.RequestTimeout && !l.host.HasLease(l.now)
+}
+
+// resumeServing undoes stopServing. No home may still expect the record to leave.
+func (l *Layer) resumeServing(e *entry) {
+	p := e.pipeline
+	p.transfer, p.isLeaving, p.abandonAt = nil, false, 0
+	e.publishCommitted()
+	l.runJob(e, job{})
+}
+
 // cancelOldTransfers keeps the records that were about to leave under an ended
 // home term, because the node has reported them to the new home (O8).
 func (l *Layer) cancelOldTransfers() {
 	l.pipelines.visitAll(func(p *pipeline) {
 		if e := p.entry; p.transfer != nil && !l.isCurrentTerm(e.key, p.transfer.NewSequence) {
-			p.transfer, p.isLeaving, p.abandonAt = nil, false, 0
-			e.publishCommitted()
-			l.runJob(e, job{})
+			l.resumeServing(e)
 		}
 	})
 }

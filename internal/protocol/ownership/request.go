@@ -51,6 +51,9 @@ type Request struct {
 	// Unordered declares that the client submits nothing that must follow this
 	// request before it completes. It allows larger forwarded batches.
 	Unordered bool
+	// HasNoPredecessor declares that the client has no earlier request in progress. A read may
+	// then overtake the requests that a turn of this node holds back.
+	HasNoPredecessor bool
 	// KeepsOwner forbids moving the record from its owner to this node (O12).
 	KeepsOwner bool
 	// IsRestore marks a write of the backup that the cluster awaits (M10).

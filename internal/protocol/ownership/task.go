@@ -162,10 +162,13 @@ func (l *Layer) dispatch(t *task) {
 	}
 	o.dropCompletedTasks()
 	// An unverified handle has lost its turn, and its calls must stay behind its resume.
-	if t.request.Turn == clientapi.EndTurn && !l.awaitsHandle(t) {
+	switch {
+	case t.request.Turn == clientapi.EndTurn && !l.awaitsHandle(t):
 		o.queue = slices.Insert(o.queue, 0, t)
-		o.pausedUntil = 0
-	} else {
+		o.pausedUntil, o.turnEndsAt = 0, 0
+	case l.isTurnRead(o, t):
+		o.queue = slices.Insert(o.queue, 0, t)
+	default:
 		o.queue = append(o.queue, t)
 	}
 	l.advanceOrigin(o)

@@ -7,6 +7,12 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
+// duringTurn is the Turn of a forwarded batch of reads that its origin sends while it has a turn.
+const duringTurn = clientapi.EndTurn + 1
+
+// turnReadFormatVersion is the first format whose owners know duringTurn.
+const turnReadFormatVersion = 5
+
 // turnState says who may use a record during a turn. See Turn.
 type turnState struct {
 	// holder is 0 outside a turn.
@@ -25,12 +31,35 @@ func (l *Layer) getTurn(j *job) (clientapi.Turn, clustermap.Incarnation) {
 	return clientapi.NoTurn, l.self
 }
 
+// mayRunDuringTurn reports whether t is a read that the closure of an Update may be waiting for.
+func (t *task) mayRunDuringTurn() bool {
+	r := t.request
+	return r != nil && r.HasNoPredecessor && r.Turn == clientapi.NoTurn && r.Action == clientapi.Execute &&
+		r.RequestID == "" && len(r.Operations) > 0 && isReadOnly(r.Operations)
+}
+
+// isTurnRead reports whether this node has a turn at the remote owner of o, during which it forwards t.
+func (l *Layer) isTurnRead(o *origin, t *task) bool {
+	return l.now.Monotonic < o.turnEndsAt && t.mayRunDuringTurn() && t.request.Token == 0 && l.clusterMap.GetFormatVersion() >= turnReadFormatVersion
+}
+
+// awaitsEndOfTurn reports whether the next batch of o would wait at the owner, in front of the turn's end.
+func (l *Layer) awaitsEndOfTurn(o *origin) bool {
+	if l.now.Monotonic >= o.turnEndsAt || o.forward != nil && o.forward.hasPendingTask() {
+		return false
+	}
+	return !o.dropCompletedTasks() || !l.isTurnRead(o, o.queue[0])
+}
+
 // passesTurn reports whether a new job may run now.
 func (l *Layer) passesTurn(p *pipeline, j *job) bool {
 	if p.turn.holder == 0 {
 		return true
 	}
 	phase, node := l.getTurn(j)
+	if phase == duringTurn || j.task != nil && j.task.mayRunDuringTurn() {
+		return node == p.turn.holder && !l.exceedsWorkBudget(p, j.getFirstOperations())
+	}
 	// A forwarded BeginTurn from the holder is a retry whose answer was lost.
 	return node == p.turn.holder && (phase == clientapi.EndTurn || phase == clientapi.BeginTurn && j.forwarded != nil)
 }

@@ -1,0 +1,37 @@
+package ownership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+func TestOnlyReadsWithoutPredecessorRunDuringTurn(t *testing.T) {
+	for _, updater := range []clustermap.Incarnation{nodeA, nodeB} {
+		c := newTestCluster(t)
+		c.acquire(nodeA)
+		c.execute(nodeA, record.Increment(1))
+		begin := Request{Turn: clientapi.BeginTurn, Operations: []record.Operation{record.Read()}}
+		revision := c.requireSuccess(c.call(updater, begin)).Results[0].Record().Revision()
+		write := c.submit(updater, Request{HasNoPredecessor: true, Operations: []record.Operation{record.Increment(1)}})
+		pipelinedRead := c.submit(updater, makeRequest(record.Get()))
+
+		read := Request{HasNoPredecessor: true, Operations: []record.Operation{record.Get()}}
+		concurrentReads := []*testRequest{c.submit(updater, read), c.submit(updater, read), c.submit(updater, read)}
+		c.runUntilIdle()
+		for _, concurrent := range concurrentReads {
+			require.Equal(t, "1", c.requireSuccess(concurrent).Results[0].Value)
+		}
+		require.False(t, write.isDone || pipelinedRead.isDone)
+
+		// The end of the turn follows a read that is still in flight.
+		c.submit(updater, read)
+		end := c.call(updater, Request{Turn: clientapi.EndTurn, Operations: []record.Operation{record.RequireRevision(revision), record.Set("10", 0)}})
+		require.True(t, c.requireSuccess(end).Results[1].Applied)
+		require.Equal(t, "11", c.requireSuccess(pipelinedRead).Results[0].Value)
+	}
+}
