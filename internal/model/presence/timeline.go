@@ -41,7 +41,9 @@ type Timeline struct {
 	// acquirability differs from availability only for blockedLogs. See GetAcquirableSince.
 	acquirability availability
 	blockedLogs   []clustermap.LogID
-	revision      uint64
+	// exited has the latest processes that are known to have ended.
+	exited   []clustermap.Incarnation
+	revision uint64
 }
 
 // NewTimeline returns the timeline of a process that has no map. More than maxGap
@@ -68,6 +70,19 @@ func (t *Timeline) WithMap(next *clustermap.Map) *Timeline {
 	}
 	updated.acquirability.installMap(next, false)
 	return &updated
+}
+
+// WithExit returns the timeline after the removal of a member whose process has ended (M13).
+func (t *Timeline) WithExit(process clustermap.Incarnation) *Timeline {
+	const maxExitCount = 256
+	updated := *t
+	updated.exited = append(slices.Clone(t.exited[max(0, len(t.exited)+1-maxExitCount):]), process)
+	return &updated
+}
+
+// HasExited reports whether process is known to have ended, so that its absence is no pause.
+func (t *Timeline) HasExited(process clustermap.Incarnation) bool {
+	return slices.Contains(t.exited, process)
 }
 
 // WithGrant returns the timeline after the newest grant. A grant of another epoch

@@ -73,6 +73,9 @@ func (l *Layer) recordExpulsions(next *clustermap.Map, change *mapChange) {
 		if removal.Reason != 0 && removal.Reason != clustermap.ReasonLeft {
 			l.stats.Expulsions++
 		}
+		if removal.Reason == clustermap.ReasonExited {
+			l.timeline.Store(l.GetTimeline().WithExit(member.GetProcess()))
+		}
 		log.entries = append(log.entries, removal)
 	}
 	if len(log.entries) > countBefore && next.Epoch > l.maps.current.Epoch+1 {

@@ -68,6 +68,7 @@ func (l *Layer) addEntry(key string, sequence uint64) *entry {
 func (l *Layer) removeEntry(e *entry) {
 	e.readable.setVisible(false)
 	if h := l.suspendHandle(e); h != nil {
+		h.successor = l.findSuccessor(e)
 		l.resumeSweep.awaitReport(h, l.now.Monotonic)
 	}
 	l.scheduleEventHint(e)

@@ -1,5 +1,7 @@
 package ownership
 
+import "github.com/roamkv/roamkv/internal/model/clustermap"
+
 // This file is the owner's side of a transfer (O2, O4, O5).
 
 func (l *Layer) handleTransfer(message *transfer) {
@@ -101,6 +103,14 @@ func (l *Layer) giveUpRecord(e *entry) {
 	default:
 		l.answerTransfer(message, transferReleased)
 	}
+}
+
+// findSuccessor returns the process to which e is being transferred, or 0.
+func (l *Layer) findSuccessor(e *entry) clustermap.Incarnation {
+	if e.pipeline == nil || e.pipeline.transfer == nil || !l.clusterMap.IsMember(e.pipeline.transfer.Attempt.Origin) {
+		return 0
+	}
+	return l.clusterMap.FindMember(e.pipeline.transfer.Attempt.Origin).GetProcess()
 }
 
 // isFlushBlocked reports whether the flush of e, which is leaving, waits for failed voters (L5).

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/presence"
 )
 
 // resumeSweep schedules the resumes for which no caller waits (H17). Its window
@@ -50,6 +51,16 @@ func (s *resumeSweep) expeditePaced() {
 		}
 	}
 	s.paced = nil
+}
+
+// expediteAfterExits resumes the handles that await the report of a process that has ended (H20).
+// One that may only be paused is left the time to withdraw its token (H22).
+func (s *resumeSweep) expediteAfterExits(timeline *presence.Timeline) {
+	for _, next := range s.unreported {
+		if h := next.handle; h.recordLeftAt == next.recordLeftAt && s.handles.isPending(h) && timeline.HasExited(h.successor) {
+			s.expedite(h)
+		}
+	}
 }
 
 // countDepartures returns how many incarnations were members in or after previous, and are none in next.

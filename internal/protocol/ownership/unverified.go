@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 // unverifiedHandle is a handle whose record has left the node, by an expulsion (H6)
@@ -17,6 +18,8 @@ type unverifiedHandle struct {
 	absenceLimit time.Duration
 	// recordLeftAt is the monotonic time since which the handle awaits a report (H20), or 0.
 	recordLeftAt time.Duration
+	// successor is the process to which the record was transferred, or 0.
+	successor clustermap.Incarnation
 	// resume is the handle's one resume in progress, or nil.
 	resume *task
 	// recordBytes is the size of the record when it left, which the resume brings back.

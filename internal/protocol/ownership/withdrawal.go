@@ -146,8 +146,12 @@ func (l *Layer) isHolderPresent(p *pipeline) bool {
 	return l.clusterMap.FindMemberByProcess(process) != nil
 }
 
-// mayHolderBePaused reports whether the absence of the attached token's process is still short.
+// mayHolderBePaused reports whether the absence of the attached token's process is still short,
+// and not known to be an exit.
 func (l *Layer) mayHolderBePaused(p *pipeline) bool {
+	if process, _ := decodeAttachment(p.latest.holder); l.host.GetTimeline().HasExited(process) {
+		return false
+	}
 	absence := l.host.GetTimeline().GetConfirmedTime() - l.getGraceStart(p)
 	return isAttached(p.latest.holder) && absence < l.config.DeferredTransferTimeout.Milliseconds()
 }

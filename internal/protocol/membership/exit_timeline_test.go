@@ -1,0 +1,20 @@
+package membership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTimelineTellsExitFromSilence(t *testing.T) {
+	c := startCluster(t, 7)
+	c.waitUntilPlacedAndStable()
+	observer, exited, silent := c.listFollowers()[0], c.listPlainMembers()[0], c.listPlainMembers()[1]
+	exitedProcess, silentProcess := exited.layer.maps.self, silent.layer.maps.self
+	c.measureExits(exited)
+	silent.crash()
+	c.waitUntilExpelled(silentProcess)
+
+	require.True(t, observer.layer.GetTimeline().HasExited(exitedProcess))
+	require.False(t, observer.layer.GetTimeline().HasExited(silentProcess))
+}
