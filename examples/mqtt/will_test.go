@@ -11,7 +11,8 @@ import (
 )
 
 // requireNoWills waits for a will that follows the grace period, so that any earlier one is due.
-func (c *cluster) requireNoWills(monitor *device, crashedIndex int) {
+func (c *cluster) requireNoWills(monitor *device) {
+	const crashedIndex = 1
 	c.connectRawClient("crashed", crashedIndex)
 	c.stopBroker(crashedIndex, syscall.SIGKILL)
 	c.waitUntil("the will is published", func() bool { return monitor.hasReceived("crashed") })
@@ -53,7 +54,7 @@ func TestDisconnectBehindFailedWriteCausesNoWill(t *testing.T) {
 	}
 	replaced.writePackets(append(sent, disconnect)...)
 	c.connectDevice(&device{id: "replaced"}, 2)
-	c.requireNoWills(monitor, 1)
+	c.requireNoWills(monitor)
 }
 
 // requireImmediateWill repeats endConnection, since a stall of the test's machine rightly gives a will the grace period.
@@ -108,7 +109,7 @@ func TestConnectThatTimedOutInListenQueueHasGracePeriod(t *testing.T) {
 	c.connectRawClient("device", 0)
 	c.waitUntilReady()
 	c.connectDevice(monitor, 0)
-	c.requireNoWills(monitor, 1)
+	c.requireNoWills(monitor)
 }
 
 func TestConnectionClosedByCrashOfBalancerHasGracePeriod(t *testing.T) {
@@ -123,7 +124,7 @@ func TestConnectionClosedByCrashOfBalancerHasGracePeriod(t *testing.T) {
 	for _, clientID := range []string{"closed", "half-open"} {
 		c.connectDevice(&device{id: clientID}, 2)
 	}
-	c.requireNoWills(monitor, 1)
+	c.requireNoWills(monitor)
 }
 
 // The broker itself is healthy, as after a short outage of its link, or with a fault on the balancer's side.
@@ -143,7 +144,7 @@ func TestConnectionClosedAfterMissedProbesHasGracePeriod(t *testing.T) {
 	for _, clientID := range []string{"during", "after", "half-open"} {
 		c.connectDevice(&device{id: clientID}, 2)
 	}
-	c.requireNoWills(monitor, 1)
+	c.requireNoWills(monitor)
 }
 
 func (c *cluster) sendProbe(index int) {
