@@ -79,6 +79,27 @@ func TestIdleTimeoutsStartAtEndOfRestore(t *testing.T) {
 	require.Eventually(t, func() bool { return !must(target.Get(ctx, "short"))(t).Exists() }, testcluster.Timeout, testcluster.PollInterval)
 }
 
+func TestRestoreRestartsIdleTimeoutThatRanAtBackup(t *testing.T) {
+	t.Parallel()
+	for name, backupID := range map[string]string{"whole backup": createEmptyBackupID(t), "selected keys": ""} {
+		t.Run(name, func(t *testing.T) {
+			target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, backupID).Node(0)
+			batch := buildBatch("detached", record.SetIdleTimeout(time.Hour.Milliseconds()))
+			batch.Entries[0].Record = batch.Entries[0].Record.WithIdleStart(time.Now().Add(-2 * time.Hour).UnixMilli())
+
+			report, err := backup.Load(t.Context(), backuptest.Connect(t, target), backupID, func(_ context.Context, send func(*bulk.Batch) error) error {
+				return send(batch)
+			})
+
+			require.NoError(t, err)
+			require.Zero(t, report.ExpiredCount)
+			restored := must(target.Get(t.Context(), "detached"))(t)
+			require.True(t, restored.Exists())
+			require.WithinDuration(t, time.Now().Add(time.Hour), restored.ExpiresAt(), testcluster.Timeout)
+		})
+	}
+}
+
 func TestTransferFailsIfClusterIsCreatedAgain(t *testing.T) {
 	t.Parallel()
 	for name, backupID := range map[string]string{"restore": createEmptyBackupID(t), "import": ""} {

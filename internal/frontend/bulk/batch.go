@@ -32,9 +32,18 @@ func (e *Entry) Code(c *wire.Codec) {
 	wire.String(c, &e.Record)
 }
 
+// getRestorableRecord returns the record with its idle timeout stopped. An entry has no
+// token, so its session may be live, and its client cannot reconnect before the restore.
+func (e *Entry) getRestorableRecord() record.Record {
+	if e.Record.IdleExpiresAt() == 0 {
+		return e.Record
+	}
+	return e.Record.WithIdleTimeout(e.Record.IdleTimeout())
+}
+
 // isExpired reports whether no contents, lock or numbering of a queue remains at now, in Unix milliseconds.
 func (e *Entry) isExpired(now int64) bool {
-	expiresAt := e.Record.ExpiresAt()
+	expiresAt := e.getRestorableRecord().ExpiresAt()
 	hasContents := e.Record.Exists() && (expiresAt == 0 || expiresAt > now)
 	return !hasContents && e.Record.RetainUntil() <= now
 }

@@ -47,7 +47,7 @@ func WriteBatch(target Target, batch *Batch, isRestore bool) Outcome {
 		if isSynchronized && entry.isExpired(now.UnixMilli()) {
 			continue
 		}
-		operations := buildOperations(entry.Record, isRestore)
+		operations := buildOperations(entry.getRestorableRecord(), isRestore)
 		requests[index] = &node.Request{Key: entry.Key, Operations: operations, Unordered: true, IsRestore: isRestore, Done: onDone}
 		keys = append(keys, entry.Key)
 		pending.Add(1)
