@@ -6,7 +6,7 @@ State: fixed
 
 **Cause.** Only the sender's state was checked, and a key that its slot's owner lacked counted as expired.
 
-**Fix.** The import also fails for a slot that is being received, and for any key that a server returns from another's slot. A receiver without slots of its own is not scanned, but if the sender does not redirect to it either, no client of the source can read its keys.
+**Fix.** The import also fails for a slot that is being received, and for any key that a server returns from another's slot. [K378](bug-k378-import-omits-new-receiver.md) is the case of a receiver without slots.
 
 **Cost.** One hash for each key of a cluster.
 

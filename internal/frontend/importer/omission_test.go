@@ -218,6 +218,40 @@ func TestImportRefusesSlotThatOnlyItsReceiverShowsAsOpen(t *testing.T) {
 	}
 }
 
+func TestImportRefusesSlotThatNewServerReceives(t *testing.T) {
+	t.Parallel()
+	const key, slot = "b", 3300
+	servers, busPort := startValkeyCluster(t), getPort(testcluster.PickAddress(t))
+	receiver := startValkey(t, "--cluster-enabled", "yes", "--cluster-port", busPort)
+	for _, server := range servers {
+		runCommands(t, server, []any{"CLUSTER", "MEET", "127.0.0.1", getPort(receiver.address), busPort})
+	}
+	receiverID := receiver.readText(t.Context(), "CLUSTER", "MYID")
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		require.Contains(collect, receiver.readText(t.Context(), "CLUSTER", "INFO"), "cluster_state:ok")
+		for _, server := range servers {
+			require.Regexp(collect, receiverID+` \S+ master `, server.readText(t.Context(), "CLUSTER", "NODES"))
+		}
+	}, testcluster.Timeout, testcluster.PollInterval)
+	for _, server := range append(servers, receiver) {
+		runCommands(t, server, []any{"ACL", "SETUSER", "reader", "on", ">" + testPassword, "~*", "+@read", "+@connection", "+info", "+cluster|slots"})
+	}
+	target := startTarget(t)
+	_, err := runImport(t, newConfig(receiver), "*", target)
+	require.NoError(t, err, "an empty server without slots is no obstacle")
+
+	runCommands(t, receiver, []any{"CLUSTER", "SETSLOT", slot, "IMPORTING", servers[0].readText(t.Context(), "CLUSTER", "MYID")})
+	for _, reply := range receiver.DoMulti(t.Context(), receiver.B().Asking().Build(), receiver.B().Set().Key(key).Value("value").Build()) {
+		require.NoError(t, reply.Error())
+	}
+	for user, server := range map[string]*testClient{"default": servers[2], "reader": receiver} {
+		config := newConfig(server)
+		config.URL = "redis://" + user + "@" + server.address
+		_, err := runImport(t, config, "*", target)
+		require.ErrorContains(t, err, receiver.address+" is moving a slot", user)
+	}
+}
+
 func TestImportChecksFieldExpiryBesideServerWithoutIt(t *testing.T) {
 	t.Parallel()
 	if startValkey(t).sendCommands(t.Context(), []any{"HPTTL", "hash", "FIELDS", 1, "field"}) != nil {

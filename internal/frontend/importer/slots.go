@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -46,6 +48,44 @@ func (i *importer) checkKeyOwner(address, key string) error {
 		return errors.Join(errSourceChanged, makeOpenSlotError(address))
 	}
 	return nil
+}
+
+// checkServersWithoutSlots fails if a primary that owns no slot has keys, as a new server has
+// while it receives its first slot. A user without CLUSTER NODES knows only the given server.
+func (c *sourceClient) checkServersWithoutSlots(ctx context.Context, slotOwnerRunIDs []string) error {
+	nodes, _ := c.Do(ctx, buildCommand(c, "CLUSTER", "NODES")).ToString()
+	listed := listPrimariesWithoutSlots(nodes)
+	return c.source.visitServers(ctx, append(slices.Clone(listed), c.source.address), func(ctx context.Context, address string, server rueidis.Client) error {
+		text, infoErr := server.Do(ctx, buildCommand(server, "INFO")).ToString()
+		keyCount, countErr := server.Do(ctx, buildCommand(server, "DBSIZE")).ToInt64()
+		if err := errors.Join(infoErr, countErr); err != nil {
+			return err
+		}
+		info := serverInfo(text)
+		hasNoSlot := slices.Contains(listed, address) || !slices.Contains(slotOwnerRunIDs, info.getField("run_id"))
+		if hasNoSlot && info.getField("role") == "master" && keyCount > 0 {
+			return errors.Join(errSourceChanged, makeOpenSlotError(address))
+		}
+		return nil
+	})
+}
+
+// listPrimariesWithoutSlots returns their addresses from a reply of CLUSTER NODES. It omits those that have failed.
+func listPrimariesWithoutSlots(nodes string) (addresses []string) {
+	// A line has the id, host:port@bus, the flags and five more fields. Slots follow, and then open slots in brackets.
+	const addressIndex, flagsIndex, firstSlotIndex = 1, 2, 8
+	for line := range strings.Lines(nodes) {
+		fields := strings.Fields(line)
+		if len(fields) < firstSlotIndex || len(fields) > firstSlotIndex && !strings.HasPrefix(fields[firstSlotIndex], "[") {
+			continue
+		}
+		address, _, _ := strings.Cut(fields[addressIndex], "@")
+		flags, portIndex := strings.Split(fields[flagsIndex], ","), strings.LastIndexByte(address, ':')
+		if portIndex > 0 && slices.Contains(flags, "master") && !slices.Contains(flags, "fail") && !slices.Contains(flags, "noaddr") {
+			addresses = append(addresses, net.JoinHostPort(address[:portIndex], address[portIndex+1:]))
+		}
+	}
+	return addresses
 }
 
 // checkSlotsAreClosed fails if the server at address is moving one of its slots. A user without

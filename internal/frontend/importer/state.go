@@ -71,6 +71,9 @@ func readSourceState(ctx context.Context, client *sourceClient, pattern string) 
 		defer mutex.Unlock()
 		return state.addServer(address, serverInfo(info), keyCount)
 	})
+	if err == nil && client.isCluster {
+		err = client.checkServersWithoutSlots(ctx, slices.Collect(maps.Values(state.runIDs)))
+	}
 	if err != nil {
 		return state, fmt.Errorf("inspect the source: %w", err)
 	}
