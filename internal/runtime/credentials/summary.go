@@ -21,7 +21,7 @@ type Summary struct {
 	IsShared bool `json:"shared,omitempty"`
 	// Authority is the root of that chain.
 	Authority string `json:"authority"`
-	// TrustedAuthorities are those of ca.crt, oldest first.
+	// TrustedAuthorities are those of ca.crt, in its order. A rotation appends its new one, whose dates may be earlier.
 	TrustedAuthorities []string `json:"trusted_authorities"`
 }
 
@@ -36,7 +36,6 @@ func newSummary(path, trusted []*x509.Certificate) Summary {
 		IsShared: path[0].Subject.CommonName == nodeCommonName,
 	}
 	summary.AuthorityExpiresFirst = slices.ContainsFunc(path[1:], func(issuer *x509.Certificate) bool { return issuer.NotAfter.Equal(summary.ExpiresAt) })
-	slices.SortStableFunc(trusted, func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) })
 	for _, authority := range trusted {
 		summary.TrustedAuthorities = append(summary.TrustedAuthorities, formatFingerprint(authority))
 	}
