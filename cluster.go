@@ -106,7 +106,7 @@ func CreateCluster(config Config, options ClusterOptions) error {
 	if err != nil {
 		return node.NewOptionError(err)
 	}
-	return node.CreateCluster(resolved, settings, options.Coordinators)
+	return node.CreateCluster(resolved, settings, trimElements(options.Coordinators))
 }
 
 func (o ClusterOptions) resolve() (clustermap.Settings, error) {

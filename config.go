@@ -146,6 +146,15 @@ func (c Config) Validate() error {
 	return errors.Join(problems...)
 }
 
+// trimElements returns a copy of list without the white space around its elements, as after the commas of a flag.
+func trimElements(list []string) []string {
+	trimmed := slices.Clone(list)
+	for index, element := range trimmed {
+		trimmed[index] = strings.TrimSpace(element)
+	}
+	return trimmed
+}
+
 // resolve validates c and fills in the defaults that depend on the process.
 func (c Config) resolve() (node.Config, error) {
 	if err := c.Validate(); err != nil {
@@ -159,10 +168,7 @@ func (c Config) resolve() (node.Config, error) {
 		c.Name = hostName
 	}
 	c.ListenAddress = cmp.Or(c.ListenAddress, DefaultListenAddress)
-	c.Zone, c.Join = strings.TrimSpace(c.Zone), slices.Clone(c.Join)
-	for index, address := range c.Join {
-		c.Join[index] = strings.TrimSpace(address)
-	}
+	c.Zone, c.Join = strings.TrimSpace(c.Zone), trimElements(c.Join)
 	c.Logger = cmp.Or(c.Logger, slog.Default()).With("node", c.Name)
 	return node.Config(c), nil
 }

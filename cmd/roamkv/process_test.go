@@ -242,7 +242,7 @@ log_level = "debug"
 	printedSettings := requireExitCode(t, exitSuccess, "serve", "--check", "--config", getConfigFile(0))
 	require.NotContains(t, printedSettings, "secret")
 	require.Regexp(t, `drain-delay +\(default: .*\)\ndrain-period +100ms\n`, printedSettings)
-	initArguments := []string{"init", "--config", getConfigFile(0), "--partitions", "16", "--coordinators", "edge-0,edge-1,edge-2"}
+	initArguments := []string{"init", "--config", getConfigFile(0), "--partitions", "16", "--coordinators", "edge-0, edge-1, edge-2"}
 	require.Contains(t, requireExitCode(t, exitUsage, "init", "--config", getConfigFile(0)), "--coordinators is missing")
 	requireExitCode(t, exitUsage, "init", "--config", getConfigFile(0), "--coordinators", "edge-0,edge-0,edge-1")
 	requireExitCode(t, exitUsage, append(initArguments, "--durability", "tape")...)
