@@ -63,8 +63,7 @@ func TestCrashIsNotTakenForInvalidConfiguration(t *testing.T) {
 	node.requireService(t, served)
 	require.NoError(t, served.command.Process.Signal(syscall.SIGSEGV))
 	waitUntil(t, served.hasExited)
-	// The runtime can fault while it prints the stacks of running goroutines, and then ends by that signal.
-	require.Contains(t, []syscall.Signal{syscall.SIGABRT, syscall.SIGSEGV}, served.command.ProcessState.Sys().(syscall.WaitStatus).Signal())
+	require.Equal(t, syscall.SIGABRT, served.command.ProcessState.Sys().(syscall.WaitStatus).Signal())
 }
 
 func TestCoreDumpExcludesAllMemory(t *testing.T) {

@@ -81,6 +81,11 @@ func runChild() error {
 		}
 	}()
 	watchProcess(context.Background(), shared, isCrashing.Load)
+	// An earlier exit would wake the goroutine that waits for this process. If the runtime is
+	// printing that goroutine's stack then, it faults, and the rest of the crash report is lost.
+	for isCrashing.Load() && shared.futex.isHeld() {
+		shared.futex.waitForChange(true, pollInterval)
+	}
 	return nil
 }
 

@@ -127,10 +127,12 @@ func (c *coordinator) requireNotice(t *testing.T, incarnation clustermap.Incarna
 // waitUntilEnded accepts a zombie, because the init process of a container may reap late.
 func waitUntilEnded(t *testing.T, pid int) {
 	t.Helper()
-	require.Eventually(t, func() bool {
-		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-		return err != nil || strings.Contains(string(stat), ") Z ")
-	}, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return hasEnded(pid) }, testTimeout, time.Millisecond)
+}
+
+func hasEnded(pid int) bool {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	return err != nil || strings.Contains(string(stat), ") Z ")
 }
 
 type host struct {
@@ -176,6 +178,11 @@ func TestWatcherReportsEveryKindOfExitAndEnds(t *testing.T) {
 			}
 			c.requireNotice(t, 1)
 			require.Zero(t, c.listener.Stats().MalformedFrames)
+			if ending == "panic" {
+				// The host is blocked in its crash report, which the exit of its child could cut short.
+				require.Never(t, func() bool { return hasEnded(h.watcherPID) }, 500*time.Millisecond, time.Millisecond)
+				require.NoError(t, h.Process.Kill())
+			}
 			waitUntilEnded(t, h.watcherPID)
 		})
 	}
