@@ -21,7 +21,7 @@ import (
 func (c *cluster) requireNoExpulsion(before admin.Status, faulty ...*node) {
 	after := c.waitUntilHealthy()
 	for _, n := range excludeNodes(c.listRunning(), faulty...) {
-		c.requireUnlessStalled(getIncarnation(after, n) == getIncarnation(before, n),
+		c.requireUnlessStalled(getIncarnation(after, n) == getIncarnation(before, n), getDepartureInterval(after.Departures, n),
 			fmt.Sprintf("%s is not expelled, but the departures are %v", n, after.Departures), faulty...)
 	}
 }
@@ -63,6 +63,7 @@ func TestHandleOutlastsHomeAndVoter(t *testing.T) {
 			runScenario(t, clusterOptions{timeout: retryWindow / 2}, func(c *cluster) {
 				for _, isHome := range []bool{true, false} {
 					c.network.resetSilence()
+					succeededAt := time.Now()
 					r := c.assignRoles()
 					faultyNode := r.home
 					if !isHome {
@@ -71,7 +72,11 @@ func TestHandleOutlastsHomeAndVoter(t *testing.T) {
 					useHandle := func() {
 						for _, action := range []call.Action{call.Increment, call.Get} {
 							reply := r.session.execute(action)
-							c.requireUnlessStalled(reply.Outcome == call.Succeeded, fmt.Sprintf("%s through the handle succeeds, but: %+v", action, reply), faultyNode)
+							c.requireUnlessStalled(reply.Outcome == call.Succeeded, newIntervalSince(succeededAt),
+								fmt.Sprintf("%s through the handle succeeds, but: %+v", action, reply), faultyNode)
+							if reply.Outcome == call.Succeeded {
+								succeededAt = time.Now()
+							}
 						}
 					}
 					f.inject(faultyNode)
@@ -144,7 +149,8 @@ func (c *cluster) killCoordinators(before admin.Status, dead []*node) (isUnchang
 	time.Sleep(faultDuration)
 	// The epoch may rise, because a periodic repair (R9) reconfigures partitions without moving them.
 	isUnchanged = reflect.DeepEqual(c.pickNode().getStatus().Nodes, before.Nodes)
-	c.requireUnlessStalled(isUnchanged, "the members and their roles do not change, so the records' locations are known", dead...)
+	// Any stall since network.resetSilence can have changed a role.
+	c.requireUnlessStalled(isUnchanged, newIntervalSince(time.Time{}), "the members and their roles do not change, so the records' locations are known", dead...)
 	return isUnchanged
 }
 

@@ -2,19 +2,24 @@ package faulttest
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 )
 
 // safetyTimeout exceeds a round of reports, and ends the question to a paused node.
 const safetyTimeout = 5 * time.Second
 
-// Whatever 'roamkv safe-to-stop' approves in the middle of an operation must leave every key writable.
+// Whatever 'roamkv safe-to-stop' or 'roamkv drain' approves in the middle of an operation must leave every key writable.
 func TestStopsThatAreCalledSafe(t *testing.T) {
 	t.Parallel()
-	const zoneCount, roundCount = 3, 2
+	const zoneCount = 3
 	listZone := func(c *cluster) (zone []*node) {
 		for index := rand.IntN(zoneCount); index < len(c.nodes); index += zoneCount {
 			zone = append(zone, c.nodes[index])
@@ -40,12 +45,12 @@ func TestStopsThatAreCalledSafe(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, clusterOptions{nodeCount: 2 * zoneCount, zoneCount: zoneCount}, func(c *cluster) {
-				for range roundCount {
+				for _, stopNodes := range []func() []*node{c.killNodesCalledSafe, c.killNodesCalledSafe, c.decommissionNodes} {
 					beginOperation(c)
 					time.Sleep(rand.N(faultDuration))
-					killed := c.killNodesCalledSafe()
+					stopped := stopNodes()
 					c.waitForProgress()
-					for _, n := range killed {
+					for _, n := range stopped {
 						n.start()
 					}
 					c.repairAll()
@@ -80,4 +85,33 @@ func (c *cluster) killNodesCalledSafe() (killed []*node) {
 		}
 	}
 	return killed
+}
+
+// decommissionNodes requests a drain without --force from each ready node. An accepted drain
+// must finish, and one that succeeds must leave nothing that needs the node's disk.
+func (c *cluster) decommissionNodes() (stopped []*node) {
+	nodes := slices.Clone(c.listRunning())
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	for _, n := range nodes {
+		current := n.process.Load()
+		if n.isEmbedded || current.isDraining.Load() || !n.getStatus().Self.IsReady {
+			continue
+		}
+		current.isDraining.Store(true)
+		ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+		result, err := current.admin.DrainNode(ctx, n.name, false)
+		require.NoError(c.t, ctx.Err(), "the drain of %s did not finish", n)
+		cancel()
+		c.logEvent("drain %s: %+v, error: %v", n, result, err)
+		if refusal, isReply := errors.AsType[*admin.Error](err); isReply && refusal.Code != admin.CodeOutcomeUnknown {
+			current.isDraining.Store(false)
+			continue
+		}
+		n.waitForExit()
+		if err == nil {
+			n.wipeDisk()
+		}
+		stopped = append(stopped, n)
+	}
+	return stopped
 }

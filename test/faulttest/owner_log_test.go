@@ -180,23 +180,25 @@ func TestLogsOutlastCrashOfAllNodesWithOldEmptyAndMissingDisks(t *testing.T) {
 	options.bypassesProxies = true
 	runScenario(t, options, func(c *cluster) {
 		c.waitUntilGrouped()
-		old, empty, missing := c.chooseBadDisks(c.waitUntilBalanced())
+		before := c.waitUntilBalanced()
+		old, empty, missing := c.chooseBadDisks(before)
 		old.saveRunningDisk()
 		c.waitUntilGrouped()
 		written, stop := c.startCounters()
+		isMapUnchanged := c.findNode(before.Leader).getStatus().Epoch == before.Epoch
 		c.killTogether(c.nodes...)
 		stop()
 		old.restoreDisk()
 		empty.wipeDisk()
 		missing.isRetired = true
 		c.startStopped()
-		// If the old disk lacks a sync mark, the log has only one current copy, and waits (L8).
 		var status admin.Status
 		c.waitUntil("the logs are recovered or blocked", func() bool {
 			status = c.pickNode().getStatus()
 			return len(status.Nodes) == len(c.nodes)-1 && status.Health.SealedLogs == status.Health.BlockedLogs
 		})
-		if status.Health.BlockedLogs > 0 {
+		// A log may wait only if the map names an incarnation or a sync mark that the old disk lacks (L8).
+		if status.Health.BlockedLogs > 0 && !isMapUnchanged {
 			c.removeNode(missing, "--disk-lost")
 		}
 		written.takeOver(c)
@@ -473,8 +475,8 @@ func TestRollByZoneKeepsLogs(t *testing.T) {
 			c.repairAll()
 			stop()
 			for _, k := range kept {
-				failed := c.history.findOperation(k.key, func(o *operation) bool { return o.Reply.Outcome != call.Succeeded })
-				c.requireUnlessStalled(failed == nil, fmt.Sprint("a roll causes no error in other zones, but: ", failed), drained...)
+				isFailure := func(o *operation) bool { return o.Reply.Outcome != call.Succeeded }
+				c.requireNoFailureUnlessStalled(k.key, isFailure, "a roll causes no error in other zones", drained...)
 			}
 		}
 		c.waitUntilGrouped()

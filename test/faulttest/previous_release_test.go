@@ -157,11 +157,11 @@ func (u *upgrade) rollNodes(directory string, nodes ...*node) {
 	c := u.cluster
 	for _, n := range nodes {
 		u.wills.requireHeldSessions(n)
-		continued := n.openSession(newKey("continued"))
+		openedAt, continued := time.Now(), n.openSession(newKey("continued"))
 		n.binaryDirectory = directory
 		c.drainWithoutErrors(n)
 		reply := c.pickNode(n).execute(call.Request{Action: call.Acquire, Key: continued.key, IfToken: continued.token})
-		c.requireUnlessStalled(reply.Outcome == call.Succeeded, "a session continues on another node, but: "+reply.Error)
+		c.requireUnlessStalled(reply.Outcome == call.Succeeded, newIntervalSince(openedAt), "a session continues on another node, but: "+reply.Error)
 		u.repairAll()
 	}
 }

@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -187,20 +188,21 @@ func (c *cluster) drainWithoutErrors(drained *node) {
 		departures = status.Departures
 		return status.Self.IsReady && getIncarnation(status, drained) == 0
 	})
-	c.requireUnlessStalled(len(departures) > 0 && departures[len(departures)-1].Reason == "left",
+	c.requireUnlessStalled(len(departures) > 0 && departures[len(departures)-1].Reason == "left", newIntervalSince(startedAt),
 		fmt.Sprintf("%s leaves without an expulsion, but the departures are %v", drained, departures))
 	c.repairAll()
 	c.waitForProgress()
 
-	creationErr := stopCreating()
-	c.requireUnlessStalled(creationErr == nil, fmt.Sprint("a drain fails no first write on other nodes, but: ", creationErr), drained)
+	if failed, isFailed := errors.AsType[*creationError](stopCreating()); isFailed {
+		c.requireUnlessStalled(false, failed.during, fmt.Sprint("a drain fails no first write on other nodes, but: ", failed), drained)
+	}
 	require.Equal(c.t, call.Fenced, displaced.executeUntilAnswered(call.Increment).Outcome)
-	c.requireUnlessStalled(kept.execute(call.Increment).Outcome == call.Succeeded, "a handle on another node outlasts the drain", drained)
+	isKept := kept.execute(call.Increment).Outcome == call.Succeeded
+	c.requireUnlessStalled(isKept, newIntervalSince(startedAt), "a handle on another node outlasts the drain", drained)
 	for _, key := range c.load.sharedKeys {
-		failed := c.history.findOperation(key, func(o *operation) bool {
+		c.requireNoFailureUnlessStalled(key, func(o *operation) bool {
 			return o.Node != drained.name && o.CalledAt.After(startedAt) && o.Reply.IsRetryable()
-		})
-		c.requireUnlessStalled(failed == nil, fmt.Sprint("a drain causes no error on other nodes, but: ", failed), drained)
+		}, "a drain causes no error on other nodes", drained)
 	}
 }
 
@@ -223,19 +225,25 @@ func TestDelayedFirstWritesOutlastDrain(t *testing.T) {
 	})
 }
 
+// creationError is the failure of a first write.
+type creationError struct {
+	error
+	during interval
+}
+
 // startCreatingKeys keeps the first write of a new key in flight on each of nodes. stop returns the
-// first failure outside allowedOutcomes.
+// first failure outside allowedOutcomes, as a *creationError.
 func startCreatingKeys(ctx context.Context, nodes []*node, allowedOutcomes ...call.Outcome) (stop func() error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var writers errgroup.Group
 	for _, n := range nodes {
 		writers.Go(func() error {
 			for ctx.Err() == nil {
-				key := newKey("created")
+				key, calledAt := newKey("created"), time.Now()
 				if reply := n.attemptCall(call.Request{Action: call.Increment, Key: key}); slices.Contains(allowedOutcomes, reply.Outcome) {
 					continue
 				} else if reply.Outcome != call.Succeeded {
-					return fmt.Errorf("an increment of %s on %s returned %+v", key, n, reply)
+					return &creationError{fmt.Errorf("an increment of %s on %s returned %+v", key, n, reply), newIntervalSince(calledAt)}
 				} else if reply.Value != 1 {
 					n.cluster.t.Errorf("the first increment of %s returned %d", key, reply.Value)
 				}

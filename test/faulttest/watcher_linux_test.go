@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -49,6 +50,7 @@ func (n *node) pauseWatcher() *os.Process {
 // requireDeparture waits until observer has seen the removal that inject causes.
 func (c *cluster) requireDeparture(observer, target *node, expectedReason string, inject func()) {
 	incarnation := getIncarnation(c.waitUntilHealthy(), target)
+	injectedAt := time.Now()
 	inject()
 	reason := ""
 	c.waitUntil(target.name+" is removed", func() bool {
@@ -60,7 +62,7 @@ func (c *cluster) requireDeparture(observer, target *node, expectedReason string
 		}
 		return status.Self.IsReady && getIncarnation(status, target) != incarnation
 	})
-	c.requireUnlessStalled(reason == expectedReason, fmt.Sprintf("%s was removed as %q, expected %q", target, reason, expectedReason))
+	c.requireUnlessStalled(reason == expectedReason, newIntervalSince(injectedAt), fmt.Sprintf("%s was removed as %q, expected %q", target, reason, expectedReason))
 }
 
 func TestWatcherReportsCrashAfterItsOwnRestart(t *testing.T) {
@@ -79,6 +81,7 @@ func TestLateWatcherDoesNotExpelRestartedNode(t *testing.T) {
 		watcher := target.pauseWatcher()
 		c.requireDeparture(c.pickNode(target), target, "silent", target.kill)
 		c.repairAll()
+		c.network.resetSilence()
 		incarnation := getIncarnation(c.waitUntilHealthy(), target)
 		require.NoError(t, watcher.Signal(syscall.SIGCONT))
 		c.waitUntil("the watcher has ended", func() bool {
@@ -86,7 +89,8 @@ func TestLateWatcherDoesNotExpelRestartedNode(t *testing.T) {
 			return err != nil
 		})
 		c.waitForProgress()
-		c.requireUnlessStalled(getIncarnation(c.waitUntilHealthy(), target) == incarnation, target.name+" was expelled again")
+		after := c.waitUntilHealthy()
+		c.requireUnlessStalled(getIncarnation(after, target) == incarnation, getDepartureInterval(after.Departures, target), target.name+" was expelled again")
 	})
 }
 
