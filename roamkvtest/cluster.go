@@ -141,9 +141,15 @@ func (c *Cluster) Add() int {
 	return index
 }
 
-// Stop closes the nodes without a drain, which their peers see as a crash.
+// Stop closes the nodes without a drain, which their peers see as one crash.
 func (c *Cluster) Stop(indexes ...int) {
 	c.t.Helper()
+	// On a busy machine, the later nodes could otherwise help to replace the first while it closes.
+	for _, index := range indexes {
+		if len(indexes) > 1 && c.nodes[index] != nil {
+			c.Isolate(index)
+		}
+	}
 	for _, index := range indexes {
 		if running := c.nodes[index]; running != nil {
 			c.nodes[index] = nil

@@ -197,8 +197,13 @@ func TestEachSideOfSplitNamesTheOther(t *testing.T) {
 
 func TestNodeWithoutReplicasIsAbsentUntilRemoved(t *testing.T) {
 	c := startServedCluster(t, testcluster.Options{Nodes: 7})
-	members := c.waitForState(0, admin.StateHealthy).Status.Nodes
-	stopped := slices.IndexFunc(members, func(member admin.Member) bool { return member.Replicas == 0 })
+	lacksReplicas := func(member admin.Member) bool { return member.Replicas == 0 }
+	members := c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) {
+		require.Equal(t, admin.StateHealthy, overview.Status.State)
+		require.Len(t, overview.Status.Nodes, c.Len())
+		require.True(t, slices.ContainsFunc(overview.Status.Nodes, lacksReplicas))
+	}).Status.Nodes
+	stopped := slices.IndexFunc(members, lacksReplicas)
 	first, second := (stopped+1)%c.Len(), (stopped+2)%c.Len()
 	c.Stop(stopped)
 	recoveries := c.waitForState(first, admin.StateHealthy, stopped).Recoveries

@@ -3,6 +3,7 @@ package admin_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -27,10 +28,17 @@ func (c *servedCluster) beginDrainDelay(index int) {
 	require.Eventually(c.t, c.Internal(index).IsDraining, testcluster.Timeout, testcluster.PollInterval)
 }
 
-func (c *servedCluster) requireUnsafeToStop(observer, stopped int) {
-	safety, err := c.getClient(observer).CheckSafeToRestart(c.t.Context(), []string{c.Config(stopped).Name})
-	require.NoError(c.t, err)
-	require.False(c.t, safety.IsSafe)
+// requireUnsafeToStop fails at any approval. It asks again only after a refusal that lacks expectedReason.
+func (c *servedCluster) requireUnsafeToStop(observer, stopped int, expectedReason string) {
+	for deadline := time.Now().Add(testcluster.Timeout); ; time.Sleep(testcluster.PollInterval) {
+		safety, err := c.getClient(observer).CheckSafeToRestart(c.t.Context(), []string{c.Config(stopped).Name})
+		require.NoError(c.t, err)
+		require.False(c.t, safety.IsSafe)
+		if strings.Contains(safety.Reason, expectedReason) {
+			return
+		}
+		require.True(c.t, time.Now().Before(deadline), "the reason %q lacks %q", safety.Reason, expectedReason)
+	}
 }
 
 // requireDrainRefused limits the wait, because an accepted drain may never end.
@@ -61,7 +69,7 @@ func TestNodeInDrainDelayCountsAsLeaving(t *testing.T) {
 func TestStopIsUnsafeBesideNodeInDrainDelay(t *testing.T) {
 	c := startClusterWithDrainDelay(t, 3)
 	c.beginDrainDelay(2)
-	c.requireUnsafeToStop(0, 1)
+	c.requireUnsafeToStop(0, 1, "already leaving: node-2")
 }
 
 func TestConcurrentDrainsKeepThreeNodes(t *testing.T) {
@@ -108,7 +116,7 @@ func TestGuardsCountSilentMemberWithLongLease(t *testing.T) {
 func TestStopIsUnsafeBesideSilentMemberWithLongLease(t *testing.T) {
 	c, indexes := startClusterWithLongLease(t, 3, 30*time.Second)
 	c.Isolate(indexes[1])
-	c.requireUnsafeToStop(indexes[0], indexes[2])
+	c.requireUnsafeToStop(indexes[0], indexes[2], "not answering: "+c.Config(indexes[1]).Name)
 }
 
 func TestDrainRefusesLastRunningCopy(t *testing.T) {

@@ -2,9 +2,11 @@ package admin_test
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 	"testing"
+	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
@@ -48,21 +50,34 @@ func TestStatusIsDegradedUntilEveryZoneHasCopies(t *testing.T) {
 	waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateHealthy })
 }
 
+// lateAnswerPattern matches the refusals that a busy machine causes without a change of the map.
+var lateAnswerPattern = regexp.MustCompile(`has no lease|map is older|not answering`)
+
 func TestClusterOfTwoZonesCanRestartOnlyWithDrain(t *testing.T) {
 	t.Parallel()
-	_, client := startZonedCluster(t, "abab")
-	// Any answer is a refusal while the node's lease renewal is late.
-	require.EventuallyWithT(t, func(collected *assert.CollectT) {
-		var reasons []string
-		for index := range 4 {
-			names := []string{fmt.Sprint("node-", index)}
-			safety, err := client.CheckSafeToStop(t.Context(), names)
-			require.NoError(collected, err)
-			reasons = append(reasons, safety.Reason)
-			safety, err = client.CheckSafeToRestart(t.Context(), names)
-			require.NoError(collected, err)
-			require.True(collected, safety.IsSafe, safety.Reason)
+	cluster, client := startZonedCluster(t, "abab")
+	for deadline := time.Now().Add(testcluster.Timeout); ; time.Sleep(testcluster.PollInterval) {
+		cluster.WaitUntilSettled()
+		before := cluster.Internal(0).Map()
+		var stops, restarts []admin.Safety
+		for index := range cluster.Len() {
+			names := []string{cluster.Config(index).Name}
+			stop, err := client.CheckSafeToStop(t.Context(), names)
+			require.NoError(t, err)
+			restart, err := client.CheckSafeToRestart(t.Context(), names)
+			require.NoError(t, err)
+			stops, restarts = append(stops, stop), append(restarts, restart)
 		}
-		require.Contains(collected, fmt.Sprint(reasons), "copies in only one zone")
-	}, testcluster.Timeout, testcluster.PollInterval)
+		// Only evidence of a disturbance repeats the questions, so that a single wrong verdict fails.
+		isDisturbed := cluster.Internal(0).Map().Epoch != before.Epoch || lateAnswerPattern.MatchString(fmt.Sprint(stops, restarts)) ||
+			slices.ContainsFunc(before.Members, func(member clustermap.Member) bool { return member.Demotion != 0 })
+		if isDisturbed && time.Now().Before(deadline) {
+			continue
+		}
+		for _, restart := range restarts {
+			require.True(t, restart.IsSafe, restart.Reason)
+		}
+		require.Contains(t, fmt.Sprint(stops), "copies in only one zone")
+		return
+	}
 }
