@@ -8,4 +8,4 @@ State: fixed
 - **Fix:** the command is a request through the handle, so it waits for a resume or a confirmation as a read does. It ends the handle even if it times out, and then answers `UNKNOWN`.
 - **Rejected:** a read followed by the old call, for which a pipeline would wait at each key.
 - **Cost:** a round trip to the voters.
-- **Test:** `TestRaceDetachingRequestFollowsTakeover`, `TestDetachingRequestSucceedsOnlyForCurrentHandle`.
+- **Test:** `TestDetachDoesNotAcceptTokenThatWasReplacedDuringIsolation`, `TestRaceDetachingRequestFollowsTakeover`, `TestDetachingRequestSucceedsOnlyForCurrentHandle`.

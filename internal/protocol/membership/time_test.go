@@ -262,14 +262,14 @@ func TestRaceOldRenewalsReachUnsynchronizedLeader(t *testing.T) {
 }
 
 func TestTimeContinuesThroughLeaderChangesAndWithoutQuorum(t *testing.T) {
-	c := startSynchronizedCluster(t, 5)
+	c := startSynchronizedCluster(t, 7)
 	coordinators := append(c.listFollowers(), c.findLeader())
 	for _, node := range coordinators {
 		node.crash()
 	}
 	c.runWithTimeError(10*time.Second, 0, timeTolerance)
 	// T6 would follow these clocks, but the members' estimates come first.
-	setWallErrors(coordinators[:2], time.Hour)
+	setWallErrors(coordinators[:3], time.Hour)
 	c.startAll()
 	c.runWithTimeError(5*time.Second, 0, timeTolerance)
 }

@@ -3,6 +3,7 @@ package ownership
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,21 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 )
+
+func TestUnverifiedHandleCountsOnceTowardsMemoryLimit(t *testing.T) {
+	const limit = 20_000
+	c := newTestCluster(t, func(config *Config) { config.MaxMemoryBytes = limit })
+	held := c.acquire(nodeA)
+	c.execute(nodeA, record.Set(strings.Repeat("v", limit*8/10), 0))
+	c.tick(time.Millisecond)
+	returned := c.rejoin(nodeA)
+
+	require.True(t, c.nodes[returned].process.IsUnverified(testKey, held.Token()))
+	require.False(t, c.nodes[returned].IsAtMemoryLimit())
+	c.requireSuccess(c.call(returned, Request{Action: clientapi.Acquire, Key: "other"}))
+	c.requireSuccess(c.call(returned, makeFencedRequest(held, record.Read())))
+	c.requireSuccess(c.call(returned, Request{Action: clientapi.Acquire, Key: "third"}))
+}
 
 func TestUnverifiedHandlesCountTowardsMemoryLimit(t *testing.T) {
 	c, replaced := newClusterWithFullNode(t)

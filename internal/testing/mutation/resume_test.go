@@ -139,6 +139,10 @@ var resumeMutations = []mutation{
 		skipStatement("protocol/ownership/resume_sweep.go", "s.expedite(next.handle)"),
 	},
 	{
+		"H17 the memory limit counts unverified handles twice", "ownership.TestUnverifiedHandleCountsOnceTowardsMemoryLimit",
+		replaceText("protocol/ownership/resume.go", "recordBytes: e.estimateSize()", "recordBytes: 2 * e.estimateSize()"),
+	},
+	{
 		"H17 the memory limit omits unverified handles", "ownership.TestUnverifiedHandlesCountTowardsMemoryLimit",
 		replaceText("protocol/ownership/memory.go", " + l.unverified.recordBytes", ""),
 	},

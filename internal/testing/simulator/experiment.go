@@ -52,6 +52,7 @@ var experimentPlans = slices.Concat(
 	planExperiments(useThreeZones, zoneExperiments),
 	planExperiments(enableLogs, logExperiments),
 	planExperiments(separateHoldersFromVoters, holderExperiments),
+	planExperiments(func(*settings, *rand.Rand) {}, limitExperiments),
 )
 
 func planExperiments(adjustSettings func(*settings, *rand.Rand), groups ...[]experimentKind) (plans []experimentPlan) {

@@ -127,6 +127,9 @@ func (e *experiment) suspendAllNodes() {
 // restartWithWrongClocks expects that one wrong coordinator moves cluster time by nothing,
 // and that a majority sets it neither back nor forward (T6).
 func (e *experiment) restartWithWrongClocks() {
+	// The start is this far above the committed time, and the leader waits until that has passed.
+	const startMargin = 1250 * time.Millisecond
+	timeout := 6*e.lease + startMargin
 	e.expellable, e.demotable = e.nodes, e.nodes
 	for _, n := range e.nodes {
 		e.stopNode(n, true)
@@ -135,7 +138,7 @@ func (e *experiment) restartWithWrongClocks() {
 	if e.drawChance(0.25) {
 		e.setSkews(-time.Hour, nodes...)
 		e.startNodes()
-		e.expectThroughout(6*e.lease+2*time.Second, "T6: a start above every time that was used", func() bool {
+		e.expectThroughout(timeout, "T6: a start above every time that was used", func() bool {
 			return !slices.ContainsFunc(e.listProcesses(), func(p *process) bool {
 				now := p.core.Now()
 				return now.IsSynchronized() && now.Cluster < usedTime
@@ -148,7 +151,7 @@ func (e *experiment) restartWithWrongClocks() {
 	if nodes[0].clock.wallSkew > 0 && e.drawChance(0.5) {
 		e.setSkews(time.Hour, nodes[1])
 		e.startNodes()
-		e.expectTimeError(6*e.lease+2*time.Second, "T6: no step to most clocks while one refutes it", 0, e.lease+time.Second/10)
+		e.expectTimeError(timeout, "T6: no step to most clocks while one refutes it", 0, e.lease+time.Second/10)
 		return
 	}
 	if e.drawChance(0.5) {
@@ -156,5 +159,5 @@ func (e *experiment) restartWithWrongClocks() {
 		e.schedule(6*e.lease, e.network.addCut(&cut{sources: nodes[1:], targets: nodes, kind: new(membership.JoinRequest).Kind()}))
 	}
 	e.startNodes()
-	e.expectTimeError(6*e.lease+2*time.Second, "T6: a start at the correct clocks", 0, 0)
+	e.expectTimeError(timeout, "T6: a start at the correct clocks", 0, 0)
 }

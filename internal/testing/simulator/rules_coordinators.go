@@ -17,14 +17,19 @@ type coordinatorRules struct {
 	leaderTerm   uint64
 	leaderStarts *membership.StartVector
 	reports      []*membership.CoordinatorMessage
-	// declaredNames has the coordinators whose disks an operator has declared lost (M19).
+	// declaredNames has the coordinators whose disks an operator has declared lost during the
+	// recovery under the present start number (M19).
 	declaredNames []string
 }
 
 func (r *coordinatorRules) checkStep(s *step) {
 	received, isFromCoordinator := s.getReceived().(*membership.CoordinatorMessage)
 	if isFromCoordinator && received.GetDeclaredName() != "" {
-		r.declaredNames, isFromCoordinator = append(r.declaredNames, received.GetDeclaredName()), false
+		isFromCoordinator = false
+		// A query has no recipient ID, and only its echo confirms a declaration.
+		if received.To != 0 {
+			r.declaredNames = append(r.declaredNames, received.GetDeclaredName())
+		}
 	}
 	for _, message := range listSent[*membership.CoordinatorMessage](s) {
 		if message.GetDeclaredName() != "" {
@@ -40,6 +45,7 @@ func (r *coordinatorRules) checkStep(s *step) {
 		}
 		if r.lastSent == nil || message.GetSenderStart() != r.lastSent.GetSenderStart() {
 			r.checkStart(message.GetSenderStart())
+			r.declaredNames = nil
 		}
 		r.lastSent = message
 	}
