@@ -25,11 +25,6 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## Checks that are weaker than they could be
 
-- The membership harness and the simulator's quiet settings keep three coordinators, although real clusters have five. K310 went unnoticed for that reason.
-- The simulator's check of O11 is waived while a node has an unverified handle of unknown size, and missed a twofold overcount.
-- Its check of M6 exempts a name for the rest of a process once that was declared lost. `restartWithWrongClocks` allows 2 s more than before.
-- `TestLogsOutlastCrashOfAllNodesWithOldEmptyAndMissingDisks` declares a disk lost whenever a log is blocked, so it would accept a needless block.
-- `TestCrashIsNotTakenForInvalidConfiguration` accepts `SIGSEGV` as well as `SIGABRT`, because in 2 of 288 runs the process died of it partway through the dump of its goroutines.
-- A node drops a spare's background copies after a step of its clock (M20), and `TestOverviewHasTheLoadOfOtherNodes` now waits to avoid that.
-- The tests of zones in `admin` retry a verdict until it passes, so they would hide an occasional wrong one.
-- Not yet restored: `requireUnlessStalled`.
+- The simulator's check of O11 is waived while a node has an unverified handle of unknown size. Only two tests of `ownership` check how such handles count.
+- Its check of R12 covers only the first three coordinators. In clusters of eight, the fourth or fifth sometimes becomes a voter although other nodes suffice, because its selection ignores a placement that is in progress. That costs only speed.
+- With a quarter of a core under the race detector, `TestRestoreExceedingTheMemoryLimit` times out. It once found 93 records still owned on an overloaded machine, probably those of writes that had timed out.
