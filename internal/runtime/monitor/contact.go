@@ -77,7 +77,7 @@ func (l *Liveness) runContactRound() {
 	for _, member := range sample {
 		request.Addresses = append(request.Addresses, member.Address)
 	}
-	replies, answerCount := query.Send[livenessReply](ctx, l.source.Queries, request), 0
+	replies, answerCount := l.queryLiveness(ctx, request), 0
 	for _, member := range sample {
 		if replies[member.Address].isFrom(member) {
 			answerCount++
@@ -106,6 +106,10 @@ func (l *Liveness) HasContact() bool {
 		return true
 	}
 	round, current := l.lastRound.Load(), l.source.Core.Map()
+	// A round that waits for late replies would end too late.
+	if l.getTimeWithoutLease() > baseLivenessInterval && l.hasRecentReplies(current) {
+		return true
+	}
 	if round == nil || round.leaseLostAt.IsZero() || !current.IsMember(round.self) {
 		return l.sampler.hasContact.Load()
 	}

@@ -37,6 +37,7 @@ type Liveness struct {
 	lastRound atomic.Pointer[livenessRound]
 	view      atomic.Pointer[ClusterView]
 	sampler   contactSampler
+	replies   replyLog
 }
 
 // livenessRound is immutable.
@@ -107,6 +108,8 @@ func (l *Liveness) runLivenessLoop() {
 		round := l.runLivenessRound(l.lastRound.Load())
 		if l.lastRound.Store(round); round != nil {
 			l.signal.Raise()
+		} else {
+			l.replies.discardReplies()
 		}
 	}
 }
@@ -157,7 +160,7 @@ func (l *Liveness) findSilentMembers(round *livenessRound, members []clustermap.
 	for _, member := range members {
 		incarnations[member.Address], request.Addresses = member.Incarnation, append(request.Addresses, member.Address)
 	}
-	replies := query.Send[livenessReply](ctx, l.source.Queries, request)
+	replies := l.queryLiveness(ctx, request)
 	for _, member := range members {
 		if reply := replies[member.Address]; !reply.isFrom(member) {
 			silent = append(silent, member.Incarnation)

@@ -56,6 +56,7 @@ func Start(source *Source, goroutines *sync.WaitGroup) *Monitor {
 	readiness := &Readiness{source: source, liveness: liveness, capacity: capacityDetector{source: source}}
 	reporter := &Reporter{source: source, readiness: readiness, startedAt: time.Now()}
 	source.Queries.HandleTopic(livenessTopic, liveness.answerLiveness)
+	source.Queries.ObserveReplies(livenessTopic, liveness.recordReply)
 	source.Queries.HandleTopic(capacityTopic, readiness.answerCapacity)
 	source.Queries.HandleTopic(blockedHomesTopic, func(string) any { return readiness.blockedHomes.ownCount.Load() })
 	source.Queries.HandleTopic(raftIDTopic, func(string) any { return reporter.getRaftID() })

@@ -1,5 +1,7 @@
 package node
 
+import "time"
+
 // StartOnFileSystem lets tests inject faults into the data directory.
 var StartOnFileSystem = startOnFileSystem
 
@@ -13,4 +15,12 @@ func (n *Node) SetDataLoopbackBusy(isBusy bool) (hasChanged bool) {
 	defer n.dataLoopback.mutex.Unlock()
 	hasChanged, n.dataLoopback.delivering = n.dataLoopback.delivering != isBusy, isBusy
 	return hasChanged
+}
+
+// DelayLivenessReplies makes the node confirm every liveness query, after delay.
+func (n *Node) DelayLivenessReplies(delay time.Duration) {
+	n.queries.HandleTopic("liveness", func(string) any {
+		time.Sleep(delay)
+		return map[string]any{"Incarnation": n.Self()}
+	})
 }

@@ -60,6 +60,7 @@ type Exchange struct {
 	Goroutines *sync.WaitGroup
 
 	handlers     sync.Map // from Topic to func(string) any
+	observers    sync.Map // from Topic to func(address, body string)
 	replies      sync.Map // from the ID of a pending query to *atomic.Pointer[string]
 	runningCount atomic.Int32
 }
@@ -67,6 +68,11 @@ type Exchange struct {
 // HandleTopic makes handler answer the queries of topic, each on its own goroutine.
 func (e *Exchange) HandleTopic(topic Topic, handler func(argument string) any) {
 	e.handlers.Store(topic, handler)
+}
+
+// ObserveReplies passes each reply of topic to observer, however late it is. observer must not block.
+func (e *Exchange) ObserveReplies(topic Topic, observer func(address, body string)) {
+	e.observers.Store(topic, observer)
 }
 
 // Request is a question to several other nodes.
@@ -148,6 +154,9 @@ func (e *Exchange) ReceiveFrame(fromAddress string, frame []byte) error {
 	switch {
 	case err != nil:
 	case message.IsReply:
+		if observer, found := e.observers.Load(message.Topic); found {
+			observer.(func(address, body string))(fromAddress, message.Body)
+		}
 		if slot, isPending := e.replies.Load(message.ID); isPending {
 			slot.(*atomic.Pointer[string]).Store(&message.Body)
 		}
