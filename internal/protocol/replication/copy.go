@@ -44,7 +44,9 @@ type copyTask struct {
 // copyPage is the progress of a copyTask through one range of hashes.
 type copyPage struct {
 	bucketCount int
-	replies     []sourceReply
+	// hadHealthySources is set if only healthy voters were asked.
+	hadHealthySources bool
+	replies           []sourceReply
 	// compared is set once enough replies have determined the fields below.
 	compared bool
 	lastHash uint32
@@ -105,6 +107,10 @@ func (v *Voter) stepCopy(task *copyTask) {
 	switch page := &task.page; {
 	case !page.compared:
 		v.beginComparison(task)
+	case len(page.fetches) > 0 && page.hadHealthySources && !v.clusterMap.IsHealthyVoter(page.fetches[0].source):
+		// A source with slow reads sends a few copies in time for each fetch, and so never times out.
+		task.page = copyPage{}
+		v.beginComparison(task)
 	case len(page.fetches) > 0:
 		v.sendFetch(task)
 	case page.lastHash < math.MaxUint32:
@@ -137,8 +143,9 @@ func (v *Voter) beginComparison(task *copyTask) {
 	}
 	// A demoted source may list its copies promptly, and then fail to deliver them (D1).
 	sources := slices.DeleteFunc(slices.Clone(task.peers), func(peer clustermap.Incarnation) bool { return !v.clusterMap.IsHealthyVoter(peer) })
+	task.page.hadHealthySources = true
 	if len(sources) < task.requiredReplies || task.timeout >= v.config.MaxCopyTimeout {
-		sources = task.peers
+		sources, task.page.hadHealthySources = task.peers, false
 	}
 	for _, peer := range sources {
 		if v.clusterMap.IsMember(peer) {
