@@ -2,8 +2,22 @@
 
 State: open
 
+The stall no longer lasts as long as the fault, but it still takes a copy through the slow link.
+
 - **Found by:** models that reviewed the project, in its journal or manual.
-- **Symptom:** a voter crashes in the 1.6 s before a slow fellow voter is demoted, and its devices resume after 7 to 20 s. One slow member also delays all records of a crashed home.
+- **Symptom:** a voter crashes in the 1.6 s before a slow fellow voter is demoted, and its devices resume after 7 to 20 s. One slow member also delays all records of a crashed home, by 0.4 s at 1 Mbit/s.
 - **Cause:** the slow survivor may have the only live copy of a write, so loads and the new voter's copy need it. A new home needs every member's report (O8).
 - **Tried:** [six changes](slow-voter.md#what-failed) did not help.
 - **Test:** `TestCrashBesideSlowVoterStallsNoRecordForLong`, an expected failure.
+
+## The stall without an end
+
+With the crash at 3.05 s in `workloads/slow-voter-6.json`, devices resumed only when the fault ended, after 26 and 38 s. The slow voter was expelled, so its partitions had lost two voters (R8).
+
+| Cause | Fix | Test |
+|---|---|---|
+| It succeeded the crashed coordinator just before its demotion, and Raft's log filled its link | A saturated member becomes a coordinator only if its zone has none, or fewer than three remain | `TestSaturatedMemberDoesNotBecomeFifthCoordinator` |
+| Old grants kept arriving, so its watcher sent no frequent heartbeats | [K34](bug-k34-working-nodes-expelled.md#a-late-member) | `TestLateMemberWhoseGrantsAreQueuedStays` |
+| With the crash at 2.3 s, it was expelled before its demotion | The same | `TestSlowMemberStaysUntilItsDemotion` |
+
+Devices on healthy nodes now resume after 7 to 15 s. Those that move to the slow node itself wait for its link.

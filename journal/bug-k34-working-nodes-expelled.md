@@ -2,7 +2,7 @@
 
 State: open
 
-Both cases that could be reproduced are fixed. Expulsions in a new cluster and in a CPU overload were seen in earlier runs, were never traced, and do not repeat.
+Every case that could be reproduced is fixed. Earlier runs also expelled nodes in a new cluster and in a CPU overload. Those were never traced and do not repeat, so the gaps below may or may not explain them.
 
 - **Found by:** the simulator, which a model ran.
 
@@ -12,7 +12,7 @@ Both cases that could be reproduced are fixed. Expulsions in a new cluster and i
 - **Cause:** members that had tested all their links seemed worse off than the others (M8), and only those that had already resigned were counted. After a repair, the member whose back-off ended last seemed to be the only one with broken links.
 - **Fix:** a resignation makes every member test all of its links, and waits for that. The count includes each member that lacks most links. A direct test from an unreachable peer is answered with another.
 - **Cost:** while a member resigns, each pair of members exchanges a ping every 0.75 s. The request for those tests needs format 5.
-- **Tests:** `TestFailureOfAllDataLinksExpelsNobody`, `TestResignationWaitsForTestsOfAllLinks`. The experiment "loss of all data links" again allows no expulsion, and now also none after the repair.
+- **Tests:** `TestFailureOfAllDataLinksExpelsNobody`, `TestResignationWaitsForTestsOfAllLinks`, `TestBothEndsNoticeRepairTogether`. The experiment "loss of all data links" again allows no expulsion, and now also none after the repair.
 
 ## A member loses its links to all coordinators
 
@@ -21,6 +21,14 @@ Both cases that could be reproduced are fixed. Expulsions in a new cluster and i
 - **Fix:** the member renews through a relay as soon as that has completed one round trip, and the grant returns through it. One tested relay is no coordinator. A renewal at the switch alone would not bring the grant back.
 - **Limit:** at a round trip of 60 ms, twice the stated maximum, 9 of 54 scripts still expelled the member.
 - **Test:** `TestMemberWithoutLinksToCoordinatorsStays`.
+
+## A late member
+
+- **Symptom:** in runs of `workloads/slow-voter-6.json` with an early crash, the slow node was expelled as silent, before its demotion or seconds after it. A script shows the second in an overload too.
+- **Cause:** its watcher sent frequent heartbeats only while no grant arrived, but old grants kept arriving while the renewals waited (M14). And before a demotion or an overload, no heartbeat counted.
+- **Fix:** a grant is also overdue if it answers an old renewal. A heartbeat says whether the node receives frames from another zone, and then excuses it for 1.5 s, in which a queue shows. A zone that is cut off receives none.
+- **Cost:** a node whose watcher reaches the leader while its own connections do not is expelled up to 1.5 s later. That excuse needs format 5.
+- **Tests:** `TestLateMemberWhoseGrantsAreQueuedStays`, `TestSlowMemberStaysUntilItsDemotion`.
 
 ## A new cluster, and a CPU overload
 

@@ -142,6 +142,5 @@ The simulator found most of these, with random pairs of lasting faults.
 
 ## Limits
 
-- A link that loses packets but still delivers through TCP answers late, and so counts as a queue. It gets no relay.
 - A node that is expelled before it has tested its links, or that restarts, may join once more before it resigns.
 - A node that is slow only under its roles gets them back every 256 s, until its next demotion. Without that limit, a repaired node stayed demoted for 34 minutes after its fourth demotion.

@@ -71,6 +71,7 @@ func (c *Core) TickMembership() {
 		control.layer.SetDiskFailed(*isFailed)
 	}
 	control.layer.SetHealth(c.monitor.GetReport())
+	control.layer.SetReceiving(c.monitor.IsReceiving())
 	if request := control.mapRequest.Swap(nil); request != nil {
 		control.layer.FetchMap(request.address, request.epoch)
 	}

@@ -3,6 +3,8 @@ package health
 import (
 	"fmt"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 // Config holds the timeouts of a Monitor and a Detector. Start from DefaultConfig.
@@ -27,6 +29,9 @@ type Config struct {
 	// they have not for SaturationHold (B10). It may be prompt only because it sheds, so
 	// the hold should outlast a usual burst.
 	SaturationDelay, SaturationHold time.Duration
+	// IsLosingPackets reports whether the direct link to address needs many retransmissions (M15).
+	// It may be nil, and must not block.
+	IsLosingPackets func(address string, lane wire.Lane) bool
 }
 
 // DefaultConfig returns the production settings.
@@ -87,6 +92,8 @@ const (
 	// recoveryReplyCount consecutive direct replies outlast the good phase of a link that
 	// flaps every second.
 	recoveryReplyCount = 5
+	// maxLossRounds of a search test the direct link, some relays, and the first of those again.
+	maxLossRounds = 3
 )
 
 // Round trips (D2, D4).

@@ -16,6 +16,7 @@ import (
 //	Evidence                                    Counts
 //	a starvation notice from its watcher        always
 //	a heartbeat from its watcher                in an overload, or if it is demoted as slow
+//	a heartbeat that says it receives frames    for PeerTimeout
 //	it has no watcher                           in an overload, for ten leases
 //	over a tenth of the members are silent      for a lease, and until another of them returns
 //
@@ -145,9 +146,16 @@ func (d *Detector) RecordStarvation(incarnation clustermap.Incarnation, now time
 
 // RecordHeartbeat notes that a member's membership layer runs. Unless queues can explain
 // its silence, its connections have failed, which is no excuse (M14). A resignation says that they have.
-func (d *Detector) RecordHeartbeat(incarnation clustermap.Incarnation, now time.Duration) {
-	if state := d.byIncarnation[incarnation]; state != nil && !state.report.IsInMinority && (d.expectsDelays(now) || state.isSlow) {
+//
+// A queue takes PeerTimeout to show as an overload or a demotion. Until then it explains only the
+// silence of a member that isReceiving frames.
+func (d *Detector) RecordHeartbeat(incarnation clustermap.Incarnation, isReceiving bool, now time.Duration) {
+	switch state := d.byIncarnation[incarnation]; {
+	case state == nil || state.report.IsInMinority:
+	case d.expectsDelays(now) || state.isSlow, isReceiving && state.demotion.Has(clustermap.Slow):
 		d.excuseSilence(state, now)
+	case isReceiving:
+		d.excuseSilence(state, min(now, state.confirmedAt+d.config.PeerTimeout))
 	}
 }
 

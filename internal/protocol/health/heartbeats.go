@@ -19,16 +19,32 @@ const (
 
 // reception records when a frame last arrived from any other member.
 type reception struct {
-	hasNewFrame atomic.Bool
-	// Only SelectHeartbeatRate uses receivedAt.
-	receivedAt time.Duration
+	hasNewFrame, hasCrossZoneFrame atomic.Bool
+	// Only the control loop uses these times.
+	receivedAt, crossZoneReceivedAt time.Duration
 }
 
 // RecordSender notes a frame of any kind from address.
 func (m *Monitor) RecordSender(address string) {
-	if flag := &m.reception.hasNewFrame; !flag.Load() && address != m.self.address && m.FindPeer(address) != nil {
-		flag.Store(true)
+	if m.reception.hasNewFrame.Load() && m.reception.hasCrossZoneFrame.Load() || address == m.self.address {
+		return
 	}
+	if peer := m.FindPeer(address); peer != nil {
+		setFlag(&m.reception.hasNewFrame)
+		if sender, self := peer.member.Load(), m.self.member.Load(); sender != nil && self != nil && sender.Zone != self.Zone {
+			setFlag(&m.reception.hasCrossZoneFrame)
+		}
+	}
+}
+
+// IsReceiving reports whether a frame from another zone has just arrived, and most links are not known to be broken.
+// A missing grant is then in a queue (M14). Call it before each TickControl.
+func (m *Monitor) IsReceiving() bool {
+	now := m.readClock()
+	if m.reception.hasCrossZoneFrame.Swap(false) {
+		m.reception.crossZoneReceivedAt = now
+	}
+	return now-m.reception.crossZoneReceivedAt < m.testTimeout.load() && !m.GetReport().IsInMinority
 }
 
 // SelectHeartbeatRate must follow each TickControl. Frames keep arriving behind a queue of any

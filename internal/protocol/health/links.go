@@ -35,6 +35,7 @@ func (m *Monitor) checkLinks(now time.Duration) {
 		}
 		if current.self != 0 {
 			m.checkSilence(peer, current.sizeFactor, now)
+			m.checkPacketLoss(peer, now)
 		} else if survey.isInMinority && (wasExpelled || now-peer.dataPath.repliedAt.load() > m.config.PeerTimeout) {
 			m.testLinkOutsideCluster(peer, wasExpelled, now)
 		}
@@ -79,6 +80,14 @@ func (m *Monitor) checkSilence(peer *Peer, sizeFactor int32, now time.Duration) 
 		m.dataRouter.beginSearch(peer, causeSilence, now)
 	case silence >= sizeFactor:
 		peer.dataPath.silence.CompareAndSwap(silence, silence+1)
+	}
+}
+
+// checkPacketLoss begins a search that the peer's frames do not end, since only one direction may lose packets.
+func (m *Monitor) checkPacketLoss(peer *Peer, now time.Duration) {
+	if peer.hasLateReply.Swap(false) && !m.expectsQueue(peer) && peer.dataPath.relay.Load() == nil && m.dataRouter.isLosingPackets(peer) {
+		peer.dataPath.queueingUntil = 0
+		m.dataRouter.beginSearch(peer, causePacketLoss, now)
 	}
 }
 

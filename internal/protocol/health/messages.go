@@ -13,9 +13,9 @@ const (
 	KindEnvelope
 )
 
-// surveyFormatVersion is the first format in which the leader can ask for tests of all links (M8),
-// and in which members report the delay of their reads (D2).
-const surveyFormatVersion = 5
+// SurveyFormatVersion is the first format in which the leader can ask for tests of all links (M8), members
+// report the delay of their reads (D2), and heartbeats say whether their node receives frames (M14).
+const SurveyFormatVersion = 5
 
 // NewMessage returns an empty message of the given kind, or nil if the kind does not
 // belong to this package.
@@ -125,7 +125,7 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.Bool(c, &r.IsDiskFailed)
 	wire.Bool(c, &r.IsInMinority)
 	wire.Int(c, &r.FailingLinkCount)
-	if c.Version() >= surveyFormatVersion {
+	if c.Version() >= SurveyFormatVersion {
 		wire.Bool(c, &r.HasUntestedLinks)
 		wire.Int(c, &r.ReadDelay)
 	}
@@ -165,7 +165,7 @@ func (a *Assessment) Code(c *wire.Codec) {
 	if c.Version() >= FormatVersion {
 		wire.Bool(c, &a.IsSuspected)
 	}
-	if c.Version() >= surveyFormatVersion {
+	if c.Version() >= SurveyFormatVersion {
 		wire.Bool(c, &a.NeedsLinkTests)
 	}
 }

@@ -36,6 +36,8 @@ type Peer struct {
 	roundTrips roundTrips
 	// wasHeard and wasContacted refer to the present incarnations of both nodes.
 	wasHeard, wasContacted atomic.Bool
+	// hasLateReply is set by a late reply to a marker, until the next check of the links.
+	hasLateReply atomic.Bool
 	// hasDirectLinkWorked refers only to the peer's, so a node that rejoins awaits no first handshakes.
 	hasDirectLinkWorked atomic.Bool
 }
@@ -153,6 +155,9 @@ func (p *Peer) recordPing(ping *Ping) {
 		p.controlPath.repliedAt.store(now)
 	} else if ping.SentAt != 0 {
 		p.monitor.histogram.addDuration(now - ping.SentAt)
+		if now-ping.SentAt > p.monitor.testTimeout.load() {
+			setFlag(&p.hasLateReply)
+		}
 	}
 	if ping.SentAt > p.consumedAt.load() {
 		p.consumedAt.store(ping.SentAt)

@@ -59,6 +59,8 @@ const (
 	causeOtherLinks
 	// causeProposal is not passed back to the peer, or two nodes would test each other for ever.
 	causeProposal
+	// causePacketLoss outlasts the direct replies of maxLossRounds.
+	causePacketLoss
 )
 
 // search is the zero value unless the current path is in doubt.
@@ -87,7 +89,7 @@ func (p *path) isSearching() bool {
 
 // isFailing reports whether the direct link is relayed, or has failed a test.
 func (p *path) isFailing() bool {
-	return p.relay.Load() != nil || p.isSearching() && p.search.roundCount > 1
+	return p.relay.Load() != nil || p.isSearching() && p.search.roundCount > 1 && p.search.causes != causePacketLoss
 }
 
 type relayPreference func(relay, target *clustermap.Member) bool
@@ -177,11 +179,15 @@ func (r *router) beginRound(peer *Peer, now time.Duration) {
 	s := &current.search
 	s.roundCount++
 	factor := min(s.roundCount, maxBackoffFactor)
-	if now < current.queueingUntil || m.isOverloaded.Load() || peer.isDemotedAsSlow() || m.self.isDemotedAsSlow() {
+	if now < current.queueingUntil || m.expectsQueue(peer) {
 		factor = maxBackoffFactor
 	}
 	s.waited, s.timeout = s.waited+s.timeout, time.Duration(factor)*m.testTimeout.load()
 	s.nextRoundAt = now + s.timeout
+}
+
+func (m *Monitor) expectsQueue(peer *Peer) bool {
+	return m.isOverloaded.Load() || peer.isDemotedAsSlow() || m.self.isDemotedAsSlow()
 }
 
 // runRound tests the current path and, from the second round on, a few relays.
@@ -278,6 +284,7 @@ func (r *router) handleRelayedReply(peer, relay *Peer, testedAt, now time.Durati
 	case relay == currentRelay && testedAt >= s.startedAt, currentRelay != nil && !currentRelay.isReliable() && relay.isReliable():
 		r.setRelay(peer, relay, now)
 	case !current.isSearching() || testedAt < s.startedAt:
+	case s.causes == causePacketLoss && (now-testedAt > r.monitor.testTimeout.load() || r.isLosingPackets(relay)): // It is no better.
 	case s.candidate == nil:
 		// The delay lets a peer that has just resumed answer on all of its connections.
 		s.candidate, s.candidateAt, s.candidateRound = relay, now, s.roundCount+1
@@ -288,7 +295,7 @@ func (r *router) handleRelayedReply(peer, relay *Peer, testedAt, now time.Durati
 }
 
 // handleDirectReply takes the reply to a test of testedAt. A late one shows that the link
-// has a queue, and is not broken.
+// has a queue, and is not broken, unless retransmissions explain it.
 func (r *router) handleDirectReply(peer *Peer, testedAt, now time.Duration) {
 	current, timeout := peer.getPath(r.lane), r.monitor.testTimeout.load()
 	if testedAt <= current.answeredTestAt {
@@ -297,12 +304,35 @@ func (r *router) handleDirectReply(peer *Peer, testedAt, now time.Duration) {
 	current.answeredTestAt, current.nextTestAt = testedAt, testedAt+2*timeout
 	current.replyCount++
 	isLate := now-testedAt > timeout
+	if r.avoidsPacketLoss(peer, isLate) {
+		// The link still delivers, so it is no reason to resign (M8).
+		current.replyCount, current.queueingUntil, current.relayedDuration = 0, 0, 0
+		s := &current.search
+		if s.waited = 0; current.relay.Load() == nil && (s.causes&causePacketLoss == 0 || s.roundCount > maxLossRounds) {
+			r.setRelay(peer, nil, now)
+		}
+		return
+	}
 	if isLate {
 		current.queueingUntil = now + r.monitor.config.ConnectionTimeout
 	}
 	if isLate || current.relay.Load() == nil || current.replyCount >= recoveryReplyCount {
 		r.setRelay(peer, nil, now)
 	}
+}
+
+// avoidsPacketLoss reports whether a relay is better than the direct link, although that has just answered.
+func (r *router) avoidsPacketLoss(peer *Peer, isLate bool) bool {
+	current := peer.getPath(r.lane)
+	if relay := current.relay.Load(); relay != nil {
+		return r.isLosingPackets(peer) && !r.isLosingPackets(relay)
+	}
+	return (isLate || current.search.causes&causePacketLoss != 0) && r.isLosingPackets(peer)
+}
+
+func (r *router) isLosingPackets(peer *Peer) bool {
+	isLosingPackets := r.monitor.config.IsLosingPackets
+	return isLosingPackets != nil && isLosingPackets(peer.address, r.lane)
 }
 
 // setRelay ends the search. A nil relay selects the direct link.

@@ -51,11 +51,12 @@ type exitPlanInputs struct {
 	notice        exitNotice
 	registryIndex uint64
 	formatVersion uint32
+	isReceiving   bool
 }
 
 // TakeExitPlan returns the plan of this member if it has changed since the last call.
 func (l *Layer) TakeExitPlan() (plan ExitPlan, hasChanged bool) {
-	inputs := exitPlanInputs{l.buildExitNotice(), l.discovery.registry.Index, l.maps.current.GetFormatVersion()}
+	inputs := exitPlanInputs{l.buildExitNotice(), l.discovery.registry.Index, l.maps.current.GetFormatVersion(), l.member.isReceiving && l.IsGrantOverdue()}
 	if l.isLeader() {
 		inputs.notice.LeaderTerm = l.coordinator.log.Term
 	}
@@ -66,7 +67,8 @@ func (l *Layer) TakeExitPlan() (plan ExitPlan, hasChanged bool) {
 	plan = ExitPlan{Incarnation: l.maps.self, MemberCount: len(l.maps.current.Members)}
 	plan.StarvationNotice = wire.AppendFrame(nil, wire.Header{Version: inputs.formatVersion}, &watcherNotice{Incarnation: l.maps.self})
 	if inputs.formatVersion >= health.FormatVersion {
-		plan.Heartbeat = wire.AppendFrame(nil, wire.Header{Version: inputs.formatVersion}, &watcherNotice{Incarnation: l.maps.self, IsHeartbeat: true})
+		heartbeat := &watcherNotice{Incarnation: l.maps.self, IsHeartbeat: true, IsReceiving: inputs.isReceiving}
+		plan.Heartbeat = wire.AppendFrame(nil, wire.Header{Version: inputs.formatVersion}, heartbeat)
 	}
 	plan.Notice = wire.AppendFrame(nil, wire.Header{Version: inputs.formatVersion}, new(inputs.notice))
 	for _, entry := range l.discovery.registry.Coordinators {

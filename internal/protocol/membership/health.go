@@ -15,15 +15,20 @@ import (
 // minority, the node does not join (M8).
 func (l *Layer) SetHealth(report health.Report) { l.member.health = report }
 
+// SetReceiving says whether frames keep arriving. While a grant is overdue, heartbeats carry that (M14).
+func (l *Layer) SetReceiving(isReceiving bool) { l.member.isReceiving = isReceiving }
+
 // GetAssessment returns what the leader said in the latest grant, and the lease duration that paces renewals.
 func (l *Layer) GetAssessment() (health.Assessment, time.Duration) {
 	return l.member.assessment, l.member.leaseDuration
 }
 
-// IsGrantOverdue reports whether this member has missed a grant.
+// IsGrantOverdue reports whether this member has missed a grant, or gets only those of old renewals.
+// On a slow link those keep arriving while the newer renewals wait in a queue.
 func (l *Layer) IsGrantOverdue() bool {
-	m := &l.member
-	return m.incarnation != 0 && l.now.Monotonic-m.grantedAt > 2*m.leaseDuration/renewalsPerLease
+	m, now := &l.member, l.now.Monotonic
+	interval := m.leaseDuration / renewalsPerLease
+	return m.incarnation != 0 && (now-m.grantedAt > 2*interval || now-m.answeredAt > 3*interval)
 }
 
 // UpdateLeaderRelay asks findRelay for a member through which the leader's address answers, and renews

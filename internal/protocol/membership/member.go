@@ -53,6 +53,8 @@ type member struct {
 	// health outlasts the incarnation.
 	health     health.Report
 	assessment health.Assessment
+	// isReceiving is the argument of the latest SetReceiving.
+	isReceiving bool
 	// reports is sorted by partition.
 	reports []syncReport
 	// reportedAt is when the last renewal with reports was sent, and answeredAt the last that has a reply.

@@ -307,7 +307,9 @@ func (d *leader) listCandidates(zoneCounts map[string]int, acceptsDemoted bool) 
 		}
 		isDraining := member.Draining || d.leases.members[member.Incarnation].draining
 		fillsZone := zoneCounts[member.Zone] == 0 && slices.Contains(demotedZones, member.Zone) && !member.Demotion.Has(clustermap.FailedDisk)
-		isEligible := !member.Demotion.DelaysQuorums() || fillsZone || acceptsDemoted && !member.Demotion.Has(clustermap.FailedDisk)
+		// A saturated member may be about to be demoted as slow, and Raft's log would fill its link (R17).
+		isLate := member.Demotion.DelaysQuorums() || member.Demotion.Has(clustermap.Saturated) && zoneCounts[member.Zone] > 0
+		isEligible := !isLate || fillsZone || acceptsDemoted && !member.Demotion.Has(clustermap.FailedDisk)
 		if !isDraining && isEligible && d.isRenewing(member.Incarnation) && d.coordinator.state.Coordinators.Current.findByName(member.Name) == nil {
 			if len(best) > 0 && zoneCounts[member.Zone] < zoneCounts[best[0].Zone] {
 				best = nil

@@ -10,28 +10,11 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
-// Of its renewals, only those through one of several relays may arrive.
-func TestMemberThatReceivesNothingIsExpelledAlthoughFewRenewalsArrive(t *testing.T) {
-	c := startCluster(t, 6)
-	node, arrivedAt := c.listPlainMembers()[0], c.now
-	c.shouldDrop = func(sent *packet) bool {
-		if sent.from != node || sent.to != c.findLeader() {
-			return sent.to == node || sent.from == node
-		}
-		if c.now < arrivedAt+DefaultConfig().LeaseDuration*11/20 {
-			return true
-		}
-		arrivedAt = c.now
-		return false
-	}
-	require.Less(t, node.runWithHeartbeats(time.Minute), 3*time.Second)
-}
-
 func TestResignationWaitsForTestsOfAllLinks(t *testing.T) {
-	c := startCluster(t, 6)
+	c := startCluster(t, 8)
 	resigning, other := c.listPlainMembers()[0], c.listPlainMembers()[1]
 	other.layer.SetHealth(health.Report{HasUntestedLinks: true})
-	resigning.layer.SetHealth(health.Report{IsInMinority: true, FailingLinkCount: 5})
+	resigning.layer.SetHealth(health.Report{IsInMinority: true, FailingLinkCount: 7})
 	c.requireNoChange(3 * time.Second)
 	assessment, _ := other.layer.GetAssessment()
 	require.True(t, assessment.NeedsLinkTests)
@@ -51,4 +34,16 @@ func TestSlowReadsDemoteOnlyAnOutlier(t *testing.T) {
 		c.run(2 * time.Second)
 		require.Equal(t, expected, c.latestMap.FindMember(slow.self).Demotion.Has(clustermap.SlowDisk), "beside reads of %v", usualDelay)
 	}
+}
+
+// R17: Raft's log would fill its link just when the copies need that.
+func TestSaturatedMemberDoesNotBecomeFifthCoordinator(t *testing.T) {
+	c := startZonedCluster(t, "abcabc")
+	late := c.listPlainMembers()[0]
+	crashed := c.filterNodes(func(node *testNode) bool { return node.zone != late.zone && node != c.findLeader() })[0]
+	c.reportOverload(map[*testNode]time.Duration{late: 400 * time.Millisecond})
+	c.waitUntil("the member sheds work", func() bool { return len(c.listDemotedAs(clustermap.Saturated)) == 1 })
+	crashed.crash()
+	c.run(3 * time.Second)
+	require.Nil(t, late.layer.coordinator)
 }

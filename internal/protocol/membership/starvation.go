@@ -15,6 +15,8 @@ type watcherNotice struct {
 	Incarnation clustermap.Incarnation
 	// IsHeartbeat says that its membership layer runs too. Otherwise other goroutines starve it.
 	IsHeartbeat bool
+	// IsReceiving says that it receives frames, although a grant is overdue.
+	IsReceiving bool
 }
 
 func (*watcherNotice) Kind() wire.Kind { return watcherNoticeKind }
@@ -23,6 +25,9 @@ func (m *watcherNotice) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Incarnation)
 	if c.Version() >= health.FormatVersion {
 		wire.Bool(c, &m.IsHeartbeat)
+	}
+	if c.Version() >= health.SurveyFormatVersion {
+		wire.Bool(c, &m.IsReceiving)
 	}
 }
 
@@ -49,7 +54,7 @@ func (l *Layer) handleWatcherNotice(notice *watcherNotice) {
 	switch {
 	case !l.isLeader():
 	case notice.IsHeartbeat:
-		c.leader.leases.detector.RecordHeartbeat(notice.Incarnation, c.leader.getTableTime())
+		c.leader.leases.detector.RecordHeartbeat(notice.Incarnation, notice.IsReceiving, c.leader.getTableTime())
 	default:
 		c.leader.leases.detector.RecordStarvation(notice.Incarnation, c.leader.getTableTime())
 	}

@@ -36,6 +36,7 @@ type link struct {
 	nextDialAt  time.Time
 	// fallback is the data connection that carries the frames of a bulk link, or nil.
 	fallback *connection
+	loss     lossMeter
 }
 
 // enqueueFrame returns false if the queue is full. It requires the mutex.

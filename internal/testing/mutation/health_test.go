@@ -52,7 +52,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"M14 a heartbeat excuses a member that resigns", "membership.TestHeartbeatsDoNotExcuseMemberThatReceivesNothingAndResigns",
-		replaceText("protocol/health/detector.go", "state != nil && !state.report.IsInMinority", "state != nil"),
+		replaceText("protocol/health/detector.go", "state == nil || state.report.IsInMinority", "state == nil"),
 	},
 	{
 		"M14 a node that receives nothing sends heartbeats", "simulator.TestOverloadDoesNotExcuseNodeThatReceivesNothing",
@@ -211,7 +211,7 @@ var healthMutations = []mutation{
 		forceFalse("protocol/health/detector.go", "state.report.HasUntestedLinks"),
 	},
 	{
-		"M8 a member lags by its back-off after a repair", "simulator.TestFailureOfAllDataLinksExpelsNobody",
+		"M8 a member lags by its back-off after a repair", "health.TestBothEndsNoticeRepairTogether",
 		skipStatement("protocol/health/monitor.go", "m.retestDirectLink(m.FindPeer(fromAddress))"),
 	},
 	{
@@ -219,7 +219,7 @@ var healthMutations = []mutation{
 		skipStatement("protocol/core/control.go", "control.layer.UpdateLeaderRelay(c.monitor.FindControlRelay)"),
 	},
 	{
-		"M16 pauses excuse a missing grant for ever", "membership.TestMemberThatReceivesNothingIsExpelledAlthoughFewRenewalsArrive",
+		"M16 pauses excuse a missing grant for ever", "health.TestMemberThatReceivesNothingIsExpelledAlthoughFewRenewalsArrive",
 		forceTrue("protocol/health/detector.go", "now-state.firstPauseAt < d.config.PeerTimeout"),
 	},
 	{
@@ -233,5 +233,21 @@ var healthMutations = []mutation{
 	{
 		"R16 a scan returns the copy without a value", "replication.TestScanTakesNoValuesFromDemotedVoter",
 		skipStatement("protocol/replication/scan.go", "outstanding.scan.headerReply = reply"),
+	},
+	{
+		"M14 old grants stop the heartbeats", "simulator.TestLateMemberWhoseGrantsAreQueuedStays",
+		forceFalse("protocol/membership/health.go", "now-m.answeredAt > 3*interval"),
+	},
+	{
+		"M14 a queue excuses only after its demotion", "simulator.TestSlowMemberStaysUntilItsDemotion",
+		forceFalse("protocol/core/control.go", "c.monitor.IsReceiving()"),
+	},
+	{
+		"M15 packet loss counts as a queue", "health.TestLinkWithHeavyLossIsRelayed",
+		forceFalse("protocol/health/router.go", "isLosingPackets != nil"),
+	},
+	{
+		"N9 late replies do not count", "node.TestLateRepliesOfMostMembersEndIsolation",
+		skipStatement("runtime/monitor/monitor.go", "source.Queries.ObserveReplies(livenessTopic, liveness.recordReply)"),
 	},
 }

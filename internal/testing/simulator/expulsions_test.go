@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -150,4 +151,62 @@ func TestSuddenCPUOverloadExpelsNobody(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Old grants keep arriving from one queue, while the renewals wait in another (M14).
+func TestLateMemberWhoseGrantsAreQueuedStays(t *testing.T) {
+	for _, isOverload := range []bool{false, true} {
+		t.Run(fmt.Sprint("overload ", isOverload), func(t *testing.T) {
+			runOnOrderedNetwork(t, newOrderedSettings(6, time.Millisecond), func(s *script) {
+				late := s.shuffleNodes(s.isCoordinator)[0]
+				s.startLookups(s.nodes)
+				for _, n := range s.nodes {
+					if isOverload || n == late {
+						n.process.beginSlowLink(30 * time.Millisecond)
+					}
+				}
+				s.runFor(3 * time.Second)
+				require.True(t, late.process.core.Stats().Links.IsClusterOverloaded || s.getDemotion(late).Has(clustermap.Slow))
+
+				var inboundDelay, outboundDelay time.Duration
+				s.network.intercept = func(sent *packet) bool {
+					isInbound, isOutbound := sent.toAddress == late.address, sent.fromAddress == late.address
+					if sent.getKind() >= wire.FirstCoreKind || isInbound == isOutbound {
+						return false
+					}
+					s.network.scheduleDelivery(sent, map[bool]time.Duration{true: inboundDelay, false: outboundDelay}[isInbound])
+					return true
+				}
+				for ; inboundDelay < time.Second; inboundDelay += 20 * time.Millisecond {
+					s.runFor(50 * time.Millisecond)
+				}
+				outboundDelay = time.Second
+				s.runFor(3 * time.Second)
+				require.Zero(t, s.invariants.expulsionCount)
+			})
+		})
+	}
+}
+
+// Its renewals wait behind the same queue as its data, from before that has caused a demotion (M14).
+func TestSlowMemberStaysUntilItsDemotion(t *testing.T) {
+	runOnOrderedNetwork(t, newOrderedSettings(6, time.Millisecond), func(s *script) {
+		late := s.shuffleNodes(s.isCoordinator)[0]
+		for index := range time.Duration(5) {
+			s.schedule(index*50*time.Millisecond, func() { s.startLookups(s.nodes) })
+		}
+		s.runFor(time.Second)
+		late.process.beginSlowLink(100 * time.Millisecond)
+		s.runFor(300 * time.Millisecond)
+		s.network.intercept = func(sent *packet) bool {
+			isQueued := sent.getKind() < wire.FirstCoreKind && sent.fromAddress == late.address
+			if isQueued {
+				s.network.scheduleDelivery(sent, 2500*time.Millisecond)
+			}
+			return isQueued
+		}
+		s.runFor(5 * time.Second)
+		require.Zero(t, s.invariants.expulsionCount)
+		require.True(t, s.getDemotion(late).Has(clustermap.Slow))
+	})
 }
