@@ -4,10 +4,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/release"
 )
@@ -58,4 +62,25 @@ func TestQueueNumbersSurviveDeletionBeforeFormatIsRaised(t *testing.T) {
 
 	secondSequence := holder.runCommand("ROAM.FENCED", token, "ROAM.ENQUEUE", "inbox", "second")
 	knownissue.AllowFailure(t, "K40", func(t knownissue.T) { require.Greater(t, secondSequence, firstSequence) })
+}
+
+func TestFormatAwaitsNodeThatCrashedBeforeRoll(t *testing.T) {
+	const formatRaiseDelay = time.Minute
+	c := createClusterOfRelease(t, release.Commit)
+	c.startAll()
+	absent := c.nodes[len(c.nodes)-1]
+	absent.kill()
+	c.waitUntilExpelled(absent, c.nodes[0])
+	for _, n := range c.listRunning() {
+		n.stop(syscall.SIGTERM)
+		n.executablePath = defaultExecutable.getPath(t)
+		n.start()
+		c.waitUntil("the upgraded node knows the absence", func() bool {
+			statusCode, _ := n.getHTTP("/readyz")
+			return statusCode == http.StatusOK && slices.ContainsFunc(n.getStatus().Absent, func(a admin.Absence) bool { return a.Name == absent.name && !a.Time.IsZero() })
+		})
+	}
+
+	isRaised := pollUntil(formatRaiseDelay*5/4, func() bool { return int(c.nodes[0].getStatus().FormatVersion) > release.FormatVersions[release.Commit] })
+	require.False(t, isRaised)
 }

@@ -65,9 +65,15 @@ type historyLog struct {
 func (s *Server) watchHistory() {
 	ticker := time.NewTicker(historyPollInterval)
 	defer ticker.Stop()
+	var reported map[string]time.Time
 	for hasInherited := false; ; {
 		s.history.observeNode(s.node)
 		hasInherited = hasInherited || s.inheritHistory()
+		// No other record of an absence outlasts a roll (M12).
+		if absentSince := s.history.getAbsenceTimes(); !maps.EqualFunc(absentSince, reported, time.Time.Equal) {
+			s.controller.ReportAbsences(absentSince)
+			reported = absentSince
+		}
 		select {
 		case <-ticker.C:
 		case <-s.stopped:
@@ -121,6 +127,16 @@ func (l *historyLog) getHistory(source observedNode) history {
 	defer l.mutex.Unlock()
 	l.absences = slices.DeleteFunc(l.absences, func(absence Absence) bool { return time.Since(absence.Time) > maxAbsenceAge })
 	return history{l.startedAt, append([]Departure{}, l.departures...), slices.Clone(l.absences), append([]Recovery{}, l.recoveries.recent...)}
+}
+
+func (l *historyLog) getAbsenceTimes() map[string]time.Time {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	absentSince := map[string]time.Time{}
+	for _, absence := range l.absences {
+		absentSince[absence.Name] = absence.Time
+	}
+	return absentSince
 }
 
 func (l *historyLog) forgetAbsence(name string) {

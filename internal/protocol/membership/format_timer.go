@@ -57,8 +57,17 @@ func (c *coordinator) listAbsentNodes() (absent []clustermap.Member) {
 		}
 		seen[removal.Name] = true
 	}
+	for name, absentSince := range c.layer.reportedAbsences {
+		if !seen[name] && c.layer.now.Wall-time.Duration(absentSince.UnixNano()) < maxAbsenceForFormat {
+			absent = append(absent, clustermap.Member{Name: name, MaxFormatVersion: c.state.Map.GetFormatVersion()})
+		}
+	}
 	return absent
 }
+
+// ReportAbsences replaces the times since which failed nodes have been absent, by name. A node
+// that failed before this process started may support no newer format. The layer keeps absentSince.
+func (l *Layer) ReportAbsences(absentSince map[string]time.Time) { l.reportedAbsences = absentSince }
 
 // raiseFormatVersion adopts the newest format that all nodes have supported for FormatRaiseDelay.
 func (d *leader) raiseFormatVersion(next *clustermap.Settings, changedMembers []clustermap.Member) {

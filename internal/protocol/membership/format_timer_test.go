@@ -77,19 +77,48 @@ func TestElectionsDoNotPostponeFormat(t *testing.T) {
 	c.requireFormatAfter(0, wire.Version+1)
 }
 
-func TestFormatAwaitsNodeThatWentDownBeforeRoll(t *testing.T) {
+// rollWithoutNode returns a cluster in which every node but absent has just been upgraded.
+func rollWithoutNode(t *testing.T, stopNode func(*cluster, *testNode)) (c *cluster, absent *testNode) {
 	release := uint32(wire.Version)
-	c := newCluster(t, 1, 7, func(config *Config) { config.MaxFormatVersion, config.FormatRaiseDelay = release, testRaiseDelay })
+	c = newCluster(t, 1, 7, func(config *Config) { config.MaxFormatVersion, config.FormatRaiseDelay = release, testRaiseDelay })
 	c.startAll()
 	c.waitUntilPlacedAndStable()
-	absent := c.listPlainMembers()[0]
-	absent.crash()
-	c.waitUntilExpelled(c.latestMap.FindMemberByName(absent.name).Incarnation)
+	absent = c.listPlainMembers()[0]
+	incarnation := absent.self
+	stopNode(c, absent)
+	c.waitUntilExpelled(incarnation)
 	release++
 	for _, node := range c.listRunning() {
 		node.restartWithDisk(node.disk)
 		c.waitUntilStable()
 	}
+	return c, absent
+}
+
+func TestFormatAwaitsReportedAbsence(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		c, absent := rollWithoutNode(t, func(_ *cluster, node *testNode) { node.crash() })
+		for _, node := range c.listRunning() {
+			node.layer.ReportAbsences(map[string]time.Time{absent.name: time.Unix(0, int64(node.Now().Wall))})
+		}
+		c.requireFormatAfter(3*testRaiseDelay, wire.Version)
+		for _, node := range c.listRunning() {
+			if isRemoved {
+				node.layer.ReportAbsences(nil)
+			} else {
+				node.wallError = maxAbsenceForFormat
+			}
+		}
+		c.requireFormatAfter(2*testRaiseDelay, wire.Version+1)
+	}
+}
+
+func TestFormatAwaitsNodeThatLeftBeforeRoll(t *testing.T) {
+	c, _ := rollWithoutNode(t, func(c *cluster, node *testNode) {
+		node.layer.Leave()
+		c.waitUntil("the node has left", node.layer.HasLeft)
+		node.crash()
+	})
 	c.run(3 * testRaiseDelay)
 	knownissue.ExpectFailure(t, "K302", func(t knownissue.T) { require.EqualValues(t, wire.Version, c.latestMap.GetFormatVersion()) })
 }

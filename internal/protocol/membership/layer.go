@@ -53,9 +53,11 @@ type Layer struct {
 	discovery discovery
 	maps      mapCache
 	member    member
-	departure departure
-	removals  []pendingRemoval
-	timeline  atomic.Pointer[presence.Timeline]
+	// storedTime outlasts the incarnation and the process (T6).
+	storedTime storedTime
+	departure  departure
+	removals   []pendingRemoval
+	timeline   atomic.Pointer[presence.Timeline]
 	// contact is nil until the first join (M20).
 	contact atomic.Pointer[contactDeadline]
 	// coordinator is nil unless this node has a Raft ID.
@@ -64,7 +66,9 @@ type Layer struct {
 	exitPlanInputs exitPlanInputs
 
 	expulsions expulsionLog
-	stats      Stats
+	// reportedAbsences is the argument of ReportAbsences.
+	reportedAbsences map[string]time.Time
+	stats            Stats
 }
 
 // New returns the layer of a node whose log holds storedEntries. With none,
@@ -87,6 +91,7 @@ func New(config Config, host Host, writer LogWriter, storedEntries [][]byte) (*L
 	l.needsZoneCheck = config.HasDefaultZone && len(storedEntries) == 0
 	l.discovery = newDiscovery(&config, stored.registry, l.now.Monotonic)
 	l.timeline.Store(presence.NewTimeline(outageLeases * config.LeaseDuration))
+	l.storedTime = stored.storedTime
 	l.resetMember()
 	if stored.identity.ID != 0 {
 		l.coordinator = newCoordinator(l, stored.identity, stored.raftLog)
@@ -110,6 +115,7 @@ func (l *Layer) Tick() {
 	}
 	l.tickDiscovery()
 	l.tickMember()
+	l.tickStoredTime()
 	l.tickContact()
 }
 

@@ -29,6 +29,8 @@ func (r *logRecord) Code(c *wire.Codec) {
 		r.Body = new(identity)
 	case r.Kind == raftLogRecord || r.Kind == raftUpdateRecord:
 		r.Body = new(raftLog)
+	case r.Kind == storedTimeRecord && c.Version() >= storedTimeFormatVersion:
+		r.Body = new(storedTime)
 	default:
 		c.Fail("kind %d is unknown", r.Kind)
 		return
@@ -43,6 +45,7 @@ const (
 	identityRecord                         // an identity
 	raftLogRecord                          // a complete raftLog
 	raftUpdateRecord                       // a raftLog with only the hard state and new entries
+	storedTimeRecord                       // a storedTime
 )
 
 // identity is what a coordinator stores besides its Raft log.
@@ -58,9 +61,10 @@ func (i *identity) Code(c *wire.Codec) {
 
 // storedState is the result of reading the Log.
 type storedState struct {
-	registry registry
-	identity identity
-	raftLog  raftLog
+	registry   registry
+	identity   identity
+	raftLog    raftLog
+	storedTime storedTime
 }
 
 func encodeRecord(version uint32, kind recordKind, body wire.Codable) []byte {
@@ -93,6 +97,8 @@ func (s *storedState) loadRecord(encoded []byte, maxVersion uint32) error {
 		s.registry = *body
 	case *identity:
 		s.identity = *body
+	case *storedTime:
+		s.storedTime = *body
 	case *raftLog:
 		if record.Kind == raftUpdateRecord {
 			return s.raftLog.applyUpdate(body)
@@ -104,6 +110,9 @@ func (s *storedState) loadRecord(encoded []byte, maxVersion uint32) error {
 
 func (l *Layer) encodeAllRecords() [][]byte {
 	records := [][]byte{l.encodeRecord(registryRecord, &l.discovery.registry)}
+	if l.storedTime != (storedTime{}) {
+		records = append(records, encodeRecord(max(l.maps.current.GetFormatVersion(), storedTimeFormatVersion), storedTimeRecord, &l.storedTime))
+	}
 	if c := l.coordinator; c != nil {
 		records = append(records, l.encodeRecord(identityRecord, &c.identity), l.encodeRecord(raftLogRecord, &c.log))
 	}

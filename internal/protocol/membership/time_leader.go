@@ -39,6 +39,16 @@ type timeSource struct {
 	requiredCommit time.Duration
 	survey         clockSurvey
 	surveyedAt     time.Duration
+	// expulsionEpoch is that of the latest removal that the leader has seen.
+	expulsionEpoch uint64
+	// contactEnds has the expelled nodes that would keep the old time after a step (T8).
+	contactEnds []contactEnd
+}
+
+// contactEnd is when an expelled node lacks contact at the latest (M20).
+type contactEnd struct {
+	name string
+	at   time.Duration
 }
 
 // timeSample is what a member's newest renewal said about time.
@@ -98,6 +108,9 @@ func (d *leader) advanceTime() {
 	t := &d.time
 	hasJumped := t.current != clock.Instant{} && d.layer.now.HasJumpedSince(t.current)
 	t.current = d.layer.now.WithClusterTime(t.current)
+	if d.recordContactEnds(); len(t.contactEnds) > 0 {
+		t.pendingStep = 0 // The operator's command repeats its request.
+	}
 	switch {
 	case hasJumped:
 		t.pendingStep = 0
@@ -187,10 +200,25 @@ func (d *leader) slewTime() {
 	}
 }
 
+// recordContactEnds notes until when the nodes that have just been expelled may answer with their estimates.
+func (d *leader) recordContactEnds() {
+	t, config, now := &d.time, &d.layer.config, d.layer.now.Monotonic
+	seenEpoch := t.expulsionEpoch
+	for _, removal := range slices.Backward(d.layer.expulsions.entries) {
+		if removal.Epoch <= seenEpoch {
+			break
+		}
+		if t.expulsionEpoch = max(t.expulsionEpoch, removal.Epoch); removal.Reason != clustermap.ReasonExited {
+			t.contactEnds = append(t.contactEnds, contactEnd{removal.Name, now + time.Duration(float64(config.ContactTimeout)*(1+config.MaxClockDrift))})
+		}
+	}
+	t.contactEnds = slices.DeleteFunc(t.contactEnds, func(end contactEnd) bool { return end.at <= now || d.getMap().FindMemberByName(end.name) != nil })
+}
+
 // handleTimeStepRequest begins a step, which first ends every estimate (T8).
 func (d *leader) handleTimeStepRequest(request *timeStepRequest) {
 	t := &d.time
-	if t.current.IsSynchronized() && t.pendingStep == 0 && t.isStepApproved(t.survey.MedianOffset, request.Offset) {
+	if t.current.IsSynchronized() && t.pendingStep == 0 && len(t.contactEnds) == 0 && t.isStepApproved(t.survey.MedianOffset, request.Offset) {
 		t.pendingStep = t.survey.MedianOffset
 		d.startTimePoll()
 	}

@@ -13,6 +13,10 @@ import (
 type timeEstimate struct {
 	// reference is the arrival of the newest grant that had a time, or of a later answer of a member (T5), or zero.
 	reference clock.Instant
+	// grantedTime is the cluster time at that grant.
+	grantedTime time.Duration
+	// storedAt is the monotonic time at which the estimate was last stored (T6).
+	storedAt time.Duration
 	// hasJumped stays set until the next such grant, even if the clocks jump back.
 	hasJumped bool
 	// peerPollCount counts the polls that most members have answered since the jump (T5).
@@ -56,7 +60,11 @@ func (l *Layer) detectClockJump() {
 
 func (l *Layer) buildTimeReport() timeReport {
 	e := &l.member.time
-	return timeReport{Estimate: e.extrapolate(l.now), IsSynchronized: l.readClusterTime().IsSynchronized(), NewestGrant: e.newestGrant}
+	report := timeReport{Estimate: e.extrapolate(l.now), IsSynchronized: l.readClusterTime().IsSynchronized(), NewestGrant: e.newestGrant}
+	if report.Estimate == 0 {
+		report.Stored = l.storedTime
+	}
+	return report
 }
 
 // adoptTime takes cluster time from a grant (T2).
@@ -68,6 +76,7 @@ func (l *Layer) adoptTime(reply *leaseReply) {
 	e.newestGrant = grant.ID
 	if grant.IsStepping {
 		e.reference = clock.Instant{}
+		l.storeTime(storedTime{})
 	}
 	if grant.Time == 0 && !e.reference.IsSynchronized() && l.coordinator != nil {
 		l.expediteRenewal() // The leader may await this wall clock (T6).
@@ -84,7 +93,7 @@ func (l *Layer) adoptTime(reply *leaseReply) {
 	reference.Cluster = max(grant.Time, min(estimate, grant.Time+roundTrip))
 	reference.IsAhead = grant.Survey.IsAhead
 	l.logClockOffset(e.reference, reference)
-	e.reference, e.hasJumped, e.survey = reference, false, grant.Survey
+	e.reference, e.grantedTime, e.hasJumped, e.survey = reference, reference.Cluster, false, grant.Survey
 }
 
 // correctDelay returns local if a delay of up to maxDelay explains why it is later

@@ -29,12 +29,16 @@ type timeReport struct {
 	Estimate       time.Duration
 	IsSynchronized bool
 	NewestGrant    grantID
+	// Stored is zero while the member has an estimate (T6).
+	Stored storedTime
 }
 
 func (r *timeReport) Code(c *wire.Codec) {
 	wire.Int(c, &r.Estimate)
 	wire.Bool(c, &r.IsSynchronized)
-	r.NewestGrant.Code(c)
+	if r.NewestGrant.Code(c); c.Version() >= storedTimeFormatVersion {
+		r.Stored.Code(c)
+	}
 }
 
 // timeGrant is the part of a grant that carries cluster time (T2).

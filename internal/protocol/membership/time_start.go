@@ -63,10 +63,11 @@ func (d *leader) startTimeFromWallClocks() {
 	}
 	// Without a committed time, no deadline exists yet.
 	if state.CommittedTime != 0 {
-		earliest := d.getEarliestTime()
+		latestStored := d.findLatestStoredTime()
+		earliest := d.getEarliestTime() + latestStored - state.CommittedTime
 		startTime = chooseStartTime(startTime, earliest, append(slices.Clip(readings), findLowerMedian(memberReadings)))
 		awaitsClock := lacksReading && elapsed < min((startTime-earliest)/maxSlewDivisor, maxAbsentClockWait)
-		if awaitsClock || startTime < state.CommittedTime+maxUncommittedTime {
+		if awaitsClock || startTime < latestStored+maxUncommittedTime {
 			return
 		}
 	}

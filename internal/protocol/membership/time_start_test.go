@@ -191,8 +191,73 @@ func TestFullRestartAfterLossOfQuorumNeverSetsTimeBack(t *testing.T) {
 	usedTime := c.crashAllForOutage(0)
 	setWallErrors(c.nodes, -time.Hour)
 	c.startAll()
+	require.InDelta(t, usedTime+2*time.Second, c.waitForFirstTime().readClusterTime().Cluster, float64(2*time.Second))
+}
+
+// T5, T6: only a coordinator has used the time.
+func TestFullRestartContinuesFromTimeOfLastCoordinator(t *testing.T) {
+	c := startSynchronizedCluster(t, 3)
+	for _, node := range c.listFollowers() {
+		node.crash()
+	}
+	c.run(20 * time.Second)
+	usedTime := c.crashAllForOutage(0)
+	setWallErrors(c.nodes, -time.Hour)
+	c.startAll()
+	require.Greater(t, c.waitForFirstTime().readClusterTime().Cluster, usedTime)
+}
+
+// T5, T6: no node that returns has used the time, or can know that others have.
+func TestFullRestartWithoutMembersThatServedNeverSetsTimeBack(t *testing.T) {
+	c := startSynchronizedCluster(t, 7)
+	coordinators := append(c.listFollowers(), c.findLeader())
+	for _, node := range coordinators {
+		node.crash()
+	}
+	c.run(20 * time.Second)
+	usedTime := c.crashAllForOutage(0)
+	setWallErrors(c.nodes, -time.Hour)
+	for _, node := range coordinators {
+		node.start()
+	}
 	startTime := c.waitForFirstTime().readClusterTime().Cluster
 	knownissue.ExpectFailure(t, "K255", func(t knownissue.T) { require.Greater(t, startTime, usedTime) })
+}
+
+// T6, T8: the member has stored a time that is an hour ahead.
+func TestStoredTimeFromBeforeStepIsIgnored(t *testing.T) {
+	c := startSynchronizedCluster(t, 7)
+	c.restartWithTimeError(time.Hour)
+	isolated := c.listPlainMembers()[0]
+	c.shouldDrop = func(sent *packet) bool { return sent.to == isolated || sent.from == isolated }
+	c.waitUntil("the member has stored its estimate", func() bool { return isolated.layer.storedTime.Estimate != 0 })
+	c.stepTimeWithout(isolated)
+	c.crashAllForOutage(0)
+	c.heal()
+	c.startAll()
+	require.Less(t, c.waitForFirstTime().getTimeError(), time.Minute)
+}
+
+// stepTimeWithout repeats a request for a step back until the leader has the new time.
+func (c *cluster) stepTimeWithout(absent *testNode) {
+	leader := c.findLeader()
+	for deadline := c.now + 3*DefaultConfig().ContactTimeout; !leader.isSynchronized() || leader.getTimeError() > time.Minute; c.run(stepInterval) {
+		require.Less(c.t, c.now, deadline, "the leader lacks the new time")
+		if leader.isSynchronized() {
+			leader.layer.RequestTimeStep(leader.layer.GetTimeStatus().MedianOffset)
+		}
+	}
+	require.False(c.t, absent.layer.HasContact(absent.self, absent.Now()), "T8: a node may still answer with the old time")
+}
+
+// T8: the step is not announced to a node that is expelled while it is frozen.
+func TestStepAwaitsEndOfContactOfFrozenNode(t *testing.T) {
+	c := startSynchronizedCluster(t, 7)
+	c.restartWithTimeError(time.Hour)
+	c.run(2 * DefaultConfig().ContactTimeout)
+	frozen := c.listPlainMembers()[0]
+	frozen.pause(time.Minute)
+	c.stepTimeWithout(frozen)
 }
 
 // T6: the wrong majority has itself slewed cluster time ahead of the right clock.

@@ -16,17 +16,18 @@ func (n *Node) GetClusterTime() (time.Time, bool) {
 	return time.Unix(0, int64(now.Cluster)), now.IsSynchronized()
 }
 
-// WaitForClusterTime is GetClusterTime once the node is synchronized. Its error is retryable.
+// WaitForClusterTime is GetClusterTime once the node is synchronized and has contact (M20), without
+// which it may have missed a step (T8). Its error is retryable.
 func (n *Node) WaitForClusterTime(ctx context.Context) (time.Time, error) {
 	now, isSynchronized := n.GetClusterTime()
-	if isSynchronized {
+	if isSynchronized && n.core.HasContact() {
 		return now, nil
 	}
 	ctx, cancel := n.WithDefaultTimeout(ctx)
 	defer cancel()
 	err := n.waitUntil(ctx, func() bool {
 		now, isSynchronized = n.GetClusterTime()
-		return isSynchronized
+		return isSynchronized && n.core.HasContact()
 	})
 	if err != nil {
 		return time.Time{}, fmt.Errorf("wait for cluster time: %w", err)

@@ -113,7 +113,19 @@ var timeMutations = []mutation{
 	},
 	{
 		"T6 time starts just above the committed time", "membership.TestFullRestartNeverSetsTimeBack",
-		forceFalse("protocol/membership/time_start.go", "startTime < state.CommittedTime+maxUncommittedTime"),
+		forceFalse("protocol/membership/time_start.go", "startTime < latestStored+maxUncommittedTime"),
+	},
+	{
+		"T6 the time that members used without a leader is forgotten", "membership.TestFullRestartAfterLossOfQuorumNeverSetsTimeBack",
+		skipStatement("protocol/membership/layer.go", "l.tickStoredTime()"),
+	},
+	{
+		"T6 a stored time undoes a step back", "membership.TestStoredTimeFromBeforeStepIsIgnored",
+		forceTrue("protocol/membership/time_stored.go", "(stored.GrantedTime - committed).Abs() <= maxUncommittedTime+d.getMaxSampleDelay()"),
+	},
+	{
+		"T8 an expelled node answers with the old time", "membership.TestStepAwaitsEndOfContactOfFrozenNode",
+		forceFalse("protocol/membership/time_leader.go", "removal.Reason != clustermap.ReasonExited"),
 	},
 	{
 		"T6 a start is granted before its commit", "membership.TestFullRestartNeverSetsTimeBack",
