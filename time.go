@@ -11,7 +11,7 @@ import (
 // ClusterTime returns the time by which records and locks expire. Compare
 // [Record.ExpiresAt] and [Lock.ExpiresAt] with it rather than with [time.Now], which
 // differs if this machine's clock is wrong. It waits only just after a join or a
-// step of that clock, and while the node has had no contact with its cluster for 5 s.
+// step of that clock. It fails with [ErrUnavailable] once the node has been cut off for 5 s.
 func (n *Node) ClusterTime(ctx context.Context) (time.Time, error) {
 	return n.internal.WaitForClusterTime(ctx)
 }

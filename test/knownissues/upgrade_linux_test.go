@@ -16,16 +16,16 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/release"
 )
 
-func createClusterOfRelease(t *testing.T, commit string) *cluster {
+func createClusterOfRelease(t *testing.T, commit string, nodeCount int) *cluster {
 	skipIfShort(t)
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "roamkv")
 	release.RunCommand(t, release.Extract(t, commit), "go", "build", "-trimpath", "-o", path, "./cmd/roamkv")
-	return createCluster(t, clusterOptions{executable: func() (string, error) { return path, nil }, keepsDefaultLease: commit == release.FirstCommit})
+	return createCluster(t, clusterOptions{nodeCount: nodeCount, executable: func() (string, error) { return path, nil }, keepsDefaultLease: commit == release.FirstCommit})
 }
 
 func TestNodeWithoutJoinCanReturnToFirstRelease(t *testing.T) {
-	c := createClusterOfRelease(t, release.FirstCommit)
+	c := createClusterOfRelease(t, release.FirstCommit, 3)
 	upgraded := c.nodes[0]
 	upgraded.omitsJoin = true
 	isReady := func() bool {
@@ -51,7 +51,7 @@ func TestNodeWithoutJoinCanReturnToFirstRelease(t *testing.T) {
 }
 
 func TestQueueNumbersSurviveDeletionBeforeFormatIsRaised(t *testing.T) {
-	c := createClusterOfRelease(t, release.SecondCommit)
+	c := createClusterOfRelease(t, release.SecondCommit, 3)
 	upgraded := c.nodes[0]
 	upgraded.executablePath = defaultExecutable.getPath(t)
 	c.startAll()
@@ -66,7 +66,7 @@ func TestQueueNumbersSurviveDeletionBeforeFormatIsRaised(t *testing.T) {
 
 func TestFormatAwaitsNodeThatCrashedBeforeRoll(t *testing.T) {
 	const formatRaiseDelay = time.Minute
-	c := createClusterOfRelease(t, release.Commit)
+	c := createClusterOfRelease(t, release.Commit, 4)
 	c.startAll()
 	absent := c.nodes[len(c.nodes)-1]
 	absent.kill()

@@ -24,6 +24,8 @@ const (
 
 var errDisconnected = node.WrapUnavailable(errors.New("the client closed its connection before the acquire started"))
 
+var errCloseHidden = node.WrapUnavailable(errors.New("the node was paused, and too much input is unread to tell whether the client has closed its connection"))
+
 func (s *socket) isDisconnected() (isHungUp bool) {
 	err := s.raw.Control(func(descriptor uintptr) { isHungUp = nonblocking.IsHungUp(descriptor) })
 	return isHungUp || err != nil
@@ -75,13 +77,17 @@ func (p *pipeline) hasWaitingCommand() bool {
 }
 
 // readAheadAfterPause reveals a close that waits in the client's kernel, because a pause
-// of this process has let the receive buffer fill.
-func (c *connection) readAheadAfterPause() {
+// of this process has let the receive buffer fill. It reports false, and tries again
+// for the next acquire, if the limits leave input in the kernel.
+func (c *connection) readAheadAfterPause() (isComplete bool) {
 	if pauseCount := c.server.node.CountPauses(); pauseCount != c.pauseCount {
-		c.pauseCount = pauseCount
 		c.flushOutput()
 		c.mutex.Unlock()
-		c.socket.readUntilIdle()
-		c.mutex.Lock()
+		isComplete = c.socket.readUntilIdle()
+		if c.mutex.Lock(); !isComplete {
+			return false
+		}
+		c.pauseCount = pauseCount
 	}
+	return true
 }

@@ -52,8 +52,10 @@ func (c *connection) newAcquireCall(arguments []string) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.readAheadAfterPause(); c.socket.isDisconnected() {
+	if isComplete := c.readAheadAfterPause(); c.socket.isDisconnected() {
 		return nil, errDisconnected
+	} else if !isComplete {
+		return nil, errCloseHidden
 	}
 	tracked := options.tracked
 	if tracked.isPushed && !c.output.isRESP3 {

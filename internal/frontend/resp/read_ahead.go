@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/roamkv/roamkv/internal/support/nonblocking"
 )
 
@@ -24,7 +26,7 @@ const (
 func (s *socket) readAhead() (byteCount int) {
 	var chunk [readAheadChunkBytes]byte
 	_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which isDisconnected reports
-		for s.unreadBytes < maxReadAheadBytes && s.usage.allowsIdleBuffers() {
+		for s.mayReadAhead() {
 			size, _ := nonblocking.Read(descriptor, chunk[:]) // after an error, Read finds the end of the input
 			if size <= 0 {
 				return
@@ -36,16 +38,36 @@ func (s *socket) readAhead() (byteCount int) {
 	return byteCount
 }
 
+func (s *socket) mayReadAhead() bool {
+	return s.unreadBytes < maxReadAheadBytes && s.usage.allowsIdleBuffers()
+}
+
+// hasBlockedInput reports whether the limits leave so much input in the kernel that more may wait at the client.
+func (s *socket) hasBlockedInput() (isBlocked bool) {
+	if !s.mayReadAhead() {
+		var chunk [readAheadChunkBytes]byte
+		_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which isDisconnected reports
+			size, _, _ := unix.Recvfrom(int(descriptor), chunk[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+			isBlocked = size == len(chunk)
+		})
+	}
+	return isBlocked
+}
+
 // readUntilIdle also takes the input that a full receive buffer may have held back.
-func (s *socket) readUntilIdle() {
-	if s.readAhead(); s.reading.size+s.unreadBytes < readAheadChunkBytes {
-		return
+// It reports false if the limits prevent that.
+func (s *socket) readUntilIdle() (isComplete bool) {
+	if s.readAhead(); s.hasBlockedInput() {
+		return false
+	} else if s.reading.size+s.unreadBytes < readAheadChunkBytes {
+		return true
 	}
 	for startedAt := time.Now(); !s.isDisconnected() && time.Since(startedAt) < maxReadAheadTime; {
 		if time.Sleep(inputIdleTime); s.readAhead() == 0 {
-			return
+			break
 		}
 	}
+	return !s.hasBlockedInput()
 }
 
 // takeUnread moves the oldest input that was read ahead to buffer.

@@ -29,6 +29,8 @@ type Draft struct {
 	// Before format 5, deferred holds them encoded, and expiry the last one on the expiry.
 	deferred []string
 	expiry   string
+	// hasEarlyIdleTimeout is set if the last of them on the idle timeout has found no contents.
+	hasEarlyIdleTimeout bool
 }
 
 // ApplyToContents runs operation, and leaves the committed record's expiry as it is.

@@ -16,7 +16,9 @@ func (d *Draft) applyInFormat4(current Record, operation Operation, maxBytes int
 		}
 		return current, result
 	case KindPersist:
-		d.expiry = ""
+		d.expiry, d.hasEarlyIdleTimeout = "", false
+	case KindSetIdleTimeout:
+		d.hasEarlyIdleTimeout = !current.Exists() && operation.Number != 0
 	}
 	if operation.isDeferred() {
 		d.deferred = append(d.deferred, operation.encode())
@@ -33,6 +35,12 @@ func (d *Draft) applyInFormat4(current Record, operation Operation, maxBytes int
 		d.expiry = Persist().With(keepIdleTimeout).encode()
 	}
 	return next, result
+}
+
+// WouldMisapplyIdleTimeout reports whether the commit of source would give it an idle timeout
+// that preceded its contents. Without a handle, that timeout must have no effect (Q1).
+func (d *Draft) WouldMisapplyIdleTimeout(source Record) bool {
+	return d.hasEarlyIdleTimeout && source.Exists()
 }
 
 func (d *Draft) buildCommitInFormat4(source Record, result string) Operation {

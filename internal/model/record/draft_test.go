@@ -92,3 +92,20 @@ func TestDraftWithLongLoopsCommits(t *testing.T) {
 	require.NoError(t, o.run(draft.BuildCommit(drafted, "")).Err())
 	require.Equal(t, o.context.Now+2000, o.record.ExpiresAt())
 }
+
+func TestDraftOfFormat4ReportsIdleTimeoutThatPrecedesContents(t *testing.T) {
+	idle, write := SetIdleTimeout(1000), SetField("a", "1")
+	for _, test := range []struct {
+		changes      []Operation
+		isMisapplied bool
+	}{
+		{[]Operation{idle, write}, true}, {[]Operation{write, Delete(), idle, write}, true},
+		{[]Operation{write, idle}, false}, {[]Operation{idle, write, idle}, false}, {[]Operation{idle, write, Persist()}, false}, {[]Operation{idle}, false},
+	} {
+		draft, drafted := Draft{FormatVersion: 4}, Record("")
+		for _, change := range test.changes {
+			drafted, _ = draft.Apply(drafted, change, DefaultMaxBytes)
+		}
+		require.Equal(t, test.isMisapplied, draft.WouldMisapplyIdleTimeout(drafted), "%+v", test.changes)
+	}
+}

@@ -5,11 +5,10 @@ import "github.com/roamkv/roamkv/internal/model/versioned"
 // This file keeps the sequence numbers of a key's queues from repeating (Q2).
 //
 // A queue's base is the number before its first entry. It is 0 for the first queue of a key.
-// Any other base is part of the queue's id, in place of the version's counter.
+// Any other base is part of the queue's id, in place of the version's counter. The third
+// release keeps such an id without reading it, so format 4 allows it.
 
 const (
-	// baseFormatVersion is the first format in which a queue's numbering outlasts the token.
-	baseFormatVersion = 5
 	// hasBase is set in the Sequence of an id whose Counter is the base. No version has that bit.
 	hasBase = 1 << 63
 	// endOfTime is a Unix time in milliseconds that never passes, and leaves room for sums.
@@ -34,7 +33,7 @@ func (c *Context) endNumbering(q Queue) Queue {
 	switch base := q.getBase(); {
 	case q.lastSequence == base:
 		return q.remove()
-	case c.FormatVersion < baseFormatVersion && base == 0:
+	case c.FormatVersion < queueFormatVersion && base == 0:
 		return Queue{}
 	}
 	base := min(q.lastSequence+1, maxSequence)
@@ -58,7 +57,7 @@ func (c *Context) restoreQueue(source, previous Queue) Queue {
 	}
 	restored := source.renumberAfter(previous.lastSequence)
 	restored.id = c.selectQueueID(previous)
-	if base := source.getBase(); base != 0 && previous.lastSequence == 0 && c.FormatVersion >= baseFormatVersion {
+	if base := source.getBase(); base != 0 && previous.lastSequence == 0 && c.FormatVersion >= queueFormatVersion {
 		restored.id = c.encodeIDWithBase(base)
 	}
 	return restored

@@ -1,14 +1,17 @@
 package record
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
-func newOwnerWithBases(t *testing.T) *owner {
+func newOwnerWithFormat(t *testing.T, formatVersion uint32) *owner {
 	o := newOwner(t)
-	o.context.FormatVersion = baseFormatVersion
+	o.context.FormatVersion = formatVersion
 	return o
 }
 
@@ -21,6 +24,12 @@ func (o *owner) buildDraft(operations ...Operation) Operation {
 }
 
 func TestSequenceNumbersNeverRepeat(t *testing.T) {
+	for _, formatVersion := range []uint32{queueFormatVersion, wire.Version} {
+		t.Run(fmt.Sprint("format ", formatVersion), func(t *testing.T) { requireUniqueNumbers(t, formatVersion) })
+	}
+}
+
+func requireUniqueNumbers(t *testing.T, formatVersion uint32) {
 	source := newOwner(t)
 	source.run(Enqueue("new"))
 	removals := map[string]func(o *owner){
@@ -44,7 +53,7 @@ func TestSequenceNumbersNeverRepeat(t *testing.T) {
 	for removalName, removeQueue := range removals {
 		for creationName, createQueue := range creations {
 			t.Run(removalName+"/"+creationName, func(t *testing.T) {
-				o := newOwnerWithBases(t)
+				o := newOwnerWithFormat(t, formatVersion)
 				require.EqualValues(t, 1, o.run(Enqueue("old")).Number)
 				for range 3 {
 					oldSequence := uint64(o.run(Enqueue("old")).Number)
@@ -58,7 +67,7 @@ func TestSequenceNumbersNeverRepeat(t *testing.T) {
 					for _, operation := range []Operation{ReadQueue(1, 9), ReadQueue(oldSequence, 9), TrimQueue(oldSequence), TrimQueueThrough(oldCursor)} {
 						require.ErrorIs(t, o.run(operation).Err(), ErrQueueReset)
 					}
-					read := ReadQueue(0, 9)
+					read := ReadQueueWithID(Cursor{}, 9)
 					page, missedCount, err := read.DecodeQueue(o.run(read))
 					require.NoError(t, err)
 					require.Zero(t, missedCount)
@@ -74,7 +83,7 @@ func TestSequenceNumbersNeverRepeat(t *testing.T) {
 }
 
 func TestDraftConflictsWithEndOfNumbering(t *testing.T) {
-	o := newOwnerWithBases(t)
+	o := newOwnerWithFormat(t, wire.Version)
 	o.setSession(true, true)
 	o.runStep(Enqueue("old"), Delete())
 	commit := o.buildDraft(Enqueue("new"))
@@ -85,8 +94,8 @@ func TestDraftConflictsWithEndOfNumbering(t *testing.T) {
 }
 
 func TestOwnerWithOutdatedFormatKeepsBase(t *testing.T) {
-	o := newOwnerWithBases(t)
+	o := newOwnerWithFormat(t, wire.Version)
 	o.runStep(Enqueue("old"), Delete())
-	o.context.FormatVersion = baseFormatVersion - 1
+	o.context.FormatVersion = queueFormatVersion - 1
 	require.EqualValues(t, 3, o.run(Enqueue("new")).Number)
 }

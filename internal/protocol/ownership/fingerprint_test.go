@@ -89,3 +89,20 @@ func TestRaceFormatRisesDuringForwardOfRepeat(t *testing.T) {
 	require.Equal(t, first.Results, c.requireSuccess(c.call(nodeB, makeLabeledRequest("mget"))).Results)
 	require.ErrorIs(t, c.call(nodeB, makeLabeledRequest("other")).Err, clientapi.ErrRequestIDReused)
 }
+
+func TestFailedViewAbortsAcquireWithIDInFormat4(t *testing.T) {
+	c := newTestCluster(t)
+	c.setFormat(4)
+	holder := c.acquire(nodeA)
+	c.execute(nodeA, record.Set("string", 0))
+	for _, receiver := range []clustermap.Incarnation{nodeB, nodeC} {
+		request := makeRequestWithID("id", record.ReadHash().WithLabel("hgetall", nil).With(record.MustSucceed), record.Delete())
+		request.Action = clientapi.Acquire
+
+		done := c.call(receiver, request)
+
+		require.Nil(t, done.Handle)
+		require.ErrorIs(t, done.Results[1].Err(), record.ErrWrongType)
+	}
+	require.Equal(t, clientapi.NotLost, holder.LossReason())
+}

@@ -95,9 +95,10 @@ func (l *Layer) giveUpRecord(e *entry) {
 		l.answerTransfer(message, transferReleased)
 	case isIdle:
 		l.stats.MovesOut++
+		unverified := l.unverified.byKey[e.key]
 		l.host.Send(message.Attempt.Origin, &handover{
 			Key: e.key, Attempt: message.Attempt.addHop(), Sequence: message.NewSequence,
-			Copy: committed, RecentMoves: e.countMove(message.Purpose),
+			Copy: committed, RecentMoves: e.countMove(message.Purpose), IsUndelivered: unverified != nil && unverified.isUndelivered.Load(),
 		})
 		l.answerTransfer(message, transferHandedOver)
 	default:

@@ -83,6 +83,14 @@ func removeLabels(operations []record.Operation) []record.Operation {
 	return unlabeled
 }
 
+// wouldAbortAcquire runs the operations of an acquire, and discards their effects.
+func (l *Layer) wouldAbortAcquire(p *pipeline, operations []record.Operation) bool {
+	context, results := l.buildRecordContext(p), make([]record.Result, len(operations))
+	context.Held, context.HasSession, context.HasHandle, context.Work = true, true, true, new(record.WorkMeter)
+	record.Apply(p.latest.record, operations, context, results)
+	return hasFailure(results)
+}
+
 // matchesWithoutLabels reports whether first belongs to a run of operations whose owner or origin had format 4.
 func (l *Layer) matchesWithoutLabels(first fingerprint, operations []record.Operation) bool {
 	return first.matches(l.computeFingerprint(operations, record.LabelFormatVersion-1)) ||
@@ -97,6 +105,7 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 	if requestID == "" {
 		return l.applyOperations(p, s)
 	}
+	labeled := s.operations
 	if l.clusterMap.GetFormatVersion() < record.LabelFormatVersion {
 		s.operations = removeLabels(s.operations)
 	}
@@ -126,6 +135,9 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 		return statusFenced, false
 	case s.isFenced:
 		return l.refuseFencedRequest(p, current.id, s.token), false
+	}
+	if s.isAcquire && l.clusterMap.GetFormatVersion() < record.LabelFormatVersion && l.wouldAbortAcquire(p, labeled) {
+		s.operations = labeled // A view may be what fails, and every release can decode a failure.
 	}
 	s.hasRequestID = true
 	previous := p.latest.record

@@ -81,14 +81,19 @@ func (p *pipeline) saveToken() {
 func (s *state) confirmToken() { s.getMetadata().Replaced = nil }
 
 // confirmDeliveredToken is confirmToken for the token of h, unless its reply may still be lost (H23).
-// It keeps no chain that could delay the next acquire (H21).
 func (p *pipeline) confirmDeliveredToken(h *Handle) {
-	p.entry.hasReplacedTokens = h.isUndelivered.Load() && len(p.latest.getMetadata().Replaced) < maxReplacedTokens-1
-	if p.entry.hasReplacedTokens {
-		p.latest.finalizeReplacements()
+	p.entry.hasReplacedTokens = p.latest.confirmTokenUnless(h.isUndelivered.Load())
+}
+
+// confirmTokenUnless only makes the replacements final if isUndelivered, but keeps no chain
+// that could delay the next acquire (H21).
+func (s *state) confirmTokenUnless(isUndelivered bool) (keepsChain bool) {
+	if keepsChain = isUndelivered && len(s.getMetadata().Replaced) < maxReplacedTokens-1; keepsChain {
+		s.finalizeReplacements()
 	} else {
-		p.latest.confirmToken()
+		s.confirmToken()
 	}
+	return keepsChain
 }
 
 // finalizeReplacements rules out that a replaced token becomes valid again (H22).

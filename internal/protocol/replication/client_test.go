@@ -66,7 +66,7 @@ func TestWriteNeedsMajorityOfNext(t *testing.T) {
 	require.Contains(t, owner.committed, "key")
 }
 
-func TestMemoryDurabilityNeedsTwoZonesAndNoSync(t *testing.T) {
+func TestMemoryDurabilityNeedsTwoZones(t *testing.T) {
 	for zones, commitsWithoutC := range map[string]bool{"xxy": false, "xyy": true, "xxx": true} {
 		c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true}, "")
 		c.join("o", "x", replicationtest.NewStore())
@@ -76,9 +76,9 @@ func TestMemoryDurabilityNeedsTwoZonesAndNoSync(t *testing.T) {
 		c.reconfigure("abc")
 		owner := c.getNode("o")
 		owner.client.Write("key", makeCopy(1, 1, "value"))
-		c.deliver(matchNodes("oab"))
+		c.runUntilIdle(matchNodes("oab"))
 		require.Equal(t, commitsWithoutC, len(owner.committed) == 1, zones)
-		c.deliver(allPackets)
+		c.runUntilIdle(allPackets)
 		require.Len(t, owner.committed, 1)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 // With memory durability a write commits once all three voters have received it, or else
 // once a write quorum has synced it. It then survives one crash and the loss of another disk (R3).
+// Before format 5 an acknowledgement cannot say which it is, so owners ask for syncs, and voters sync unasked.
 
 // syncedAcknowledgementsFormatVersion is the first format that has Acknowledgement.IsSynced.
 const syncedAcknowledgementsFormatVersion = 5

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,11 +26,15 @@ func (n *Node) WaitForClusterTime(ctx context.Context) (time.Time, error) {
 	}
 	ctx, cancel := n.WithDefaultTimeout(ctx)
 	defer cancel()
+	var isolationErr error
 	err := n.waitUntil(ctx, func() bool {
-		now, isSynchronized = n.GetClusterTime()
-		return isSynchronized && n.core.HasContact()
+		if now, isSynchronized = n.GetClusterTime(); n.core.HasContact() {
+			return isSynchronized
+		}
+		isolationErr = n.CheckIsolation()
+		return isolationErr != nil
 	})
-	if err != nil {
+	if err = cmp.Or(err, isolationErr); err != nil {
 		return time.Time{}, fmt.Errorf("wait for cluster time: %w", err)
 	}
 	return now, nil

@@ -40,7 +40,7 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q2 the numbering ends with the token", "record.TestSequenceNumbersNeverRepeat",
-		forceTrue("model/record/queue_numbering.go", "c.FormatVersion < baseFormatVersion"),
+		forceTrue("model/record/queue_numbering.go", "c.FormatVersion < queueFormatVersion"),
 	},
 	{
 		"Q2 a purge forgets the numbering", "record.TestSequenceNumbersNeverRepeat",

@@ -100,7 +100,7 @@ var replicationMutations = []mutation{
 		forceTrue("model/clustermap/zones.go", "len(partition.Next) == 0"),
 	},
 	{
-		"R3 a write commits in one zone", "replication.TestMemoryDurabilityNeedsTwoZonesAndNoSync replication.TestDiskDurabilityNeedsTwoZones",
+		"R3 a write commits in one zone", "replication.TestMemoryDurabilityNeedsTwoZones replication.TestDiskDurabilityNeedsTwoZones",
 		replaceText("protocol/replication/client.go", "hasWriteQuorum(c.getConfiguration(write), c.zoneRule)", "hasMajorities(c.getConfiguration(write))"),
 	},
 	{

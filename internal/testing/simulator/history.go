@@ -27,8 +27,6 @@ type history struct {
 	reportedAt map[keyToken]int64
 	// hasUsedFormat3 is set if a node had that format at any call.
 	hasUsedFormat3 bool
-	// hasUsedFormerFormat is the same for formats 3 and 4.
-	hasUsedFormerFormat bool
 	lastID              int64
 	lastIndex           int64
 }
@@ -38,13 +36,9 @@ func (h *history) recordCall(o *operation) {
 	h.lastIndex++
 	o.id, o.callIndex, o.calledAt = h.lastID, h.lastIndex, h.cluster.now
 	o.isHash = h.isHash[o.key]
-	for _, p := range h.cluster.listProcesses() {
-		if installed := p.core.Map(); installed != nil {
-			format := installed.Settings.FormatVersion
-			h.hasUsedFormat3 = h.hasUsedFormat3 || format == 3
-			h.hasUsedFormerFormat = h.hasUsedFormerFormat || format == 3 || format == 4
-		}
-	}
+	h.hasUsedFormat3 = h.hasUsedFormat3 || slices.ContainsFunc(h.cluster.listProcesses(), func(p *process) bool {
+		return p.core.Map() != nil && p.core.Map().Settings.FormatVersion == 3
+	})
 	h.operations[o.key] = append(h.operations[o.key], o)
 }
 
@@ -57,7 +51,7 @@ func (h *history) recordReturn(o *operation) {
 // check asserts that each record's history is linearizable (P1 to P4).
 func (h *history) check() {
 	c := h.cluster
-	model := specification{c.invariants.time.getDeadlineError(), h.hasUsedFormat3, h.hasUsedFormerFormat}.buildModel()
+	model := specification{c.invariants.time.getDeadlineError(), h.hasUsedFormat3}.buildModel()
 	for _, key := range slices.Sorted(maps.Keys(h.operations)) {
 		operations := h.operations[key]
 		firstAcquire := slices.IndexFunc(operations, func(o *operation) bool { return o.action == actionAcquire })

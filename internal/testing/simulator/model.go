@@ -35,8 +35,6 @@ type specification struct {
 	clockError time.Duration
 	// hasUsedFormat3 also allows the behaviour of a queue without Q2 and Q3.
 	hasUsedFormat3 bool
-	// hasUsedFormerFormat also allows a numbering to start again after its token.
-	hasUsedFormerFormat bool
 }
 
 func (s specification) buildModel() porcupine.Model {
@@ -94,7 +92,7 @@ func (s specification) listExpiries(state recordState, o *operation) []recordSta
 			candidate.endToken()
 			candidates = append(candidates, candidate)
 		}
-		if candidate.isNumberingEnded && s.hasUsedFormerFormat {
+		if candidate.isNumberingEnded && s.hasUsedFormat3 {
 			candidates = append(candidates, candidate.restartNumbering())
 		}
 	}
