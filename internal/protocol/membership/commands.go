@@ -19,7 +19,7 @@ const (
 	noCommand         commandKind = iota // Raft's empty entry, or a change of coordinators
 	checkpointCommand                    // no body (M6)
 	mapCommand                           // MapChange
-	timeCommand                          // Time (T6)
+	timeCommand                          // Time and ClockLead (T6)
 )
 
 // command is the data of a normal Raft entry.
@@ -27,6 +27,7 @@ type command struct {
 	Kind      commandKind
 	MapChange mapChange
 	Time      time.Duration
+	ClockLead time.Duration
 }
 
 func (o *command) Code(c *wire.Codec) {
@@ -35,7 +36,9 @@ func (o *command) Code(c *wire.Codec) {
 	case mapCommand:
 		o.MapChange.Code(c)
 	case timeCommand:
-		wire.Int(c, &o.Time)
+		if wire.Int(c, &o.Time); c.Version() >= storedTimeFormatVersion {
+			wire.Int(c, &o.ClockLead)
+		}
 	default:
 		c.Fail("command kind %d is unknown", o.Kind)
 	}

@@ -26,6 +26,8 @@ type replicatedState struct {
 
 	// CommittedTime is a recent cluster time, or 0 (T6).
 	CommittedTime time.Duration
+	// ClockLead is how far the median of the wall clocks was ahead of CommittedTime, or 0.
+	ClockLead time.Duration
 	// FormerAddresses is oldest first. It decides nothing, so it may differ between
 	// coordinators before the format that stores it.
 	FormerAddresses []formerAddress
@@ -60,6 +62,7 @@ func (s *replicatedState) Code(c *wire.Codec) {
 	}
 	if c.Version() >= 5 {
 		wire.Slice(c, &s.FormerAddresses, wire.Struct)
+		wire.Int(c, &s.ClockLead)
 	}
 	if s.LeaseScalingSize <= 0 {
 		c.Fail("state has LeaseScalingSize %d, expected a positive value", s.LeaseScalingSize)
@@ -90,7 +93,7 @@ type entryEffects struct {
 func (s *replicatedState) applyEntry(entry *decodedEntry) (effects entryEffects, err error) {
 	effects.hasChangedCoordinators = s.Coordinators.applyEntry(entry)
 	if entry.Kind == timeCommand {
-		s.CommittedTime = entry.Time
+		s.CommittedTime, s.ClockLead = entry.Time, entry.ClockLead
 		s.expireFormerAddresses()
 	}
 	// A change that was decided on another epoch does nothing (M1).

@@ -256,7 +256,7 @@ func (d *leader) proposeTime() {
 	current := d.time.current
 	isDue := current.Cluster-d.coordinator.state.CommittedTime >= timeCommitInterval || !d.isStepCommitted()
 	if isDue && current.IsSynchronized() && d.getMap().GetFormatVersion() >= timeFormatVersion {
-		d.propose(&command{Kind: timeCommand, Time: current.Cluster})
+		d.propose(&command{Kind: timeCommand, Time: current.Cluster, ClockLead: max(0, d.time.survey.MedianOffset)})
 	}
 }
 

@@ -65,7 +65,12 @@ func (d *leader) startTimeFromWallClocks() {
 	if state.CommittedTime != 0 {
 		latestStored := d.findLatestStoredTime()
 		earliest := d.getEarliestTime() + latestStored - state.CommittedTime
-		startTime = chooseStartTime(startTime, earliest, append(slices.Clip(readings), findLowerMedian(memberReadings)))
+		candidates := append(slices.Clip(readings), findLowerMedian(memberReadings))
+		// Clocks that were ahead before the outage still are, unless that would put the present before it.
+		if corrected := startTime - state.ClockLead; corrected >= earliest-MaxClockOffset {
+			candidates = append(candidates, corrected)
+		}
+		startTime = chooseStartTime(startTime, earliest, candidates)
 		awaitsClock := lacksReading && elapsed < min((startTime-earliest)/maxSlewDivisor, maxAbsentClockWait)
 		if awaitsClock || startTime < latestStored+maxUncommittedTime {
 			return

@@ -171,6 +171,23 @@ func TestRaceOnlySuspendedMemberHasEstimate(t *testing.T) {
 	}
 }
 
+// T6: the cluster has seen all clocks jump. They may have been corrected during the outage.
+func TestFullRestartAfterJumpOfAllClocksKeepsTime(t *testing.T) {
+	for _, outage := range []time.Duration{0, 10 * time.Minute} {
+		for _, wallError := range []time.Duration{2 * time.Hour, 0} {
+			c := startSynchronizedCluster(t, 3)
+			setWallErrors(c.nodes, 2*time.Hour)
+			c.run(3 * time.Second)
+			for range 2 {
+				c.crashAllForOutage(outage)
+				setWallErrors(c.nodes, wallError)
+				c.startAll()
+				require.Less(t, c.waitForFirstTime().getTimeError().Abs(), 3*time.Second, "outage is %v, and wallError is %v", outage, wallError)
+			}
+		}
+	}
+}
+
 // T6: this restart has the same disks and clocks as one after an outage of two hours.
 func TestFullRestartWithAllClocksAheadKeepsTime(t *testing.T) {
 	c := startSynchronizedCluster(t, 3)

@@ -9,7 +9,7 @@ import (
 // This file keeps the time that members use without a leader (T5) for a full restart (T6).
 
 const (
-	// storedTimeFormatVersion is the first format with a storedTimeRecord.
+	// storedTimeFormatVersion is the first format with a storedTimeRecord and a ClockLead.
 	storedTimeFormatVersion = 5
 	// minCoordinatorLogIdleTime keeps a storedTimeRecord from delaying the writes of an election on a slow disk.
 	minCoordinatorLogIdleTime = 3 * time.Second

@@ -120,6 +120,10 @@ var timeMutations = []mutation{
 		skipStatement("protocol/membership/layer.go", "l.tickStoredTime()"),
 	},
 	{
+		"T6 a restart adopts clocks that were known to be ahead", "membership.TestFullRestartAfterJumpOfAllClocksKeepsTime",
+		forceFalse("protocol/membership/time_start.go", "corrected >= earliest-MaxClockOffset"),
+	},
+	{
 		"T6 a stored time undoes a step back", "membership.TestStoredTimeFromBeforeStepIsIgnored",
 		forceTrue("protocol/membership/time_stored.go", "(stored.GrantedTime - committed).Abs() <= maxUncommittedTime+d.getMaxSampleDelay()"),
 	},

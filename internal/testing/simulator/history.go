@@ -27,8 +27,8 @@ type history struct {
 	reportedAt map[keyToken]int64
 	// hasUsedFormat3 is set if a node had that format at any call.
 	hasUsedFormat3 bool
-	lastID              int64
-	lastIndex           int64
+	lastID         int64
+	lastIndex      int64
 }
 
 func (h *history) recordCall(o *operation) {
