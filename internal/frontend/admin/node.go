@@ -40,6 +40,7 @@ type recordStore interface {
 // clusterController has the operator's commands.
 type clusterController interface {
 	Decommission()
+	ReportRemoval(name string)
 	ReportAbsences(absentSince map[string]time.Time)
 	RemoveNode(ctx context.Context, name string, isDiskLost bool) error
 	EndRestore(ctx context.Context) error

@@ -97,6 +97,7 @@ func (s *Server) removeNode(request *http.Request) (any, error) {
 func (s *Server) forgetNode(name string) any {
 	s.history.observeNode(s.node)
 	s.history.forgetAbsence(name)
+	s.controller.ReportRemoval(name)
 	return Action{name}
 }
 

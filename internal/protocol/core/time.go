@@ -61,10 +61,3 @@ func (c *Core) RequestTimeStep(offset time.Duration) {
 }
 
 func (h *ownershipHost) GetTimeline() *presence.Timeline { return h.core.control.layer.GetTimeline() }
-
-// ReportAbsences is membership.Layer.ReportAbsences.
-func (c *Core) ReportAbsences(absentSince map[string]time.Time) {
-	c.control.mutex.Lock()
-	defer c.control.mutex.Unlock()
-	c.control.layer.ReportAbsences(absentSince)
-}

@@ -1,7 +1,5 @@
 package core
 
-import "github.com/roamkv/roamkv/internal/model/clientapi"
-
 // WithdrawHandle ends the handle of an acquire whose reply has not reached its client (H23).
 func (c *Core) WithdrawHandle(key string, token uint64) {
 	owner := &c.owner
@@ -10,6 +8,6 @@ func (c *Core) WithdrawHandle(key string, token uint64) {
 	if owner.layer != nil {
 		owner.layer.WithdrawHandle(key, token)
 	} else {
-		owner.process.EndUnverified(key, token, clientapi.Released)
+		owner.process.WithdrawHandle(key, token)
 	}
 }

@@ -81,7 +81,6 @@ func newCoordinator(layer *Layer, stored identity, log raftLog) *coordinator {
 	return &coordinator{
 		layer: layer, identity: stored, log: log, state: new(replicatedState),
 		peers: map[uint64]peer{}, nextReportAt: map[uint64]time.Duration{}, heartbeats: heartbeatLog{},
-		formatTimer: formatTimer{removedUpTo: map[string]clustermap.Incarnation{}},
 	}
 }
 

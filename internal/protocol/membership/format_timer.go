@@ -19,10 +19,8 @@ const (
 // formatTimer runs on every coordinator, so that an election does not restart it.
 type formatTimer struct {
 	// version is the newest format that all nodes support, and elapsed for how long they have done so under a leader.
-	version uint32
-	elapsed time.Duration
-	// removedUpTo is the latest incarnation of each absent node that an operator has removed.
-	removedUpTo         map[string]clustermap.Incarnation
+	version             uint32
+	elapsed             time.Duration
 	checkedMap          *clustermap.Map
 	checkedAt, tickedAt time.Duration
 }
@@ -52,7 +50,7 @@ func (c *coordinator) listAbsentNodes() (absent []clustermap.Member) {
 	}
 	for _, removal := range slices.Backward(c.layer.expulsions.entries) {
 		isRecent := c.layer.now.Wall-time.Duration(removal.Time.UnixNano()) < maxAbsenceForFormat
-		if isRecent && !seen[removal.Name] && !removal.Decommissioning && removal.Incarnation > c.formatTimer.removedUpTo[removal.Name] {
+		if isRecent && !seen[removal.Name] && !removal.Decommissioning && removal.Incarnation > c.layer.removedUpTo[removal.Name] {
 			absent = append(absent, removal.Member)
 		}
 		seen[removal.Name] = true
@@ -69,6 +67,17 @@ func (c *coordinator) listAbsentNodes() (absent []clustermap.Member) {
 // that failed before this process started may support no newer format. The layer keeps absentSince.
 func (l *Layer) ReportAbsences(absentSince map[string]time.Time) { l.reportedAbsences = absentSince }
 
+// ReportRemoval says that an operator has removed the named node, so that the format does not
+// await its incarnations so far. The map does not record that, and any member may become the leader.
+func (l *Layer) ReportRemoval(name string) {
+	if current := l.maps.current; current != nil && current.GetFormatVersion() < l.config.MaxFormatVersion {
+		if l.removedUpTo == nil {
+			l.removedUpTo = map[string]clustermap.Incarnation{}
+		}
+		l.removedUpTo[name] = current.LastIncarnation
+	}
+}
+
 // raiseFormatVersion adopts the newest format that all nodes have supported for FormatRaiseDelay.
 func (d *leader) raiseFormatVersion(next *clustermap.Settings, changedMembers []clustermap.Member) {
 	t, config := &d.coordinator.formatTimer, &d.layer.config
@@ -76,9 +85,7 @@ func (d *leader) raiseFormatVersion(next *clustermap.Settings, changedMembers []
 		return
 	}
 	for _, name := range d.listRemovedNames() {
-		if removal := d.findLastRemoval(name); removal != nil {
-			t.removedUpTo[name] = removal.Incarnation
-		}
+		d.layer.ReportRemoval(name)
 	}
 	if t.elapsed >= config.FormatRaiseDelay && t.checkedMap == d.getMap() {
 		next.FormatVersion = max(next.FormatVersion, min(t.version, findCommonVersion(changedMembers), config.MaxFormatVersion))

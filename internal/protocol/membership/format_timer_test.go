@@ -66,6 +66,17 @@ func TestFormatRisesWithoutNodeThatWillNotReturn(t *testing.T) {
 	}
 }
 
+func TestFormatRisesUnderNextLeaderAfterRemoval(t *testing.T) {
+	c, last, _ := startUpgrade(t)
+	last.crash()
+	c.waitUntilExpelled(c.latestMap.FindMemberByName(last.name).Incarnation)
+	for _, node := range c.listRunning() {
+		node.layer.ReportRemoval(last.name)
+	}
+	c.findLeader().pause(2 * time.Second)
+	c.requireFormatAfter(2*testRaiseDelay, wire.Version+1)
+}
+
 func TestElectionsDoNotPostponeFormat(t *testing.T) {
 	c, last, _ := startUpgrade(t)
 	last.restartWithDisk(last.disk)

@@ -68,7 +68,9 @@ type Layer struct {
 	expulsions expulsionLog
 	// reportedAbsences is the argument of ReportAbsences.
 	reportedAbsences map[string]time.Time
-	stats            Stats
+	// removedUpTo has the last incarnation at the latest ReportRemoval of each name.
+	removedUpTo map[string]clustermap.Incarnation
+	stats       Stats
 }
 
 // New returns the layer of a node whose log holds storedEntries. With none,

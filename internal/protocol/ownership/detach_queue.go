@@ -18,6 +18,13 @@ type detachment struct {
 	IsUnreturned bool
 	// IsUndelivered is set if the acquire has succeeded, but its reply has not reached the client (H23).
 	IsUndelivered bool
+	// KeepsReplaced is set if the handle has ended before that reply was sent, so that a withdrawal may follow.
+	KeepsReplaced bool
+}
+
+// makeDetachment returns the detachment for a handle that ends without a write.
+func makeDetachment(h *Handle) detachment {
+	return detachment{Token: h.token, KeepsReplaced: h.isUndelivered.Load()}
 }
 
 // Code implements wire.Codable. In format 3 the call is empty, which detaches any token without a handle.
@@ -30,6 +37,7 @@ func (d *detachment) Code(c *wire.Codec) {
 	}
 	if d.Token != 0 && c.Version() >= 5 {
 		wire.Bool(c, &d.IsUndelivered)
+		wire.Bool(c, &d.KeepsReplaced)
 	}
 }
 

@@ -64,7 +64,7 @@ func (l *Layer) drainUnverifiedHandles(keptCount int) {
 }
 
 func (d *drain) addToken(h *Handle) {
-	d.tokens = append(d.tokens, queuedDetachment{h.key, detachment{Token: h.token}})
+	d.tokens = append(d.tokens, queuedDetachment{h.key, makeDetachment(h)})
 }
 
 func (l *Layer) drainUnverifiedHandle(h *unverifiedHandle) {

@@ -113,8 +113,9 @@ func (l *Layer) revokeHandle(e *entry, reason clientapi.LossReason) {
 // whether there was one. It queues the token, since no write that ends it has committed (H18).
 func (l *Layer) endLocalHandle(key string, token uint64, reason clientapi.LossReason) bool {
 	if e := l.findEntry(key); e != nil && e.hasHandle(token) {
+		detached := makeDetachment(e.handle)
 		l.revokeHandle(e, reason)
-		l.process.queueDetachment(e.key, detachment{Token: token})
+		l.process.queueDetachment(e.key, detached)
 		return true
 	}
 	return l.process.EndUnverified(key, token, reason)

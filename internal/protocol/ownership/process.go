@@ -45,11 +45,18 @@ func (p *Process) IsUnverified(key string, token uint64) bool {
 // EndUnverified ends the handle with token and queues the token (H18). It reports
 // whether the handle was unverified.
 func (p *Process) EndUnverified(key string, token uint64, reason clientapi.LossReason) bool {
-	wasUnverified := p.unverified.End(key, token, reason)
-	if wasUnverified {
-		p.queueDetachment(key, detachment{Token: token})
+	h := p.unverified.find(key, token)
+	if h != nil {
+		p.unverified.End(key, token, reason)
+		p.queueDetachment(key, makeDetachment(h.Handle))
 	}
-	return wasUnverified
+	return h != nil
+}
+
+// WithdrawHandle is Layer.WithdrawHandle for a handle that is not current.
+func (p *Process) WithdrawHandle(key string, token uint64) {
+	p.unverified.End(key, token, clientapi.Released)
+	p.queueDetachment(key, detachment{Token: token, IsUndelivered: true})
 }
 
 // EndAllUnverified is EndUnverified for every handle.

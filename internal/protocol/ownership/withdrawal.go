@@ -185,10 +185,8 @@ func (l *Layer) WithdrawHandle(key string, token uint64) {
 	}
 	if e := l.findEntry(key); e != nil && e.hasHandle(token) {
 		l.revokeHandle(e, clientapi.Released)
-	} else {
-		l.unverified.End(key, token, clientapi.Released)
 	}
-	l.process.queueDetachment(key, detachment{Token: token, IsUndelivered: true})
+	l.process.WithdrawHandle(key, token)
 	l.admitWaitingWork()
 }
 
@@ -198,18 +196,21 @@ func (l *Layer) detachToken(p *pipeline, d detachment) {
 	if p.entry.handle != nil && (!d.IsUndelivered || index == 0 || index == len(tokens)-1) {
 		return
 	}
-	if d.IsUndelivered && index > 0 {
+	keepsReplaced := d.KeepsReplaced && index > 0 && len(tokens) < maxReplacedTokens
+	if d.IsUndelivered && index > 0 || keepsReplaced {
 		// The token has had a handle, so clients may have seen its predecessors replaced (H22).
 		for earlier := range index {
 			tokens[earlier].IsFinal = true
 		}
-		d.IsUnreturned = true
+		d.IsUnreturned = d.IsUndelivered
 	}
 	switch {
 	case index < 0, tokens[index].State.isWithdrawn() && tokens[index].State.Token == d.Token:
 		return
-	case !d.IsUnreturned && index == 0 && !isAttached(tokens[0].Holder):
+	case !d.IsUnreturned && (index == 0 || keepsReplaced) && !isAttached(tokens[index].Holder):
 		return
+	case keepsReplaced:
+		tokens[index].removeLimit()
 	case !d.IsUnreturned:
 		tokens = tokens[index:]
 		tokens[0].removeLimit()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
@@ -27,6 +28,54 @@ func TestUndeliveredTokensOfTwoNodesAreWithdrawnInEitherOrder(t *testing.T) {
 
 		c.requireLossAfter(gracePeriod)
 	}
+}
+
+// The end of a connection or of a client lease detaches its handles.
+func TestUndeliveredTokenIsWithdrawnAfterItsHandleHasEnded(t *testing.T) {
+	for name, endHandle := range map[string]func(*eventCluster, *Handle){
+		"current": func(c *eventCluster, h *Handle) { c.nodes[nodeB].Detach(testKey, h.Token()) },
+		"moved": func(c *eventCluster, h *Handle) {
+			c.nodes[nodeB].Detach(testKey, h.Token())
+			c.runUntilIdle()
+			c.execute(nodeC, record.Increment(1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newEventCluster(t)
+			handle := c.acquireUndeliveredAtNodeB()
+			endHandle(c, handle)
+			c.runUntilIdle()
+
+			c.nodes[nodeB].WithdrawHandle(testKey, handle.Token())
+
+			c.requireLossAfter(gracePeriod)
+		})
+	}
+}
+
+func TestTokenThatIsDeliveredAfterItsDetachmentCanContinue(t *testing.T) {
+	c := newEventCluster(t)
+	handle := c.acquireUndeliveredAtNodeB()
+	c.nodes[nodeB].Detach(testKey, handle.Token())
+	c.runUntilIdle()
+	handle.MarkDelivered()
+
+	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(c.handle)).Err, clientapi.ErrFenced)
+	c.requireSuccess(c.call(nodeC, makeConditionalAcquire(handle)))
+	c.runFor(gracePeriod + time.Second)
+	require.Empty(t, c.takeDelivered())
+}
+
+func TestUndeliveredTokenIsWithdrawnBetweenIncarnations(t *testing.T) {
+	c := newEventCluster(t)
+	handle, process := c.acquireUndeliveredAtNodeB(), c.nodes[nodeB].process
+	c.expel(nodeB)
+	c.nodes[nodeB].Close()
+
+	process.WithdrawHandle(testKey, handle.Token())
+	c.rejoin(nodeB)
+
+	c.requireLossAfter(gracePeriod)
 }
 
 func TestLongChainOfUndeliveredTokensKeepsEventOfHolder(t *testing.T) {
