@@ -87,6 +87,22 @@ var tokenMutations = []mutation{
 		forceFalse("protocol/ownership/withdrawal.go", "d.IsUndelivered && index > 0"),
 	},
 	{
+		"H23 a detachment prevents a withdrawal", "ownership.TestUndeliveredTokenIsWithdrawnAfterItsHandleHasEnded",
+		forceFalse("protocol/ownership/withdrawal.go", "d.KeepsReplaced"),
+	},
+	{
+		"H23 a handover confirms an unsent token", "ownership.TestUndeliveredTokensOfTwoNodesAreWithdrawnInEitherOrder",
+		forceFalse("protocol/ownership/origin.go", "message.IsUndelivered"),
+	},
+	{
+		"H23 a withdrawal needs a membership", "core.TestWithdrawalOutsideMembershipReachesRecord",
+		replaceText("protocol/core/withdrawal.go", "owner.process.WithdrawHandle(key, token)", "owner.process.EndUnverified(key, token, 1)"),
+	},
+	{
+		"H23 an acquire runs while a close may be hidden", "resp.TestAcquiresAfterPauseAreRefusedWhileMemoryLimitHidesClose",
+		forceFalse("frontend/resp/read_ahead.go", "!s.mayReadAhead()"),
+	},
+	{
 		"H21 a restored token is not reported", "ownership.TestRestoredTokenIsReportedToItsProcess",
 		forceFalse("protocol/ownership/token_report.go", "process != previous"),
 	},
