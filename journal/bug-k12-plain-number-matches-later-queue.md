@@ -8,7 +8,7 @@ The read after 7 returned only the eighth, and the trim through it removed all e
 **Cause.** A plain number has no queue id (Q3), and without a live token a new queue started at 1.
 
 **Fix.** A key's numbers never repeat (Q2). The tombstone keeps the last one and is never purged, and backups carry it. The next queue starts two above it,
-so every earlier number is below the queue's base and fails as a reset, as a cursor does. A read from 0 misses nothing. It needs format 5, because an old owner drops the number.
+so every earlier number is below the queue's base and fails as a reset, as a cursor does. A read from 0 misses nothing. It works from format 4.
 
 Two consumers with the same 7, one from each queue, send the same bytes to the same state. So a complete fix either refuses plain numbers or never repeats one.
 
@@ -21,7 +21,7 @@ Two consumers with the same 7, one from each queue, send the same bytes to the s
 
 **Cost.** Each key that has had a queue keeps a tombstone on three voters and an entry in each backup, with 53 bytes of value. Nothing frees it. A string under such a key is 36 bytes longer.
 
-**What remains.** A queue that was removed before format 5 has left no number ([K40](bug-k40-fixes-need-raised-format.md)). For a restore of the whole cluster, see [K390](bug-k390-restored-cluster-repeats-queue-numbers.md).
+**What remains.** A queue that an earlier release has removed has left no number ([K40](bug-k40-fixes-need-raised-format.md)). For a restore of the whole cluster, see [K390](bug-k390-restored-cluster-repeats-queue-numbers.md).
 
 **Tests.** `TestPlainNumberSkipsNoEntryOfRecreatedQueue`, `TestSequenceNumbersNeverRepeat`, `TestDraftConflictsWithEndOfNumbering`, `TestRestoreKeepsNumberingOfRemovedAndRecreatedQueues`.
 The models of the simulator and of the fault tests expected the restart at 1, and now expect the exact base.

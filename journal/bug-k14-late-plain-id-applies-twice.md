@@ -12,6 +12,7 @@ It does the same after the upgrade, until the record has a real floor. An owner 
 Its state has fewer values than there are sets of n ids, so two sets lead to the same state, and some id is in one of them only. A request with that id then reaches a node that has never seen it.
 In one history it is a repeat and must not run; in the other it is new and must run. The request and every node's state are the same in both.
 Refusing it in both would refuse new ids on every record that has ever forgotten one. Keeping all ids takes unbounded memory, and a longer window only moves the limit.
+Keeping a quiet record's last ids for ever would cost memory on every record, and silently skip the write of a program that uses an id again after the documented window.
 
 So the age has to be in the request, which is what a timed id is (O22). [request-ids-in-outages.md](request-ids-in-outages.md) lists the other attempts.
 

@@ -9,9 +9,10 @@ State: fixed
 **Fix** (H21, H23). A Redis handle is undelivered until the kernel has its reply. Until then a write, a resume or another acquire on that node only makes the replacement final.
 The withdrawal of a token that a later acquire has replaced passes the event on to that one.
 
-**Limit.** The record still counts as acquired again, so that no event comes, after an acquire on another node, or once it stores seven replaced tokens.
-A longer chain would make later acquires wait for withdrawals.
+From format 5, a handover says whether its token is undelivered, so the same holds for an acquire on another node.
+
+**Limit.** [K393](bug-k393-long-chain-of-unsent-acquires.md).
 
 **Cost.** The replaced token stays in the record until the first write after the reply.
 
-**Tests.** `TestCommandsBehindUnsentAcquireKeepEventOfHolder`, `TestUndeliveredTokenIsWithdrawnAfterResume`, `TestTwoUndeliveredTokensAreWithdrawnInEitherOrder`.
+**Tests.** `TestCommandsBehindUnsentAcquireKeepEventOfHolder`, `TestUndeliveredTokenIsWithdrawnAfterResume`, `TestTwoUndeliveredTokensAreWithdrawnInEitherOrder`, `TestUndeliveredTokensOfTwoNodesAreWithdrawnInEitherOrder`.

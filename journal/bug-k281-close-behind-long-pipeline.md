@@ -8,7 +8,7 @@ State: fixed
 
 **Fix** (H23). It also reads ahead once no call has completed for 100 ms.
 
-**Limit.** TCP delivers a close only after the input before it, and memory is bounded. So a close stays hidden behind more than 12 MiB of commands, or while clients use over a quarter of their memory.
+**Limit.** TCP delivers a close only after the input before it, and memory is bounded. So a close stays hidden behind more than 12 MiB of commands, or while clients use over a quarter of their memory ([K391](bug-k391-delayed-close-runs-abandoned-command.md)).
 
 **Cost.** A stalled connection can hold 12 MiB more, within that quarter.
 

@@ -6,8 +6,11 @@ State: open
 
 **Cause.** A coordinator knows only the departures that its process has seen. A roll restarts every coordinator, and the former formats store no absent nodes.
 
-**Fix.** None was tried. The status's list of absent nodes outlasts a roll, so the leader could take them from there.
+**Fix for a node that has failed.** Each node inherits the status's list of absent nodes from an older member, and now passes it to the format's timer (M12).
 
-**Cost.** None.
+**Cost.** The list has no versions, so the format also awaits an upgraded node that failed before the leader's last start: until it returns or is removed, or for a day.
 
-**Test.** `TestFormatAwaitsNodeThatWentDownBeforeRoll`, an expected failure.
+**What remains.** The earlier releases list no node that left in an orderly way as absent, and their departures do not tell a stop from a decommissioning.
+Waiting for all of those would keep the fixes of format 5 off for a day after each scale-in, which is worse than a refusal with a clear message. A restart of all nodes also loses the list.
+
+**Tests.** `TestFormatAwaitsReportedAbsence`, `TestFormatAwaitsNodeThatCrashedBeforeRoll`. `TestFormatAwaitsNodeThatLeftBeforeRoll` is expected to fail.

@@ -2,8 +2,32 @@
 
 State: open
 
-- **Found by:** models that reviewed the project, in its journal or manual.
-- **Symptom:** beside a node of an earlier release, each fix that the changelog marks as needing a newer format is off. In the test, a deletion takes a queue's numbers back under a live token.
-- **Cause:** those fixes store or send fields that the earlier release would drop or misread, and any node may go back until the format is raised (M12).
-- **Tried:** no fix has been built. Upgraded nodes could refuse the affected commands until then, which would stop them for the whole roll.
-- **Test:** `TestQueueNumbersSurviveDeletionBeforeFormatIsRaised`, an expected failure.
+**Found** by models that reviewed the project.
+
+**Cause.** Those fixes store or send what an earlier release would drop or misread, and any node may go back until the format is raised (M12).
+
+**Made safe before format 5.**
+
+| Bug | What an upgraded node now does | Cost or limit |
+|---|---|---|
+| K12, queue numbers | Keeps them in format 4, whose nodes store the new id without reading it | An old owner still drops the number of a removed queue. Until format 5, a read from 0 may count an earlier queue's numbers as missed |
+| K16, `memory` durability | Asks for syncs as an owner, and syncs unasked as a voter | Writes wait for the disks during the roll |
+| K52, a failed read in an acquire under a request id | Runs the reads with their checks first, and logs the failure | Such an acquire runs its operations twice |
+| K111, an idle timeout before a draft creates its record | Refuses that `Update` by key retryably | Also if a handle holds the record, where it would be right |
+
+Already safe: K14 and K47 refuse what the old format cannot decide, and K291 stops an upgraded node in any format.
+
+**What remains.**
+
+| Formats | Bugs | Why |
+|---|---|---|
+| 3 and 4 | Any bug of a node that is not upgraded yet | Only stopping it would help, and a roll exists to avoid that |
+| 3 and 4 | K55, K280, K360 and K364: the wrong event after an unsent acquire | The acquire has committed before its client leaves, so only refusing all Redis acquires would avoid it. An old owner cannot decode the withdrawal |
+| 3 and 4 | K45 and K202: an old disk may go undetected. K255 and K256: time after a full restart. K65 and K66: a restore | The evidence is in the map or the membership log, which old nodes must read. The unsafe case is a later fault, so no request can be refused for it |
+| 3 and 4 | K111: the commit resets a cursor from a draft that creates a queue. K43: the status omits a zone without members | The first is an error, and neither changes data |
+| 3 and 4 | K116 and K117: repeated or late events. K28, K33, K34, K83, K85, K92, K215, K216 and K220: delays | No wrong result |
+| 3 | A removal takes a queue's numbers back, even under a live token | A node of format 3 cannot decode a record that keeps the number. An expiry cannot be refused, and afterwards nothing shows that a queue existed |
+| 3 | The fixes that the third release's changelog marks with format 4 | Their state is in the record's metadata, which any old owner rewrites without it |
+
+**Tests.** `TestSequenceNumbersNeverRepeat`, `TestMemoryDurabilitySyncsBeforeFormat5`, `TestFailedViewAbortsAcquireWithIDInFormat4`, `TestDraftOfFormat4ReportsIdleTimeoutThatPrecedesContents`.
+`TestQueueNumbersSurviveDeletionBeforeFormatIsRaised` is expected to fail.

@@ -10,7 +10,7 @@ State: fixed
 **Fix.** The owner checks the cursor, the type, and the size that repeated names give a reply (`record/read.go`). The errors that need no record, those of stateless commands
 and of the options of `HSCAN`, are found before the acquire is submitted. Any queued command takes a prefix.
 
-In format 4, an owner of the previous release does not make these checks, and neither does any owner for a read of a whole hash under a request id. The front end then reports the error as before.
+An acquire runs at its own node, so an upgraded one makes these checks in every format (K40).
 
 **Cost.** With `ROAM.ACQUIRE`, bad options of `HSCAN` fail the transaction even if the key is absent.
 

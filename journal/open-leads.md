@@ -5,7 +5,6 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 ## Seen once
 
 - After random faults had ended, one node's acquires timed out for over 15 s, on overloaded cores.
-- With a lease of 30 s, a node that was frozen during `step-time` answered `TIME` with the old time. A timed id made from it would lie in the future.
 - Without a fault, 3 of 220,000 commands got `TRYAGAIN` because the latest acquire was not known yet.
 
 ## From the code
@@ -18,9 +17,6 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## Limits of fixes, which have no expected failure yet
 
-- K7, K281: a close that the network delays, or that waits behind over 12 MiB of commands or while clients use over a quarter of their memory, still lets an abandoned command run.
-- K9: an acquire that times out in its own node's queue does not restart a grace period. The crash of 200 nodes that ended 84 sessions was not repeated.
-- K280: no event follows if the key is acquired on another node meanwhile, or its record stores seven replaced tokens.
 - K341: beside 128 blocked reads, a pipeline takes a round trip for each read.
 
 ## Checks that are weaker than they could be

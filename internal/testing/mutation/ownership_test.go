@@ -374,7 +374,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O18 a repeated acquire causes no notice", "ownership.TestRepeatedAcquireNotifiesOfEarlierWrite",
-		forceFalse("protocol/ownership/request_id.go", "s.isAcquire"),
+		replaceText("protocol/ownership/request_id.go", " || s.isAcquire", ""),
 	},
 	{
 		"O17 a miss needs no lease", "ownership.TestMissWithoutLeaseNeedsWriteQuorum simulator.TestRaceMissArrivesAfterExpulsion",

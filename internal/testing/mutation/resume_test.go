@@ -64,7 +64,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H18 the token of an unverified handle is not queued", "ownership.TestRaceTokenLosesItsHandleAroundExpulsion",
-		skipStatement("protocol/ownership/process.go", "p.queueDetachment(key, detachment{Token: token})"),
+		skipStatement("protocol/ownership/process.go", "p.queueDetachment(key, makeDetachment(h.Handle))"),
 	},
 	{
 		"H18 the queue ends with its incarnation", "ownership.TestRaceTokenLosesItsHandleAroundExpulsion",
@@ -72,7 +72,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H18 the token of a current handle is not queued", "ownership.TestRaceOwnerAbandonsUncommittedRelease",
-		skipStatement("protocol/ownership/handle.go", "l.process.queueDetachment(e.key, detachment{Token: token})"),
+		skipStatement("protocol/ownership/handle.go", "l.process.queueDetachment(e.key, detached)"),
 	},
 	{
 		"H18 a detachment ignores its token", "ownership.TestRaceDetachmentOfFailedAcquireMeetsOlderToken",
