@@ -99,3 +99,17 @@ func TestOwnerWithOutdatedFormatKeepsBase(t *testing.T) {
 	o.context.FormatVersion = queueFormatVersion - 1
 	require.EqualValues(t, 3, o.run(Enqueue("new")).Number)
 }
+
+func TestRestoredClusterRefusesCursors(t *testing.T) {
+	source := newOwnerWithFormat(t, wire.Version)
+	for range 2 {
+		sequence := uint64(source.run(Enqueue("saved")).Number)
+		target := newOwnerWithFormat(t, wire.Version)
+		target.context.Version.Sequence += 1 << 40
+		target.run(Restore(source.record.WithRestorableQueue()))
+
+		require.ErrorIs(t, target.run(TrimQueueThrough(source.record.Queue().GetCursor(sequence))).Err(), ErrQueueReset)
+		require.EqualValues(t, 1, target.run(TrimQueue(sequence)).Number)
+		source.run(Delete())
+	}
+}

@@ -63,7 +63,7 @@ var queueMutations = []mutation{
 		forceFalse("model/record/cursor.go", "q.lastSequence < cursor.Sequence"),
 	},
 	{
-		"Q3 a later queue accepts a cursor", "record.TestCursorOfEarlierQueueIsRefusedUnlessNumberingContinued",
+		"Q3 a later queue accepts a cursor", "record.TestRestoredClusterRefusesCursors",
 		forceFalse("model/record/cursor.go", "cursor.HasQueueID()"),
 	},
 	{
