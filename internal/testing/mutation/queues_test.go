@@ -59,7 +59,7 @@ var queueMutations = []mutation{
 		replaceText("model/record/queue.go", " && c.FormatVersion >= queueFormatVersion", ""),
 	},
 	{
-		"Q3 a cursor may exceed the queue", "record.TestRemovedQueueIsNoContentsAndEndsWithToken",
+		"Q3 a cursor may exceed the queue", "record.TestQueueMatchesModel",
 		forceFalse("model/record/cursor.go", "q.lastSequence < cursor.Sequence"),
 	},
 	{
