@@ -7,8 +7,7 @@ State: fixed
 - **Cause:** a read reserved `max_record_bytes` and then waited for the owner. By default, 64 such reads emptied the pool.
 - **Fix:** `reserveRecordInput` first reads the record's type, which needs no reservation. The reservation and the read of the value follow unchanged, so the bound of K89 holds.
   A `PUT` above 21 KiB does the same. Scans and bulk requests cannot know which keys will fail, so together they may take only half of the pool.
-- **Rejected:** cancelling a slow read to free its reservation. Its reply would still arrive, outside the bound.
 - **Cost:** each `GET /v1/record` or large `PUT` has an additional read, which has its own `timeout`.
-- **Limits, by the code:** a read whose owner fails between the two steps keeps its reservation until the recovery or its `timeout`. Blocked scans and bulk requests delay each other.
+- **Limits:** an owner that fails between the two steps is [K362](bug-k362-steady-http-reads-block-other-keys.md). Blocked scans and bulk requests delay each other.
 - **Measured:** with the 200 clients, the reads of the other key took 2 and 3 ms.
 - **Tests:** `TestReadOfFailedOwnerBlocksNoOtherKey`, `TestRequestsThatAwaitFailedOwnerLeaveMemoryForOtherKeys`.

@@ -18,7 +18,7 @@ import (
 // This file bounds the memory of the requests that carry records or lists of keys. A request
 // reserves its worst case before it allocates: first in Server.inputMemory, and then in
 // Server.codingMemory. That order, with one reservation in each, excludes a deadlock.
-// A scan or a bulk request begins with one in Server.bulkShare.
+// A scan or a bulk request begins with one in Server.bulkShare, and a PUT in Server.writeShare.
 
 const (
 	// Each of the two pools has Config.MaxMemoryBytes divided by poolDivisor.
@@ -75,17 +75,27 @@ func (s *Server) reserveInput(request *http.Request, byteCount int) (*reservatio
 
 // reserveRecordInput first waits for the owner of the request's key, unless the reservation is free.
 func (s *Server) reserveRecordInput(request *http.Request, byteCount int) (*reservation, error) {
-	if byteCount > maxFreeBytes {
-		if err := s.waitUntilRecordIsReadable(request); err != nil {
-			return nil, err
-		}
+	if err := s.waitUntilRecordIsReadable(request, byteCount); err != nil {
+		return nil, err
 	}
 	return s.reserveInput(request, byteCount)
 }
 
+// reserveWriteInput is reserveRecordInput for a body, which must stay in memory if the owner fails later.
+func (s *Server) reserveWriteInput(request *http.Request, byteCount int) (*reservation, error) {
+	if err := s.waitUntilRecordIsReadable(request, byteCount); err != nil {
+		return nil, err
+	}
+	return s.reserveWithinShare(request, s.writeShare, byteCount)
+}
+
 // reserveBulkInput is for a request about many keys, of which any may be unavailable.
 func (s *Server) reserveBulkInput(request *http.Request, byteCount int) (*reservation, error) {
-	share, err := s.reserveMemory(request.Context(), s.bulkShare, byteCount)
+	return s.reserveWithinShare(request, s.bulkShare, byteCount)
+}
+
+func (s *Server) reserveWithinShare(request *http.Request, limit *memoryPool, byteCount int) (*reservation, error) {
+	share, err := s.reserveMemory(request.Context(), limit, byteCount)
 	if err != nil {
 		return nil, err
 	}

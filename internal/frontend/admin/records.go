@@ -122,10 +122,10 @@ func (s *Server) locateRecord(request *http.Request) (any, error) {
 	return Location(location), s.addPlacement(request, err)
 }
 
-// waitUntilRecordIsReadable makes a read of the request's key that returns no value.
-func (s *Server) waitUntilRecordIsReadable(request *http.Request) error {
+// waitUntilRecordIsReadable makes a read of the request's key that returns no value, unless a reservation of byteCount is free.
+func (s *Server) waitUntilRecordIsReadable(request *http.Request, byteCount int) error {
 	key, _, err := parseKeyQuery(request)
-	if err != nil {
+	if err != nil || byteCount <= maxFreeBytes {
 		return err
 	}
 	return s.store.Execute(request.Context(), &node.Request{Key: key, Operations: []record.Operation{record.GetType()}, KeepsOwner: true})

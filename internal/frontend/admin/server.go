@@ -72,8 +72,9 @@ type Server struct {
 	// inputMemory is for bodies and for what a request reads from the cluster, and
 	// codingMemory for decoding, encoding and unsent replies.
 	inputMemory, codingMemory *memoryPool
-	// bulkShare is the half of inputMemory that scans and bulk requests may use.
-	bulkShare *memoryPool
+	// bulkShare is the part of inputMemory that scans and bulk requests may use, and writeShare that of PUTs.
+	// Both keep their memory while they wait for a failed node, so together they leave some for reads.
+	bulkShare, writeShare *memoryPool
 
 	history    historyLog
 	overviews  singleflight.Group
@@ -94,7 +95,7 @@ func Listen(config Config, public *roamkv.Node) (*Server, error) {
 	}
 	poolBytes := max(cmp.Or(config.MaxMemoryBytes, resp.DefaultMaxMemoryBytes)/poolDivisor, 1)
 	s.inputMemory, s.codingMemory = newMemoryPool(poolBytes), newMemoryPool(poolBytes)
-	s.bulkShare = s.inputMemory.newShare(max(poolBytes/2, 1))
+	s.bulkShare, s.writeShare = s.inputMemory.newShare(max(poolBytes/2, 1)), s.inputMemory.newShare(max(poolBytes/8*3, 1))
 	s.http = &http.Server{
 		Handler:        s.newHandler(),
 		ConnContext:    addSocketToContext,
@@ -131,8 +132,8 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /v1/locate", access.RoleReadOnly, withParameters(s.locateRecord, "key"))
 	handle("GET /v1/placement", access.RoleReadOnly, withParameters(s.getPlacement, "key"))
 	handle("GET /v1/exists", access.RoleReadOnly, withParameters(s.checkExistence, "key"))
-	handle("GET /v1/record", access.RoleReadOnly, withParameters(s.withInputMemory(s.reserveRecordInput, s.getMaxRecordBytes, s.getRecord), "key", "field"))
-	handle("PUT /v1/record", access.RoleReadWrite, withParameters(s.withBody(s.reserveRecordInput, MaxValueBytes, s.setRecord), "key", "field", "ttl", "request_id"))
+	handle("GET /v1/record", access.RoleReadOnly, withParameters(s.getRecordWithPreemption, "key", "field"))
+	handle("PUT /v1/record", access.RoleReadWrite, withParameters(s.withBody(s.reserveWriteInput, MaxValueBytes, s.setRecord), "key", "field", "ttl", "request_id"))
 	handle("DELETE /v1/record", access.RoleReadWrite, withParameters(s.deleteRecord, "key", "field", "request_id"))
 	handle("POST /v1/release", access.RoleReadWrite, withParameters(s.releaseHandle, "key", "token", "abandon"))
 	handle("GET /v1/keys", access.RoleReadOnly, withParameters(s.withInputMemory(s.reserveBulkInput, getMaxKeyPageBytes, s.listKeys), "prefix", "cursor"))
