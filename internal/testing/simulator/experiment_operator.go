@@ -181,10 +181,10 @@ func (c *cluster) countExpectedVoters() int {
 // checkFirstVoters asserts that no first coordinator is selected while nodes of other zones suffice (R12).
 // The fourth and fifth are added later, possibly in the same tick as the first placement.
 func (e *experiment) checkFirstVoters() {
-	if len(e.nodes) > e.settings.zoneCount || e.countExpectedVoters() > len(e.nodes)-fullCopyCount {
+	coordinators := e.findLeader().process.core.Status().Coordinators
+	if len(e.nodes) > e.settings.zoneCount || e.countExpectedVoters() > len(e.nodes)-len(coordinators) {
 		return
 	}
-	coordinators := e.findLeader().process.core.Status().Coordinators
 	for _, voter := range slices.Concat(e.listVoterSets()...) {
 		n := e.findNode(voter)
 		if slices.ContainsFunc(coordinators, func(entry clustermap.Coordinator) bool {

@@ -59,7 +59,8 @@ func (r *entryRules) checkStep(s *step) {
 	if !r.isBatchTimerArmed {
 		r.batchMaps = nil
 	}
-	if s.after.self != s.before.self {
+	// The core sends no batch once membership knows of the expulsion, which the data layers learn at their next tick.
+	if s.after.self != s.before.self || len(r.presumedFlushes) > 0 && r.core.Status().Self != s.after.self {
 		r.presumedFlushes = nil
 	} else if len(r.presumedFlushes) > 0 && !r.isBatchTimerArmed {
 		r.failRule("R18", "wrote %+v back directly under a number under which it had not read it", r.presumedFlushes[0])
