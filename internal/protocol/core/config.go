@@ -48,6 +48,7 @@ func (c *Config) validate() error {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
+	c.OwnerLog.Logger = c.Logger
 	c.Ownership.Logger, c.Replication.AlignValues = c.Logger, record.AlignQueues
 	c.OwnerLog.AlignValues = record.AlignQueues
 	c.Ownership.MaxClockDrift = c.Membership.MaxClockDrift

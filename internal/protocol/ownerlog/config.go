@@ -1,6 +1,9 @@
 package ownerlog
 
-import "time"
+import (
+	"log/slog"
+	"time"
+)
 
 // Config holds the timeouts and limits of this package. Start from DefaultConfig.
 // journal/owner-log.md has the measurements behind them.
@@ -35,6 +38,8 @@ type Config struct {
 
 	// AlignValues, if not nil, returns the hint for versioned.DiffAligned.
 	AlignValues func(base, value string) (baseOffset, valueOffset int)
+	// Logger must not be nil.
+	Logger *slog.Logger
 }
 
 // DefaultConfig returns the production settings, for a tick of about 10 ms.
@@ -52,6 +57,7 @@ func DefaultConfig() Config {
 		MaxLogBytes:      16 << 20,
 		MaxRecordBytes:   32 << 10,
 		MaxMessageBytes:  128 << 10,
+		Logger:           slog.New(slog.DiscardHandler),
 	}
 }
 

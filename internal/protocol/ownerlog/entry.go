@@ -41,17 +41,12 @@ func (s *entrySeries) Code(c *wire.Codec) {
 }
 
 // DecodeEntries returns the entries in the payload of a Batch or a TailRecord.
-func DecodeEntries(payload string) []Entry {
+func DecodeEntries(payload string) ([]Entry, error) {
 	var entries entrySeries
-	mustDecode(payload, &entries)
-	return entries
-}
-
-// mustDecode is for what this package has encoded, and checksums have covered ever since.
-func mustDecode(encoded string, value wire.Codable) {
-	if err := wire.Decode([]byte(encoded), value); err != nil {
-		panic(fmt.Sprintf("ownerlog: invalid entries: %v", err))
+	if err := wire.Decode([]byte(payload), &entries); err != nil {
+		return nil, err
 	}
+	return entries, nil
 }
 
 // Tail has the batches of a complete copy of a sealed log (L8). They never change.
@@ -61,10 +56,14 @@ type Tail struct {
 }
 
 // listRecords returns the entries that a load may need, sorted by key.
-func (t *Tail) listRecords() []TailRecord {
+func (t *Tail) listRecords() ([]TailRecord, error) {
 	chains := map[string]entrySeries{}
 	for _, batch := range t.Batches {
-		for _, entry := range DecodeEntries(batch.Payload) {
+		entries, err := DecodeEntries(batch.Payload)
+		if err != nil {
+			return nil, fmt.Errorf("decode the batch at position %d: %w", batch.Position, err)
+		}
+		for _, entry := range entries {
 			chain := chains[entry.Key]
 			chains[entry.Key] = append(chain[max(0, len(chain)-int(entry.BaseCount)):], entry)
 		}
@@ -73,7 +72,7 @@ func (t *Tail) listRecords() []TailRecord {
 	for _, key := range slices.Sorted(maps.Keys(chains)) {
 		records = append(records, TailRecord{key, string(wire.Append(nil, new(chains[key])))})
 	}
-	return records
+	return records, nil
 }
 
 // grantedEntries are a key's entries from each tail that its home has (L9).
@@ -97,8 +96,8 @@ func (g grantedEntries) applyTo(loaded versioned.Copy, partition clustermap.Part
 	for _, granted := range g {
 		// A purge of the key's tombstone may have followed the removal of a log.
 		if current.IsLogInEffect(granted.log, partition) {
-			var series entrySeries
-			if err := wire.Decode([]byte(granted.payload), &series); err != nil {
+			series, err := DecodeEntries(granted.payload)
+			if err != nil {
 				return versioned.Copy{}, fmt.Errorf("decode the entries of log %v: %w", granted.log, err)
 			}
 			entries = append(entries, series...)

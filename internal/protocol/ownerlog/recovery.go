@@ -22,6 +22,8 @@ type Recovery struct {
 	zoneRule   clustermap.ZoneRule
 	hint       HintFunc
 	logs       []*recoveringLog
+	// invalidLogs are those whose tail on this node does not decode. Another holder must report them.
+	invalidLogs []clustermap.LogID
 }
 
 type recoveringLog struct {
@@ -71,6 +73,7 @@ func NewRecovery(config Config, self clustermap.Incarnation, clusterMap *cluster
 func (r *Recovery) InstallMap(clusterMap *clustermap.Map) {
 	r.clusterMap, r.zoneRule = clusterMap, clusterMap.GetZoneRule()
 	r.logs = slices.DeleteFunc(r.logs, func(log *recoveringLog) bool { return clusterMap.FindLog(log.id) == nil })
+	r.invalidLogs = slices.DeleteFunc(r.invalidLogs, func(id clustermap.LogID) bool { return clusterMap.FindLog(id) == nil })
 	for _, log := range r.logs {
 		log.unhintedKeys, log.blockedKeys = append(log.unhintedKeys, log.blockedKeys...), nil
 		r.startReports(log)
@@ -81,7 +84,13 @@ func (r *Recovery) InstallMap(clusterMap *clustermap.Map) {
 func (r *Recovery) AddTails(tails []Tail) {
 	for _, tail := range tails {
 		listed := r.clusterMap.FindLog(tail.Log)
-		if listed == nil || !r.clusterMap.IsSealed(listed) || r.findLog(tail.Log) != nil {
+		if listed == nil || !r.clusterMap.IsSealed(listed) || r.findLog(tail.Log) != nil || slices.Contains(r.invalidLogs, tail.Log) {
+			continue
+		}
+		records, err := tail.listRecords()
+		if err != nil {
+			r.invalidLogs = append(r.invalidLogs, tail.Log)
+			r.config.Logger.Error("this node's copy of an owner log is invalid, so its records wait for another holder", "owner", tail.Log.Owner, "error", err)
 			continue
 		}
 		log := &recoveringLog{
@@ -90,7 +99,7 @@ func (r *Recovery) AddTails(tails []Tail) {
 			unanswered:   map[clustermap.PartitionID]*partitionProgress{},
 			hintsStartAt: r.host.Now().Monotonic + r.computeHintDelay(listed),
 		}
-		for _, record := range tail.listRecords() {
+		for _, record := range records {
 			partition := r.clusterMap.HashKey(record.Key)
 			log.records[partition] = append(log.records[partition], record)
 			log.unhintedKeys = append(log.unhintedKeys, record.Key)

@@ -2,11 +2,14 @@ package ownerlog
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -39,4 +42,30 @@ func TestBlockedPartitionTakesOneHintSlot(t *testing.T) {
 	require.Equal(t, 1, waitingCount)
 	require.Empty(t, r.ListObsoleteLogs())
 	require.Equal(t, []clustermap.PartlyObsoleteLog{{ID: id, Partitions: "\x02"}}, r.ListPartlyObsoleteLogs())
+}
+
+// A tail without the invalid batch would lose its writes, so the node must report nothing.
+func TestInvalidBatchIsNeitherReportedNorObsolete(t *testing.T) {
+	const self = 2
+	id, host, random := clustermap.LogID{Owner: 1}, new(holderNode), rand.New(rand.NewPCG(1, 0))
+	current := &clustermap.Map{
+		Members: []clustermap.Member{{Incarnation: self}}, Logs: []clustermap.Log{{ID: id}}, Partitions: []*clustermap.Partition{{Home: self}},
+	}
+	valid, invalidCount := wire.Append(nil, &Entry{Key: "key", Copy: versioned.Copy{Value: "value"}}), 0
+	for range 1000 {
+		payload := slices.Clone(valid[:1+random.IntN(len(valid))])
+		payload[random.IntN(len(payload))] = byte(random.Uint32())
+		host.sent = nil
+		r := NewRecovery(DefaultConfig(), self, current, host, nil)
+
+		r.AddTails([]Tail{{id, []Batch{{1, string(valid)}, {2, string(payload)}}}})
+
+		isValid := wire.Decode(payload, new(entrySeries)) == nil
+		require.Equal(t, isValid, len(host.sent) > 0, "payload %q", payload)
+		require.Empty(t, r.ListObsoleteLogs())
+		if !isValid {
+			invalidCount++
+		}
+	}
+	require.Positive(t, invalidCount)
 }

@@ -2,6 +2,7 @@ package ownerlog
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -46,8 +47,8 @@ type Writer struct {
 	// records has the dirty records.
 	records map[string]*dirtyRecord
 	flushes flushSchedule
-	// loads has the granted entries of each load in progress that has any.
-	loads map[string]grantedEntries
+	// loads has the encoded grantedEntries of each load in progress that has any.
+	loads map[string]string
 	// confirmations has the outstanding confirmation of each key.
 	confirmations map[string]confirmation
 	stats         WriterStats
@@ -59,7 +60,7 @@ func NewWriter(config Config, self clustermap.Incarnation, clusterMap *clusterma
 		config: config, self: self, host: host, client: client,
 		records:       map[string]*dirtyRecord{},
 		flushes:       flushSchedule{byVoter: map[clustermap.Incarnation]*flushGroup{}},
-		loads:         map[string]grantedEntries{},
+		loads:         map[string]string{},
 		confirmations: map[string]confirmation{},
 	}
 	w.appender = newAppender(&w.config, host, &w.stats)
@@ -135,19 +136,21 @@ func (w *Writer) appendWrite(record *dirtyRecord, base, copied *versioned.Copy, 
 // Load reads key from its voters, and applies the entries of its grant (L11).
 func (w *Writer) Load(key string, sequence uint64, entries string) {
 	if entries != "" {
-		var granted grantedEntries
-		mustDecode(entries, &granted)
-		w.loads[key] = granted
+		w.loads[key] = strings.Clone(entries)
 	}
 	w.client.Load(key, sequence)
 }
 
 // OnLoaded implements replication.Listener.
 func (w *Writer) OnLoaded(key string, sequence uint64, copied versioned.Copy, found bool) {
-	if granted := w.loads[key]; granted != nil {
+	if encoded := w.loads[key]; encoded != "" {
 		delete(w.loads, key)
-		var err error
-		if copied, err = granted.applyTo(copied, w.clusterMap.HashKey(key), w.clusterMap); err != nil {
+		var granted grantedEntries
+		err := wire.Decode([]byte(encoded), &granted)
+		if err == nil {
+			copied, err = granted.applyTo(copied, w.clusterMap.HashKey(key), w.clusterMap)
+		}
+		if err != nil {
 			w.OnInvalidLoad(key, sequence, err)
 			return
 		}

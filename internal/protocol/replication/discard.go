@@ -44,12 +44,22 @@ func (v *Voter) mustKeepData(configuration *clustermap.Partition) bool {
 
 func (v *Voter) advanceDiscards(now time.Duration) {
 	budget := workBudget(v.config.WorkPerTick)
-	for len(v.discards) > 0 && v.discards[0].at <= now && !budget.isExhausted() && !v.store.IsBacklogged() {
+	isDue := func() bool { return len(v.discards) > 0 && v.discards[0].at <= now }
+	ignoresBacklog := isDue() && v.isClearingFailedDisk()
+	for isDue() && !budget.isExhausted() && (ignoresBacklog || !v.store.IsBacklogged()) {
 		due := v.discards[0]
 		if v.partitions[due.partition].discardAt != due.at || v.discardBatch(due.partition, &budget) {
 			v.discards = v.discards[1:]
 		}
 	}
+}
+
+// isClearingFailedDisk reports whether this node's disk has failed, and needs to keep nothing. If the
+// disk is full, its backlog ends only once the store is empty.
+func (v *Voter) isClearingFailedDisk() bool {
+	member := v.clusterMap.FindMember(v.self)
+	return member != nil && member.Demotion.Has(clustermap.FailedDisk) &&
+		!slices.ContainsFunc(v.partitions, func(state partitionState) bool { return state.discardAt == 0 })
 }
 
 // discardBatch removes as many copies as budget allows, and reports whether the

@@ -54,6 +54,9 @@ func (l *Log) Sync() (uint64, error) {
 func (l *Log) commitPending() (uint64, error) {
 	l.commitMutex.Lock()
 	defer l.commitMutex.Unlock()
+	if l.droppedSegments != nil {
+		return 0, l.Err()
+	}
 	// A batch that failed is still in l.writing, and goes first.
 	if err := l.writeBatch(); err != nil {
 		return 0, err
@@ -109,6 +112,9 @@ func (l *Log) writeBatch() error {
 	sealBatch(batch.data, target.tag, previousEnd)
 	startedAt := time.Now()
 	if err := writeAndSync(target.file, batch.data, batch.start.getOffset()); err != nil {
+		if isResourceShortage(err) {
+			l.maintenanceSignal.Raise() // It may be able to reset the log.
+		}
 		return l.recordResult(committing, err)
 	}
 	l.marker.recordEnd(target.tag, batch.getEnd())

@@ -59,8 +59,9 @@ func (h *HolderLog) recoverWrites() (writes [][]byte, _ error) {
 	var failures [2]error
 	var generations [2]uint32
 	var writeCounts [2]int
+	var tags [2]uint64
 	for index, name := range holderFileNames {
-		end, fileWrites, err := readHolderFile(h.fileSystem, filepath.Join(h.directory, name))
+		end, fileWrites, err := readHolderFile(h.fileSystem, filepath.Join(h.directory, name), &tags[index])
 		switch generations[index], writeCounts[index] = end.getSegment(), len(fileWrites); {
 		case errors.Is(err, ErrCorrupt):
 			failures[index] = fmt.Errorf("file %s: %w", name, err)
@@ -79,12 +80,17 @@ func (h *HolderLog) recoverWrites() (writes [][]byte, _ error) {
 	if h.end < h.marker.end {
 		return nil, fmt.Errorf("%w: the log ends before offset %d of generation %d", ErrCorrupt, h.marker.end.getOffset(), h.marker.end.getSegment())
 	}
-	// If the marker lags, damage to a snapshot or its tag shows only in the batches that follow it.
-	for _, start := range []location{h.end, makeLocation(h.end.getSegment()+1, blockBytes)} {
-		if writeCounts[start.getSegment()%2] <= 1 {
-			if err := h.checkNoBatchFrom(start); err != nil {
-				return nil, err
-			}
+	// If the marker lags, damage to a snapshot or its tag shows only in the batches that follow it. A value in
+	// a file's former contents can imitate one, so they are searched only if nothing vouches for the snapshot.
+	generation := h.end.getSegment()
+	if hasMarkedTag := h.marker.tag != 0 && h.marker.tag == tags[generation%2]; writeCounts[generation%2] <= 1 && !hasMarkedTag {
+		if err := h.checkNoBatchFrom(h.end); err != nil {
+			return nil, err
+		}
+	}
+	if writeCounts[(generation+1)%2] == 0 {
+		if err := h.checkNoBatchFrom(makeLocation(generation+1, blockBytes)); err != nil {
+			return nil, err
 		}
 	}
 	return writes, nil
@@ -110,8 +116,8 @@ func (h *HolderLog) checkNoBatchFrom(start location) error {
 }
 
 // readHolderFile makes what it returns durable, because the next snapshot overwrites the other file.
-// With ErrCorrupt, end has the generation that the file's first header states.
-func readHolderFile(fileSystem FileSystem, path string) (end location, writes [][]byte, _ error) {
+// With ErrCorrupt, end has the generation that the file's first header states. It sets tag to that header's.
+func readHolderFile(fileSystem FileSystem, path string, tag *uint64) (end location, writes [][]byte, _ error) {
 	file, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil, nil
@@ -125,12 +131,12 @@ func readHolderFile(fileSystem FileSystem, path string) (end location, writes []
 	}
 	var header [batchHeaderBytes]byte
 	_, err = file.ReadAt(header[:], 0)
-	tag, start := binary.LittleEndian.Uint64(header[:]), location(binary.LittleEndian.Uint64(header[16:]))
-	if err != nil || tag == 0 {
+	start := location(binary.LittleEndian.Uint64(header[16:]))
+	if *tag = binary.LittleEndian.Uint64(header[:]); err != nil || *tag == 0 {
 		return 0, nil, err
 	}
 	var scanner batchScanner
-	for scanner.reset(file, size, tag); scanner.scanBatch(); end = makeLocation(scanner.getPreviousEnd().getSegment(), scanner.end) {
+	for scanner.reset(file, size, *tag); scanner.scanBatch(); end = makeLocation(scanner.getPreviousEnd().getSegment(), scanner.end) {
 		payload, _ := scanner.getPayload()
 		reader := fieldReader{input: payload}
 		if writes = append(writes, slices.Clone(reader.readBytes())); reader.isMalformed || end != 0 && scanner.getPreviousEnd() != end {

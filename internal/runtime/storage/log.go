@@ -29,6 +29,9 @@ type Log struct {
 	// segments are consecutive: the sealed ones, the active one, then the preallocated ones.
 	segments []*segment
 	active   *segment
+	// droppedSegments is not nil while a reset awaits the manifest, and no batch may be written.
+	// A change needs both mutexes.
+	droppedSegments []*segment
 	// pending collects entries while writing goes to the disk.
 	pending, writing batchBuffer
 	durableEnd       location
@@ -192,7 +195,7 @@ func (l *Log) close() error {
 
 func (l *Log) closeFiles() (err error) {
 	l.marker.close()
-	for _, segments := range [][]*segment{l.segments, l.retired} {
+	for _, segments := range [][]*segment{l.segments, l.retired, l.droppedSegments} {
 		for _, s := range segments {
 			err = errors.Join(err, s.file.Close())
 		}

@@ -68,6 +68,9 @@ func (l *Log) runMaintenance() error {
 			return err
 		}
 	}
+	if err := l.resetIfEmpty(); err != nil {
+		return err
+	}
 	var scanner batchScanner
 	for {
 		l.preallocationErr = nil

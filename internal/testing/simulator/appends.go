@@ -65,7 +65,11 @@ func (x *appendIndex) recordAppends(p *process) {
 			continue
 		}
 		x.byPosition[at] = &sentAppend{logPosition: at, step: p.step.index, awaited: slices.Clone(log.Holders)}
-		for _, decodedEntry := range ownerlog.DecodeEntries(message.Batch.Payload) {
+		decodedEntries, err := ownerlog.DecodeEntries(message.Batch.Payload)
+		if err != nil {
+			p.failRule("L2", "appended a batch that does not decode: %v", err)
+		}
+		for _, decodedEntry := range decodedEntries {
 			entry := sentEntry{Entry: decodedEntry, batch: x.byPosition[at], byteCount: len(wire.Append(nil, &decodedEntry))}
 			// An expelled owner can log the key between an entry and its repetition.
 			last := x.findLastEntry(entry.Key, func(earlier *sentEntry) bool { return earlier.batch.log.Owner == at.log.Owner })
