@@ -9,7 +9,7 @@ State: fixed
 **Fix.** A load validates the value, the metadata and the structure of the request log. If that fails, or a grant's entries cannot be applied, the node logs the key, fails its requests and gives the record up.
 An invalid logged result gives only its repeat an unknown outcome.
 
-**Left as it is.** A whole batch of an owner log that passes its checksum and does not decode still panics its holder, since no key can be named for it.
+A whole batch of an owner log that does not decode is [K411](bug-k411-invalid-batch-panics-holder.md).
 
 **Cost.** Each load reads the value, the metadata and the request log once more.
 
