@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -62,4 +63,21 @@ func TestDrainBetweenIncarnationsEndsHandles(t *testing.T) {
 
 	n.tickOwner(n.Now().Monotonic + time.Second)
 	require.Equal(t, clientapi.Drained, handle.LossReason())
+}
+
+func TestRefusedReleaseOrDetachmentBetweenIncarnationsEndsHandle(t *testing.T) {
+	for _, isDraining := range []bool{false, true} {
+		for _, request := range []ownership.Request{{Action: clientapi.Release}, {DetachesHandle: true}} {
+			n, handle := startUnverifiedHandle(t)
+			if isDraining {
+				n.Drain(time.Hour)
+			}
+			request.Key, request.Token = handle.Key(), handle.Token()
+			n.submit(&request)
+			n.Cancel(&request)
+
+			assert.ErrorIs(t, request.Err, clientapi.ErrOutcomeUnknown, "isDraining %v, action %v", isDraining, request.Action)
+			assert.Equal(t, clientapi.Released, handle.LossReason())
+		}
+	}
 }
