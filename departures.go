@@ -40,8 +40,10 @@ const (
 // milliseconds of its removal. Use it to make a load balancer close the connections of
 // a crashed server, whose devices can take a second to notice. The sequence ends with
 // ctx or [Node.Close]. A loop that falls 1,024 departures behind gets [DepartureGap].
+// So does one that starts on a node that has just been paused or cut off, in place of the
+// departures that the node has missed.
 func (n *Node) Departures(ctx context.Context) iter.Seq[Departure] {
-	cursor := n.internal.GetEpoch()
+	cursor := n.internal.GetDepartureCursor()
 	return func(yield func(Departure) bool) {
 		for ctx.Err() == nil {
 			page, err := n.internal.WaitForDepartures(ctx, cursor)
@@ -56,7 +58,7 @@ func (n *Node) Departures(ctx context.Context) iter.Seq[Departure] {
 					return
 				}
 			}
-			cursor = page.Epoch
+			cursor = node.DepartureCursor{Epoch: page.Epoch}
 		}
 	}
 }

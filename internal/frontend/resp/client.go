@@ -160,6 +160,7 @@ func (c *connection) runClient(arguments []string, _ requestOptions) (err error)
 		c.adaptToLibrary()
 	case subcommand == "SETINFO" && count == 2 && strings.EqualFold(arguments[1], "lib-ver"):
 		err = setClientAttribute(&c.libraryVersion, "lib-ver", arguments[2])
+		c.adaptToLibrary()
 	case (subcommand == "NO-EVICT" || subcommand == "NO-TOUCH") && count == 1: // nothing is ever evicted
 	default:
 		return newSubcommandError("CLIENT", arguments[0])

@@ -1,15 +1,19 @@
 package resp
 
 import (
+	"bufio"
 	"context"
 	"net"
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -56,12 +60,56 @@ func TestScriptedClients(t *testing.T) {
 			runScript(t, findProgram(t, "node"), script)
 		})
 	}
-	t.Run("redis_py.py", func(t *testing.T) {
-		python := findProgram(t, "python3")
-		if exec.Command(python, "-c", "import redis").Run() != nil {
-			python = "/usr/bin/python3" // the one that a distribution's python3-redis is for
-			skipIfMissing(t, "redis-py", exec.Command(python, "-c", "import redis").Run())
-		}
-		runScript(t, python, "redis_py.py")
-	})
+	t.Run("redis_py.py", func(t *testing.T) { runScript(t, findPythonWithRedis(t), "redis_py.py") })
+}
+
+func findPythonWithRedis(t *testing.T) string {
+	python := findProgram(t, "python3")
+	if exec.Command(python, "-c", "import redis").Run() != nil {
+		python = "/usr/bin/python3" // the one that a distribution's python3-redis is for
+		skipIfMissing(t, "redis-py", exec.Command(python, "-c", "import redis").Run())
+	}
+	return python
+}
+
+// blockedDeviceStore refuses to continue the session of blockedKey until it is asked to continue that of lastKey.
+type blockedDeviceStore struct {
+	Store
+	blockedKey, lastKey string
+	isUnblocked         atomic.Bool
+}
+
+func (s *blockedDeviceStore) Submit(request *node.Request) {
+	isContinuation := request.Condition.Token != 0
+	if isContinuation && request.Key == s.lastKey {
+		s.isUnblocked.Store(true)
+	}
+	if isContinuation && request.Key == s.blockedKey && !s.isUnblocked.Load() {
+		request.Err = clientapi.ErrUnavailable
+		request.Done(request)
+		return
+	}
+	s.Store.Submit(request)
+}
+
+func TestFailoverScriptContinuesDevicesBehindBlockedKey(t *testing.T) {
+	python, cluster := findPythonWithRedis(t), testcluster.Start(t, testcluster.Options{Settings: testcluster.LongLease})
+	failing := startServer(t, cluster, 0, Config{})
+	remaining := serveStore(t, &blockedDeviceStore{Store: cluster.Internal(1), blockedKey: "stayed:0", lastKey: "stayed:599"}, Config{})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testcluster.Timeout)
+	defer cancel()
+	script := exec.CommandContext(ctx, python, clientsDirectory+"/failover.py", failing.Address(), remaining.Address(), "600")
+	script.Stderr = t.Output()
+	input, err := script.StdinPipe()
+	require.NoError(t, err)
+	output, err := script.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, script.Start())
+	_, err = bufio.NewReader(output).ReadString('\n')
+	require.NoError(t, err)
+
+	require.NoError(t, failing.Close())
+	require.NoError(t, input.Close())
+
+	require.NoError(t, script.Wait())
 }

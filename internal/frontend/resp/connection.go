@@ -190,6 +190,9 @@ func (c *connection) parseWindow(window [][]string, input []byte) (commands [][]
 }
 
 func (c *connection) runWindow(commands [][]string) {
+	if len(commands) > 0 {
+		c.endIfClosedInPause()
+	}
 	c.server.commands.Add(uint64(len(commands)))
 	if len(commands) > 1 {
 		keys := c.prefetchKeys[:len(commands)]

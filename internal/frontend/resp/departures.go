@@ -7,6 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // A cursor of departures has 53 bits, which a client that parses it as a float64 keeps.
@@ -38,16 +39,16 @@ func (c *connection) runWaitForDepartures(arguments []string, _ requestOptions) 
 	if current == nil {
 		return fmt.Errorf("%w: the node has not joined the cluster yet", clientapi.ErrUnavailable)
 	}
-	tag, epoch := getCursorTag(&current.Settings), uint64(cursor)&maxCursorEpoch
+	tag, start := getCursorTag(&current.Settings), node.DepartureCursor{Epoch: uint64(cursor) & maxCursorEpoch}
 	if cursor == 0 {
-		epoch = current.Epoch
-	} else if uint64(cursor)-epoch != tag || epoch == 0 {
-		epoch = math.MaxInt64 // No member knows this epoch, so the page has a gap.
+		start = internal.GetDepartureCursor()
+	} else if uint64(cursor)-start.Epoch != tag || start.Epoch == 0 {
+		start.Epoch = math.MaxInt64 // No member knows this epoch, so the page has a gap.
 	}
 	c.runWaitingCommand(func(ctx context.Context) (func(*replyWriter), error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		page, err := internal.WaitForDepartures(ctx, epoch)
+		page, err := internal.WaitForDepartures(ctx, start)
 		var rows [][]string
 		if page.HasGap {
 			// An error would leave a client that only retries at this cursor for ever.

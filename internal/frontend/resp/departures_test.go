@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -105,4 +107,35 @@ func TestUnknownCursorsCauseFewQueriesToOtherNodes(t *testing.T) {
 	client.receiveElements(commandCount)
 
 	require.Zero(t, peakCount.Load())
+}
+
+func TestCursorZeroAtOutdatedNodeOmitsEarlierDepartures(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4})
+	store := &resumedStore{Store: cluster.Internal(3), resume: func() {
+		cluster.Heal(3)
+		cluster.Internal(3).WaitForIsolation(t.Context(), false)
+	}}
+	server, err := Listen(Config{Address: "127.0.0.1:0"}, store)
+	require.NoError(t, err)
+	defer server.Close()
+	cluster.Isolate(3)
+	require.Eventually(t, func() bool {
+		return store.CheckIsolation() != nil && cluster.Internal(0).Map().FindMemberByName(cluster.Config(3).Name) == nil
+	}, testcluster.Timeout, testcluster.PollInterval)
+
+	reply := connectClient(t, server).callCommand("ROAM.DEPARTURES 0 0")
+
+	require.Equal(t, []any{[]any{"", "", "", "gap"}}, reply.([]any)[1])
+}
+
+// resumedStore imitates the end of a pause: the node rejoins after a command has read its outdated map.
+type resumedStore struct {
+	Store
+	resume func()
+}
+
+func (s *resumedStore) WaitForDepartures(ctx context.Context, cursor node.DepartureCursor) (clustermap.ExpulsionPage, error) {
+	s.resume()
+	return s.Store.WaitForDepartures(ctx, cursor)
 }

@@ -76,18 +76,35 @@ func (p *pipeline) hasWaitingCommand() bool {
 	return false
 }
 
-// readAheadAfterPause reveals a close that waits in the client's kernel, because a pause
-// of this process has let the receive buffer fill. It reports false, and tries again
-// for the next acquire, if the limits leave input in the kernel.
-func (c *connection) readAheadAfterPause() (isComplete bool) {
+// readAheadBeforeAcquire reveals a close that waits in the client's kernel, behind a full receive buffer.
+// Any delay of this goroutine can cause that. After a pause of the process it waits longer, and
+// reports false, and tries again for the next acquire, if the limits leave input in the kernel.
+func (c *connection) readAheadBeforeAcquire() (isComplete bool) {
 	if pauseCount := c.server.node.CountPauses(); pauseCount != c.pauseCount {
-		c.flushOutput()
-		c.mutex.Unlock()
-		isComplete = c.socket.readUntilIdle()
-		if c.mutex.Lock(); !isComplete {
+		if !c.readUntilIdle(maxInputIdleTime) {
 			return false
 		}
 		c.pauseCount = pauseCount
+	} else if c.socket.mayHaveBlockedSender() && c.socket.mayReadAhead() {
+		c.readUntilIdle(c.socket.estimateIdleTime())
 	}
 	return true
+}
+
+// endIfClosedInPause drops the commands of a closed connection that a pause of the process may have held up.
+func (c *connection) endIfClosedInPause() {
+	if !c.server.node.HasJustResumed(halfCloseTimeout) {
+		return
+	}
+	if c.readUntilIdle(maxInputIdleTime); c.socket.isDisconnected() {
+		c.isClosing = true
+	}
+}
+
+// readUntilIdle is that of the socket, without the mutex.
+func (c *connection) readUntilIdle(idleTime time.Duration) (isComplete bool) {
+	c.flushOutput()
+	c.mutex.Unlock()
+	defer c.mutex.Lock()
+	return c.socket.readUntilIdle(idleTime)
 }

@@ -52,7 +52,7 @@ func (c *connection) newAcquireCall(arguments []string) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
-	if isComplete := c.readAheadAfterPause(); c.socket.isDisconnected() {
+	if isComplete := c.readAheadBeforeAcquire(); c.socket.isDisconnected() {
 		return nil, errDisconnected
 	} else if !isComplete {
 		return nil, errCloseHidden

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,8 @@ type call struct {
 	arguments   argumentBuffer
 	// acquisition is set for a ROAM.ACQUIRE whose handle must be tracked.
 	acquisition *acquisition
+	// queryErr is the result of FindAppliedChanges, which replaces request.Err.
+	queryErr error
 
 	next *call
 	// following holds the replies between this call and the next.
@@ -97,6 +100,7 @@ type pipeline struct {
 	size int
 	// keyCounts has the number of submitted calls for each key.
 	keyCounts map[string]int
+	stalls    stallBudget
 }
 
 func (p *pipeline) pushCall(pending *call) {
@@ -121,12 +125,9 @@ func (p *pipeline) pushCall(pending *call) {
 	}
 }
 
-// popDone removes the first call if it is done, and otherwise returns nil.
+// popDone removes the first call, which must be done.
 func (p *pipeline) popDone() *call {
 	first := p.head
-	if first == nil || !first.isDone.Load() {
-		return nil
-	}
 	if p.head = first.next; p.head == nil {
 		p.tail = nil
 	}
@@ -181,7 +182,25 @@ func (c *connection) submitCall(pending *call) {
 	pending.isResultRequired = pending.maxResultBytes > 0 && !pending.isPureRead()
 	c.usage.addAwaitedBytes(pending.maxResultBytes)
 	c.pipeline.pushCall(pending)
+	if pending.request.Err = c.limitRequestTimeout(pending); pending.request.Err != nil {
+		pending.markDone()
+		return
+	}
+	if isAcquire(&pending.request) {
+		pending.request.IsCancelled = c.socket.isDisconnected
+	}
 	c.server.node.Submit(&pending.request)
+}
+
+// startAppliedChangesQuery delays the reply of a refused acquire whose request id may have applied its changes.
+// The query can take a timeout, so it runs without the mutex.
+func (c *connection) startAppliedChangesQuery(first *call) {
+	first.isDone.Store(false)
+	go func() {
+		_, first.queryErr = c.server.node.FindAppliedChanges(c.server.ctx, &first.request, first.request.Err)
+		first.isDone.Store(true)
+		c.inbox.wake.Raise()
+	}()
 }
 
 // cancelCalls fails the calls in progress whose requests match isSelected.
@@ -231,16 +250,21 @@ func (c *connection) runResponder(stop <-chan struct{}) {
 }
 
 func (c *connection) writeCompletedCalls() {
-	for done := c.pipeline.popDone(); done != nil; done = c.pipeline.popDone() {
+	for first := c.pipeline.head; first != nil && first.isDone.Load(); first = c.pipeline.head {
+		if first.queryErr == nil && node.MayHaveAppliedChanges(&first.request, first.request.Err) {
+			c.startAppliedChangesQuery(first)
+			return
+		}
+		done := c.pipeline.popDone()
 		switch {
 		case done.request.Err != nil:
-			_, err := c.server.node.FindAppliedChanges(c.server.ctx, &done.request, done.request.Err)
-			c.output.writeError(err)
+			c.output.writeError(cmp.Or(done.queryErr, done.request.Err))
 		case done.request.Handle != nil:
 			c.respondWithToken(done)
 		default:
 			done.respond(c, done)
 		}
+		c.recordStall(done)
 		c.stalledAt = time.Time{}
 		c.output.buffer = append(c.output.buffer, done.following.buffer...)
 		c.releaseResults(done)

@@ -16,10 +16,12 @@ const (
 	// maxReadAheadBytes exceeds the largest default buffers of Linux: 4 MiB at the client, and 6 MiB here.
 	maxReadAheadBytes   = 12 << 20
 	readAheadChunkBytes = 16 << 10
-	// readUntilIdle ends after inputIdleTime without input, which exceeds a round trip,
-	// or after maxReadAheadTime.
-	inputIdleTime    = 50 * time.Millisecond
+	// readUntilIdle ends once less than minFlightBytes arrive within its idleTime, or after
+	// maxReadAheadTime. A sender that had been blocked sends at least ten segments in a round trip.
+	minFlightBytes   = 4 << 10
 	maxReadAheadTime = time.Second
+	// These bound the idleTime, which must exceed a round trip.
+	minInputIdleTime, maxInputIdleTime = 2 * time.Millisecond, 50 * time.Millisecond
 )
 
 // readAhead takes the input that has arrived, within the limit and the budget, and returns its size.
@@ -33,6 +35,7 @@ func (s *socket) readAhead() (byteCount int) {
 			}
 			s.unread, byteCount = append(s.unread, slices.Clone(chunk[:size])), byteCount+size
 			s.addUnreadBytes(size)
+			s.uncheckedBytes += size
 		}
 	})
 	return byteCount
@@ -54,20 +57,43 @@ func (s *socket) hasBlockedInput() (isBlocked bool) {
 	return isBlocked
 }
 
+// estimateIdleTime returns the time within which a blocked sender answers a window update.
+func (s *socket) estimateIdleTime() time.Duration {
+	var roundTrip time.Duration
+	_ = s.raw.Control(func(descriptor uintptr) { roundTrip = getMinRoundTrip(descriptor) }) // fails only if closed, which isDisconnected reports
+	return min(minInputIdleTime+2*roundTrip, maxInputIdleTime)
+}
+
+// mayHaveBlockedSender reads ahead, and reports whether the receive buffer may have been
+// full since it last had been emptied. If not, it restarts uncheckedBytes.
+func (s *socket) mayHaveBlockedSender() bool {
+	if s.readAhead(); s.uncheckedBytes >= readAheadChunkBytes {
+		return true
+	}
+	if s.mayReadAhead() {
+		s.uncheckedBytes = 0
+	}
+	return false
+}
+
 // readUntilIdle also takes the input that a full receive buffer may have held back.
 // It reports false if the limits prevent that.
-func (s *socket) readUntilIdle() (isComplete bool) {
-	if s.readAhead(); s.hasBlockedInput() {
+func (s *socket) readUntilIdle(idleTime time.Duration) (isComplete bool) {
+	if needsWait := s.mayHaveBlockedSender(); s.hasBlockedInput() {
 		return false
-	} else if s.reading.size+s.unreadBytes < readAheadChunkBytes {
+	} else if !needsWait {
 		return true
 	}
 	for startedAt := time.Now(); !s.isDisconnected() && time.Since(startedAt) < maxReadAheadTime; {
-		if time.Sleep(inputIdleTime); s.readAhead() == 0 {
+		if time.Sleep(idleTime); s.readAhead() < minFlightBytes {
 			break
 		}
 	}
-	return !s.hasBlockedInput()
+	if s.hasBlockedInput() {
+		return false
+	}
+	s.uncheckedBytes = 0
+	return true
 }
 
 // takeUnread moves the oldest input that was read ahead to buffer.

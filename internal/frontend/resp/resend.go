@@ -8,10 +8,12 @@ import "strings"
 
 const retryPrefix = "TRYAGAIN"
 
-// adaptToLibrary follows a change of libraryName, which go-redis sets to "go-redis(SUFFIX,GO_VERSION)".
+// adaptToLibrary follows a change of libraryVersion or of libraryName, which go-redis sets to "go-redis(SUFFIX,GO_VERSION)".
 func (c *connection) adaptToLibrary() {
 	c.waitUntilIdle()
-	if c.output.reportRetryReason = nil; strings.HasPrefix(c.libraryName, "go-redis") {
+	c.output.reportRetryReason, c.pipeline.stalls = nil, stallBudget{}
+	if strings.HasPrefix(c.libraryName, "go-redis") {
+		c.pipeline.stalls.readTimeout = getGoRedisReadTimeout(c.libraryVersion)
 		c.output.reportRetryReason = c.server.logRetryReason
 	}
 }

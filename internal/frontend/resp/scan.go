@@ -83,7 +83,9 @@ func writeScanPage(w *replyWriter, cursor uint64, elements []string) {
 // earlier commands and before its later ones.
 func (c *connection) runClusterWide(run func(context.Context) (func(*replyWriter), error)) {
 	c.waitUntilIdle()
-	c.runInBackground(func() (func(*replyWriter), error) { return run(c.server.ctx) })
+	ctx, cancel := c.newScanContext()
+	defer cancel()
+	c.runInBackground(func() (func(*replyWriter), error) { return run(ctx) })
 	c.waitUntilIdle()
 }
 

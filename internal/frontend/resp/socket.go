@@ -44,6 +44,10 @@ type socket struct {
 	// unread has the input that the same goroutine has read ahead.
 	unread      [][]byte
 	unreadBytes int
+	// uncheckedBytes is the input since the kernels of both sides were last known to have none.
+	uncheckedBytes int
+	// emptyReadCount counts the calls of Read that had to wait for input.
+	emptyReadCount uint64
 
 	// acceptedBytes counts the output that Write has got, and sentBytes what the kernel has got of it.
 	acceptedBytes, sentBytes atomic.Int64
@@ -77,9 +81,12 @@ type readAttempt struct {
 	buffer []byte
 	size   int
 	err    error
+	// hasWaited is set if an earlier system call of the same Read found no input.
+	hasWaited bool
 }
 
 func (r *readAttempt) receiveInput(descriptor uintptr) (isDone bool) {
+	r.hasWaited = r.err != nil
 	r.size, r.err = nonblocking.Read(descriptor, r.buffer)
 	return !errors.Is(r.err, syscall.EAGAIN)
 }
@@ -90,7 +97,11 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return s.takeUnread(buffer), nil
 	}
 	s.reading = readAttempt{buffer: buffer}
-	switch err := s.raw.Read(s.receiveCallback); {
+	err := s.raw.Read(s.receiveCallback)
+	if s.reading.hasWaited {
+		s.emptyReadCount++
+	}
+	switch {
 	case err != nil:
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -100,6 +111,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	case s.reading.size == 0 && len(buffer) > 0:
 		return 0, io.EOF
 	}
+	s.uncheckedBytes += s.reading.size
 	return s.reading.size, nil
 }
 

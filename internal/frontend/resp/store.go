@@ -26,6 +26,7 @@ type recordStore interface {
 	Detach(key string, token uint64) (hadHandle bool)
 	WithdrawHandle(key string, token uint64)
 	Flush()
+	GetTimeout() time.Duration
 	FindAppliedChanges(ctx context.Context, failed *node.Request, cause error) ([]record.Result, error)
 	BeginScan(ctx context.Context) (err error)
 	Scan(ctx context.Context, partition clustermap.PartitionID, afterKey string, options node.ScanOptions) (node.ScanPage, error)
@@ -35,7 +36,8 @@ type recordStore interface {
 type eventSource interface {
 	ReceiveEvents(ctx context.Context, subscriber *node.EventSubscriber, maxCount int) ([]clientapi.Event, error)
 	StartAcknowledgement(key string, id clientapi.EventID) error
-	WaitForDepartures(ctx context.Context, cursor uint64) (clustermap.ExpulsionPage, error)
+	GetDepartureCursor() node.DepartureCursor
+	WaitForDepartures(ctx context.Context, cursor node.DepartureCursor) (clustermap.ExpulsionPage, error)
 }
 
 type clusterMember interface {
@@ -51,4 +53,5 @@ type clusterMember interface {
 	WaitForIsolation(ctx context.Context, isIsolated bool) bool
 	CheckIsolation() error
 	CountPauses() uint64
+	HasJustResumed(minPause time.Duration) bool
 }

@@ -73,7 +73,7 @@ func (l *Layer) reportHolderLoss(p *pipeline) {
 func (l *Layer) reportExpiry(p *pipeline) {
 	if token := p.latest.getToken(); token.Options.ReportsExpiry {
 		token.Options.ReportsExpiry = false
-		l.addEvent(p, clientapi.EventID{Kind: clientapi.RecordExpired, Token: token.Token}, "")
+		l.addEvent(p, clientapi.EventID{Kind: clientapi.RecordExpired, Token: token.getExpiryToken()}, "")
 	}
 }
 

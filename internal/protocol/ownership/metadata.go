@@ -40,14 +40,21 @@ func (m *recordMetadata) Code(c *wire.Codec) {
 		m.Events.Code(c)
 	}
 	// Format 3 ends here.
-	hasDueTimes := m.Events.hasDueTimes()
-	if c.Decoding() && c.HasInput() || len(m.Replaced) > 0 || m.Token.isWithdrawn() || m.Token.SuspendedIdleTimeout != 0 || hasDueTimes {
+	hasExpiryTokens := m.Token.ExpiryToken != 0 || slices.ContainsFunc(m.Replaced, func(r replacedToken) bool { return r.State.ExpiryToken != 0 })
+	needsFormat5 := m.Events.hasDueTimes() || hasExpiryTokens
+	if c.Decoding() && c.HasInput() || len(m.Replaced) > 0 || m.Token.isWithdrawn() || m.Token.SuspendedIdleTimeout != 0 || needsFormat5 {
 		m.Token.codeFormat4(c)
 		wire.Slice(c, &m.Replaced, wire.Struct)
 	}
 	// Format 4 ends here.
-	if c.Decoding() && c.HasInput() || hasDueTimes {
+	if c.Decoding() && c.HasInput() || needsFormat5 {
 		m.Events.codeDueTimes(c)
+	}
+	if c.Decoding() && c.HasInput() || hasExpiryTokens {
+		wire.Uint(c, &m.Token.ExpiryToken)
+		for index := range m.Replaced {
+			wire.Uint(c, &m.Replaced[index].State.ExpiryToken)
+		}
 	}
 }
 

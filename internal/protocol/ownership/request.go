@@ -34,6 +34,9 @@ type Request struct {
 	Options clientapi.TokenOptions
 	// AwaitsDelivery keeps the token of an Acquire provisional until Handle.MarkDelivered (H23).
 	AwaitsDelivery bool
+	// IsCancelled, if not nil, is called like Done once the token of an Acquire has committed.
+	// If it returns true, the request ends as by Cancel, and gets no handle (H23).
+	IsCancelled func() bool
 	// IsAbandoned makes a Release count as the loss of the holder (H11).
 	IsAbandoned bool
 	// DetachesHandle makes an Execute without operations end the handle of Token, as Layer.Detach

@@ -20,6 +20,9 @@ import (
 // processFormatVersion is the first format with limits (H14) and provisional tokens (H21).
 const processFormatVersion = 4
 
+// expiryTokenFormatVersion is the first format with tokenState.ExpiryToken.
+const expiryTokenFormatVersion = 5
+
 // tokenState is the stored state of the last token. The process to which it
 // is attached is in the copy's header, where voters can see it.
 type tokenState struct {
@@ -35,6 +38,8 @@ type tokenState struct {
 	// InheritedToken is 0 unless Token was withdrawn too late to be removed. It is then the
 	// one whose Options it has taken over, or else Token (H22).
 	InheritedToken uint64
+	// ExpiryToken, if not 0, is the earlier token from which Token has taken over ReportsExpiry (H22).
+	ExpiryToken uint64
 	// SuspendedIdleTimeout, in milliseconds, applies again once the token has a handle (Q1).
 	SuspendedIdleTimeout int64
 }
@@ -60,6 +65,9 @@ func (s *tokenState) isWithdrawn() bool { return s.InheritedToken != 0 }
 
 // getHolderToken returns the token that the session's last holder had.
 func (s *tokenState) getHolderToken() uint64 { return cmp.Or(s.InheritedToken, s.Token) }
+
+// getExpiryToken returns the token that has asked for the event of an expiry.
+func (s *tokenState) getExpiryToken() uint64 { return cmp.Or(s.ExpiryToken, s.Token) }
 
 // checkCondition returns NotLost if condition holds, and otherwise why its token
 // is no longer valid (H3, H5).

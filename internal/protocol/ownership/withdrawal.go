@@ -46,8 +46,8 @@ func (r *replacedToken) removeLimit() {
 }
 
 // undoReplacement returns what remains of r and its successor if that is withdrawn. A final
-// replacement stays, but takes over the grace period and the loss event of r (H22).
-func (r *replacedToken) undoReplacement(successor replacedToken) replacedToken {
+// replacement stays, but takes over the grace period and the events of r (H22).
+func (r *replacedToken) undoReplacement(successor replacedToken, formatVersion uint32) replacedToken {
 	if !r.IsFinal {
 		if r.State.isLive() {
 			r.State.SuspendedIdleTimeout = cmp.Or(successor.State.SuspendedIdleTimeout, r.State.SuspendedIdleTimeout)
@@ -55,6 +55,9 @@ func (r *replacedToken) undoReplacement(successor replacedToken) replacedToken {
 		return *r
 	}
 	state, options := &successor.State, r.State.Options
+	if options.ReportsExpiry && formatVersion >= expiryTokenFormatVersion {
+		state.ExpiryToken = r.State.getExpiryToken()
+	}
 	options.ReportsExpiry = options.ReportsExpiry || state.Options.ReportsExpiry
 	state.Options, state.InheritedToken = options, cmp.Or(r.State.getHolderToken(), state.Token)
 	if r.State.isLive() {
@@ -219,7 +222,7 @@ func (l *Layer) detachToken(p *pipeline, d detachment) {
 		tokens[0].State.Options.ReportsLoss = false
 		tokens[0].removeLimit()
 	default:
-		tokens = slices.Replace(tokens, index-1, index+1, tokens[index-1].undoReplacement(tokens[index]))
+		tokens = slices.Replace(tokens, index-1, index+1, tokens[index-1].undoReplacement(tokens[index], l.clusterMap.GetFormatVersion()))
 	}
 	l.setTokens(p, tokens)
 	if d.IsUnreturned {

@@ -14,11 +14,16 @@ import (
 // ErrAlreadyApplied reports a refused acquire whose request id has applied its changes.
 var ErrAlreadyApplied = errors.New("changes were already applied")
 
+// MayHaveAppliedChanges reports whether cause refuses an acquire that has a request id.
+func MayHaveAppliedChanges(failed *ownership.Request, cause error) bool {
+	return failed.Action == clientapi.Acquire && failed.RequestID != "" &&
+		(errors.Is(cause, clientapi.ErrFenced) || errors.Is(cause, clientapi.ErrStaleGeneration))
+}
+
 // FindAppliedChanges returns cause, the error of failed. If that refuses an acquire whose
 // request id has applied its changes, it returns their results and ErrAlreadyApplied.
 func (n *Node) FindAppliedChanges(ctx context.Context, failed *ownership.Request, cause error) ([]record.Result, error) {
-	isRefused := errors.Is(cause, clientapi.ErrFenced) || errors.Is(cause, clientapi.ErrStaleGeneration)
-	if !isRefused || failed.Action != clientapi.Acquire || failed.RequestID == "" {
+	if !MayHaveAppliedChanges(failed, cause) {
 		return nil, cause
 	}
 	query := ownership.Request{Key: failed.Key, RequestID: failed.RequestID, Operations: slices.Clone(failed.Operations)}

@@ -40,10 +40,44 @@ func (f *departureFetches) runFetch(cursor uint64, fetch func(cursor uint64) clu
 	return page.(clustermap.ExpulsionPage), err
 }
 
-// WaitForDepartures returns the removals of members that follow cursor, which is an
-// epoch, as soon as there is one or a gap (N10). The page is empty if ctx ends first.
-// It fails instead if the node is isolated or closed. The caller must not modify the page.
-func (n *Node) WaitForDepartures(ctx context.Context, cursor uint64) (clustermap.ExpulsionPage, error) {
+// DepartureCursor is a position in the sequence of departures.
+type DepartureCursor struct {
+	Epoch uint64
+	// MayBeOutdated is set if Epoch stands for the present, but the node had no contact with its cluster.
+	MayBeOutdated bool
+}
+
+// GetDepartureCursor returns the position of the present.
+func (n *Node) GetDepartureCursor() DepartureCursor {
+	hasContact := n.monitor.HasContact()
+	return DepartureCursor{Epoch: n.GetEpoch(), MayBeOutdated: !hasContact}
+}
+
+// WaitForDepartures returns the removals of members that follow cursor, as soon as there
+// is one or a gap (N10). The page is empty if ctx ends first. It fails instead if the node is
+// isolated or closed. The caller must not modify the page.
+//
+// With cursor.MayBeOutdated it first waits for contact, even past the deadline of ctx. The removals
+// up to then may precede or follow the time of the cursor, so they are reported as a gap.
+func (n *Node) WaitForDepartures(ctx context.Context, cursor DepartureCursor) (clustermap.ExpulsionPage, error) {
+	if !cursor.MayBeOutdated {
+		return n.waitForDeparturesAfter(ctx, cursor.Epoch)
+	}
+	err := n.WaitForContact(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = n.WaitForContact(context.WithoutCancel(ctx))
+	}
+	if err != nil {
+		return clustermap.ExpulsionPage{}, err
+	}
+	page := n.core.GetExpulsionPage(cursor.Epoch)
+	if page.HasGap || len(page.Expulsions) > 0 {
+		return clustermap.ExpulsionPage{Epoch: page.Epoch, HasGap: true}, nil
+	}
+	return n.waitForDeparturesAfter(ctx, page.Epoch)
+}
+
+func (n *Node) waitForDeparturesAfter(ctx context.Context, cursor uint64) (clustermap.ExpulsionPage, error) {
 	for {
 		mapChanged, isolationChanged := n.mapChanges.subscribe(), n.isolation.changes.subscribe()
 		page := n.core.GetExpulsionPage(cursor)

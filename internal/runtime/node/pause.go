@@ -5,13 +5,24 @@ import (
 	"time"
 )
 
+// resumeWindow is the time after a pause in which the process reads the input that has waited.
+const resumeWindow = 500 * time.Millisecond
+
 // pauseDetector counts the intervals above maxCheckInterval in which the control loop has not run.
 type pauseDetector struct {
 	pauseCount atomic.Uint64
 	checkedAt  atomic.Int64
+	// longest is the longest pause that has ended within resumeWindow, or else an earlier one.
+	longest atomic.Pointer[pause]
 }
 
+type pause struct{ duration, endedAt time.Duration }
+
 func (d *pauseDetector) recordCheck(now time.Duration) {
+	checkedAt := time.Duration(d.checkedAt.Load())
+	if duration := now - checkedAt; checkedAt != 0 && duration > maxCheckInterval && !d.hasRecordedPause(now, duration) {
+		d.longest.Store(&pause{duration, now})
+	}
 	d.pauseCount.Store(d.countPauses(now))
 	d.checkedAt.Store(int64(now))
 }
@@ -22,6 +33,20 @@ func (d *pauseDetector) countPauses(now time.Duration) uint64 {
 		return d.pauseCount.Load() + 1
 	}
 	return d.pauseCount.Load()
+}
+
+func (d *pauseDetector) hasRecordedPause(now, minPause time.Duration) bool {
+	longest := d.longest.Load()
+	return longest != nil && longest.duration >= minPause && now-longest.endedAt < resumeWindow
+}
+
+func (d *pauseDetector) hasJustResumed(now, minPause time.Duration) bool {
+	return now-time.Duration(d.checkedAt.Load()) >= minPause || d.hasRecordedPause(now, minPause)
+}
+
+// HasJustResumed reports whether a pause of the process that lasted at least minPause has ended within resumeWindow.
+func (n *Node) HasJustResumed(minPause time.Duration) bool {
+	return n.watchdog.pauses.hasJustResumed(n.clock.getElapsed(), minPause)
 }
 
 // CountPauses returns a number that changes whenever the process has not run for 200 ms.

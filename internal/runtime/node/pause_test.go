@@ -15,3 +15,15 @@ func TestPauseIsCountedOnceAndBeforeNextCheck(t *testing.T) {
 	detector.recordCheck(time.Second)
 	require.EqualValues(t, 1, detector.countPauses(time.Second+idleTickInterval))
 }
+
+func TestLongPauseIsReportedUntilResumeWindowEnds(t *testing.T) {
+	const minPause, resumedAt = time.Second, 10 * time.Second
+	var detector pauseDetector
+	detector.recordCheck(2 * minPause)
+	require.False(t, detector.hasJustResumed(2*minPause, minPause), "the start is no pause")
+	require.True(t, detector.hasJustResumed(resumedAt, minPause))
+	detector.recordCheck(resumedAt)
+	detector.recordCheck(resumedAt + resumeWindow - 1)
+	require.True(t, detector.hasJustResumed(resumedAt+resumeWindow-1, minPause), "a short pause hides the long one")
+	require.False(t, detector.hasJustResumed(resumedAt+resumeWindow, minPause))
+}

@@ -24,6 +24,9 @@ func (n *Node) waitUntil(ctx context.Context, isMet func() bool) error {
 	return nil
 }
 
+// GetTimeout returns the default timeout of a request.
+func (n *Node) GetTimeout() time.Duration { return n.timeout }
+
 // WithDefaultTimeout gives ctx the node's default timeout if it has no deadline.
 func (n *Node) WithDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	return withDefaultTimeout(ctx, n.timeout)

@@ -91,3 +91,33 @@ func TestNodeThatReachesMostMembersWithoutLeaderIsNotIsolated(t *testing.T) {
 	}
 	require.False(t, cluster.Internal(4).HasLease())
 }
+
+func TestDeparturesAtOutdatedNodeOmitEarlierOnes(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*testcluster.Timeout)
+	defer cancel()
+	cluster.Isolate(3)
+	require.True(t, cluster.Internal(3).WaitForIsolation(ctx, true))
+	cluster.Stop(1)
+	waitUntil(t, func(t *assert.CollectT) {
+		require.Nil(t, cluster.Internal(0).Map().FindMemberByName(cluster.Config(1).Name))
+	})
+	cluster.StartNodes(1)
+
+	next, stop := iter.Pull(cluster.Node(3).Departures(ctx))
+	defer stop()
+	departure, _ := next()
+	require.Equal(t, roamkv.Departure{Reason: roamkv.DepartureIsolated}, departure)
+	cluster.Heal(3)
+
+	departure, _ = next()
+	require.Equal(t, roamkv.Departure{Reason: roamkv.DepartureGap}, departure)
+	cluster.WaitUntilSettled()
+	cluster.Stop(2)
+	for departure.Name != cluster.Config(2).Name {
+		departure, _ = next()
+		require.NoError(t, ctx.Err())
+		require.NotEqual(t, roamkv.DepartureGap, departure.Reason)
+	}
+}

@@ -75,8 +75,16 @@ var tokenMutations = []mutation{
 		forceFalse("frontend/resp/handles.go", "c.socket.isDisconnected()"),
 	},
 	{
-		"H23 a close stays behind a full receive buffer", "resp.TestCloseBehindFullReceiveBufferStopsAcquiresAfterPause",
+		"H23 a limit hides a close after a pause", "resp.TestAcquiresAfterPauseAreRefusedWhileMemoryLimitHidesClose",
 		forceFalse("frontend/resp/disconnect.go", "pauseCount != c.pauseCount"),
+	},
+	{
+		"H23 a close stays behind a full receive buffer", "resp.TestCloseBehindFullReceiveBufferStopsAcquiresAfterUndetectedPause",
+		forceFalse("frontend/resp/disconnect.go", "c.socket.mayHaveBlockedSender()"),
+	},
+	{
+		"H23 an acquire overtakes its cancellation", "resp.TestAcquireThatOvertakesItsCancellationLeavesRetry",
+		forceFalse("protocol/ownership/owner.go", "isCancelled != nil && isCancelled()"),
 	},
 	{
 		"H23 a write confirms an unsent token", "resp.TestCommandsBehindUnsentAcquireKeepEventOfHolder",

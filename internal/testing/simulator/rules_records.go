@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -86,7 +87,7 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 	if previous != nil {
 		expected := previous.listEventIDs()
 		if before := &previous.getMetadata().Token; before.Token == token.Token && before.Options.ReportsExpiry && !token.Options.ReportsExpiry {
-			expected = append(expected, clientapi.EventID{Kind: clientapi.RecordExpired, Token: token.Token})
+			expected = append(expected, clientapi.EventID{Kind: clientapi.RecordExpired, Token: cmp.Or(token.ExpiryToken, token.Token)})
 		}
 		h.checkEvents(p, key, expected, next.listEventIDs())
 		checkEventWrite(p, key, previous, next)

@@ -4,6 +4,7 @@ Usage: failover.py ADDRESS OTHER_ADDRESS DEVICE_COUNT. The fault suite runs it, 
 kills, drains or isolates the node at ADDRESS when it prints "kill".
 """
 
+import concurrent.futures
 import itertools
 import queue
 import random
@@ -19,6 +20,9 @@ from redis.retry import Retry
 
 LEASE_MILLISECONDS = 15_000
 PIPELINE_LENGTH = 500
+# An unavailable key stalls its pipeline for the node's timeout, so the next pipeline starts after at most this time.
+PIPELINE_INTERVAL_SECONDS = 0.25
+MAX_PIPELINE_COUNT = 32
 
 
 def connect_client(address):
@@ -43,13 +47,23 @@ class FrontEnd:
         self.lease, self.cursor = self.call_node("ROAM.LEASE", LEASE_MILLISECONDS), 0
         self.addresses |= {listed for _, _, listed in self.call_node("ROAM.NODES")}
 
+    def run_pipeline(self, commands: list[tuple]) -> list[object]:
+        pipeline = self.client.pipeline(transaction=False)
+        for command in commands:
+            pipeline.execute_command(*command)
+        try:
+            return pipeline.execute(raise_on_error=False)
+        except redis.RedisError as error:
+            return [error] * len(commands)
+
     def run_pipelines(self, keys: list[str], build_command: Callable[[str], tuple]) -> Iterator[tuple[str, object]]:
-        """Yield each key with its reply, which may be an error."""
-        for start in range(0, len(keys), PIPELINE_LENGTH):
-            batch, pipeline = keys[start:start + PIPELINE_LENGTH], self.client.pipeline(transaction=False)
-            for key in batch:
-                pipeline.execute_command(*build_command(key))
-            yield from zip(batch, pipeline.execute(raise_on_error=False))
+        """Return each key with its reply, which may be an error."""
+        futures = []
+        with concurrent.futures.ThreadPoolExecutor(MAX_PIPELINE_COUNT) as executor:
+            for start in range(0, len(keys), PIPELINE_LENGTH):
+                futures.append(executor.submit(self.run_pipeline, [build_command(key) for key in keys[start:start + PIPELINE_LENGTH]]))
+                concurrent.futures.wait(futures[-1:], timeout=PIPELINE_INTERVAL_SECONDS)
+        return zip(keys, itertools.chain.from_iterable(future.result() for future in futures))
 
     def build_acquire(self, key: str) -> tuple:
         return "ROAM.ACQUIRE", key, "LEASE", self.lease, "CHANGES"
@@ -65,9 +79,12 @@ class FrontEnd:
         return {count for _, count in self.run_pipelines(keys, lambda key: ("ROAM.FENCED", self.tokens[key], "INCR", key))}
 
     def continue_sessions(self, keys: list[str]) -> None:
+        """Try all keys, and only then raise an error other than FENCED."""
+        error = None
         for key, reply in self.run_pipelines(keys, self.build_continuation):
             if isinstance(reply, Exception) and not str(reply).startswith("FENCED"):
-                raise reply
+                error = reply
+                continue
             # A continued key moves to the end, so that another failover starts with the oldest grace periods.
             del self.tokens[key]
             if isinstance(reply, Exception):
@@ -75,6 +92,8 @@ class FrontEnd:
             else:
                 self.tokens[key] = reply
                 self.notices.put((key, "change"))
+        if error:
+            raise error
 
     def receive_notices(self):
         self.cursor, notices = self.call_node("ROAM.NOTICES", self.lease, self.cursor, 0)

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package resp
+
+import "time"
+
+// getMinRoundTrip returns 0, which stands for no measurement.
+func getMinRoundTrip(uintptr) time.Duration { return 0 }
