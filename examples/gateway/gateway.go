@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -140,11 +141,14 @@ func countMessage(ctx context.Context, session *roamkv.Handle, line string) (int
 	if err != nil {
 		return 0, err
 	}
+	text, _ := record.Field("messages")
+	messageCount, err := strconv.ParseInt(cmp.Or(text, "0"), 10, 64)
+	if err != nil {
+		return 0, err
+	}
 	for sequence, countedID := range record.QueueAfter(0) {
 		if countedID == messageID {
-			text, _ := record.Field("messages")
-			messageCount, err := strconv.ParseInt(text, 10, 64)
-			return messageCount - int64(record.LastSequence()-sequence), err
+			return messageCount - int64(record.LastSequence()-sequence), nil
 		}
 	}
 	changes := []roamkv.Change{roamkv.Increment("messages", 1), roamkv.Enqueue(messageID)}
@@ -152,6 +156,9 @@ func countMessage(ctx context.Context, session *roamkv.Handle, line string) (int
 		changes = append(changes, roamkv.TrimQueue(record.LastSequence()+1-maxRememberedIDs))
 	}
 	results, err := session.Apply(ctx, changes, roamkv.WithRequestID(messageID))
+	if errors.Is(err, roamkv.ErrRequestIDReused) { // A gateway of another version has counted it with other changes.
+		return messageCount, nil
+	}
 	if err != nil {
 		return 0, err
 	}

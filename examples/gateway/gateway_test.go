@@ -96,6 +96,19 @@ func TestSessionFollowsDeviceThroughMoveAndCrash(t *testing.T) {
 	require.Equal(t, "ACK 3", third.sendCommand("SEND c"))
 }
 
+func TestMessageThatEarlierVersionCountedIsAcknowledged(t *testing.T) {
+	node := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0)
+	earlier, err := node.Acquire(t.Context(), "device:phone")
+	require.NoError(t, err)
+	_, err = earlier.Increment(t.Context(), "messages", 1, roamkv.WithRequestID("a"))
+	require.NoError(t, err)
+
+	connected := connectDevice(t, startGateway(t, node))
+	require.Equal(t, "WELCOME 1", connected.sendCommand("HELLO phone 1"))
+	require.Equal(t, "ACK 1", connected.sendCommand("SEND a"))
+	require.Equal(t, "ACK 2", connected.sendCommand("SEND b"))
+}
+
 func TestGatewayRejectsMalformedCommands(t *testing.T) {
 	cluster := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1})
 	address := startGateway(t, cluster.Node(0))
