@@ -2,9 +2,12 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -13,6 +16,8 @@ const (
 	closeTimeout = time.Second
 	// maxPendingBytes is reached only by a client that sends requests and reads no replies.
 	maxPendingBytes = 4 * maxInFlightBytes
+	// maxLateBytes exceeds a socket's receive buffer. It ends a closing connection whose client keeps sending.
+	maxLateBytes = 8 << 20
 )
 
 // bufferedConnection has a Write that neither blocks nor fails. So only the read side ends a
@@ -24,6 +29,26 @@ type bufferedConnection struct {
 	pending                          net.Buffers
 	pendingBytes                     int
 	isFlushing, isShutDown, isClosed bool
+	// lateBytes counts what Read has returned after the present deadline.
+	lateBytes int
+}
+
+// Read returns what has arrived even after the deadline, which also passes while the broker is paused.
+func (c *bufferedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.TCPConn.Read(buffer)
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.lateBytes = 0
+		return count, err
+	}
+	if socket, socketErr := c.SyscallConn(); socketErr == nil && c.lateBytes < maxLateBytes {
+		// The descriptor does not block, and Control ignores the deadline.
+		_ = socket.Control(func(descriptor uintptr) { count, _ = syscall.Read(int(descriptor), buffer) })
+	}
+	if count <= 0 {
+		return 0, err
+	}
+	c.lateBytes += count
+	return count, nil
 }
 
 func (c *bufferedConnection) Write(packet []byte) (int, error) {

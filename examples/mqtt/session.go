@@ -74,10 +74,15 @@ func (s *session) acquireHandle(connect packets.ConnectParams) error {
 
 // acquireWithGeneration fails with ErrStaleGeneration if the client has a later connection.
 func (s *session) acquireWithGeneration(changes []roamkv.Change, options []roamkv.AcquireOption) (*roamkv.Handle, roamkv.Record, error) {
-	for ; ; time.Sleep(clockTolerance / 10) { // The previous broker's cluster time may be ahead.
+	for wasRefused := false; ; wasRefused = true {
 		generation, isDelayed, err := s.computeGeneration()
 		if err != nil {
 			return nil, roamkv.Record{}, err
+		}
+		// No connection is later than one that has just begun. So the record's generation is in the
+		// future: the previous broker's cluster time was ahead, or an operator has set that back.
+		if wasRefused && !isDelayed {
+			generation = 0
 		}
 		handle, previous, err := s.node.AcquireAndApply(context.Background(), sessionPrefix+s.clientID, changes,
 			append(options, roamkv.WithGeneration(generation))...)
