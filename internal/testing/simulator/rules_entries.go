@@ -59,7 +59,7 @@ func (r *entryRules) checkStep(s *step) {
 	if !r.isBatchTimerArmed {
 		r.batchMaps = nil
 	}
-	// The core sends no batch once membership knows of the expulsion, which the data layers learn at their next tick.
+	// Membership learns of an expulsion a tick before the data layers. If its map also lacks the log, recordAppends skips the batch.
 	if s.after.self != s.before.self || len(r.presumedFlushes) > 0 && r.core.Status().Self != s.after.self {
 		r.presumedFlushes = nil
 	} else if len(r.presumedFlushes) > 0 && !r.isBatchTimerArmed {
