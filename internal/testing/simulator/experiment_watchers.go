@@ -44,5 +44,7 @@ func (e *experiment) loseRenewals() {
 	n, end := e.dropRenewals()
 	defer end()
 	e.expellable, e.demotable = []*node{n}, []*node{n}
-	e.expectWithin(2*e.lease, "M14: the expulsion of a member that sends only heartbeats", e.watchExpulsion(n))
+	// The member still receives frames, which excuses it for as long as a queue would take to show.
+	timeout := 2*e.lease + e.settings.config.Membership.Health.PeerTimeout
+	e.expectWithin(timeout, "M14: the expulsion of a member that sends only heartbeats", e.watchExpulsion(n))
 }
