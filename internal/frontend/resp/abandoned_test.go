@@ -12,10 +12,9 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
-func serveStore(t *testing.T, store Store, config Config) *Server {
+func serveStore(t *testing.T, store Store) *Server {
 	t.Helper()
-	config.Address = "127.0.0.1:0"
-	server, err := Listen(config, store)
+	server, err := Listen(Config{Address: "127.0.0.1:0"}, store)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
 	return server
@@ -55,7 +54,7 @@ func (s *delayingStore) startRequest(request *node.Request) {
 func TestAcquireThatOvertakesItsCancellationLeavesRetry(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Settings: testcluster.LongLease})
 	store := newDelayingStore(cluster.Internal(0))
-	server := serveStore(t, store, Config{})
+	server := serveStore(t, store)
 	abandoned, retry := connectClient(t, server), connectClient(t, startServer(t, cluster, 1, Config{}))
 	abandoned.sendCommands("ROAM.ACQUIRE " + delayedKey)
 	request := <-store.submitted
@@ -86,7 +85,7 @@ func (s *blockedQueryStore) FindAppliedChanges(ctx context.Context, failed *node
 func TestCloseCancelsAcquireBehindQueryForAppliedChanges(t *testing.T) {
 	internal := testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)
 	store := &blockedQueryStore{newDelayingStore(internal), make(chan struct{}), make(chan struct{})}
-	abandoned := connectClient(t, serveStore(t, store, Config{}))
+	abandoned := connectClient(t, serveStore(t, store))
 	abandoned.callForString("ROAM.ACQUIRE key GENERATION 2")
 	abandoned.sendCommands("MULTI", "ROAM.ACQUIRE key GENERATION 1", "ROAM.ONCE id INCR key", "EXEC", "ROAM.ACQUIRE "+delayedKey)
 	defer func() {
@@ -111,7 +110,7 @@ func (s *shortPauseStore) CountPauses() uint64 {
 
 func TestCloseBehindFullReceiveBufferStopsAcquiresAfterUndetectedPause(t *testing.T) {
 	store := &shortPauseStore{pausedStore{Store: testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0), resumed: make(chan struct{})}}
-	server := serveStore(t, store, Config{})
+	server := serveStore(t, store)
 	sendAcquiresAndClose(t, server)
 	waitForConnectionCount(t, server, 1)
 
@@ -134,7 +133,7 @@ func (s *longPauseStore) HasJustResumed(time.Duration) bool {
 
 func TestLongPauseDropsCommandsOfClosedConnections(t *testing.T) {
 	store := &longPauseStore{testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0), make(chan struct{})}
-	server := serveStore(t, store, Config{})
+	server := serveStore(t, store)
 	open, short, long := connectClient(t, server), connectClient(t, server), connectClient(t, server)
 	open.sendCommands("SET key current")
 	short.sendCommands("SET short stale")

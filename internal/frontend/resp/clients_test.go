@@ -95,7 +95,7 @@ func (s *blockedDeviceStore) Submit(request *node.Request) {
 func TestFailoverScriptContinuesDevicesBehindBlockedKey(t *testing.T) {
 	python, cluster := findPythonWithRedis(t), testcluster.Start(t, testcluster.Options{Settings: testcluster.LongLease})
 	failing := startServer(t, cluster, 0, Config{})
-	remaining := serveStore(t, &blockedDeviceStore{Store: cluster.Internal(1), blockedKey: "stayed:0", lastKey: "stayed:599"}, Config{})
+	remaining := serveStore(t, &blockedDeviceStore{Store: cluster.Internal(1), blockedKey: "stayed:0", lastKey: "stayed:599"})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testcluster.Timeout)
 	defer cancel()
 	script := exec.CommandContext(ctx, python, clientsDirectory+"/failover.py", failing.Address(), remaining.Address(), "600")

@@ -116,9 +116,7 @@ func TestCursorZeroAtOutdatedNodeOmitsEarlierDepartures(t *testing.T) {
 		cluster.Heal(3)
 		cluster.Internal(3).WaitForIsolation(t.Context(), false)
 	}}
-	server, err := Listen(Config{Address: "127.0.0.1:0"}, store)
-	require.NoError(t, err)
-	defer server.Close()
+	server := serveStore(t, store)
 	cluster.Isolate(3)
 	require.Eventually(t, func() bool {
 		return store.CheckIsolation() != nil && cluster.Internal(0).Map().FindMemberByName(cluster.Config(3).Name) == nil

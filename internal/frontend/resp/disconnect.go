@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/support/nonblocking"
@@ -92,8 +93,9 @@ func (c *connection) readAheadBeforeAcquire() (isComplete bool) {
 }
 
 // endIfClosedInPause drops the commands of a closed connection that a pause of the process may have held up.
+// It does not read ahead before authentication, when a client has little memory.
 func (c *connection) endIfClosedInPause() {
-	if !c.server.node.HasJustResumed(halfCloseTimeout) {
+	if c.role == access.RoleNone || !c.server.node.HasJustResumed(halfCloseTimeout) {
 		return
 	}
 	if c.readUntilIdle(maxInputIdleTime); c.socket.isDisconnected() {

@@ -30,7 +30,7 @@ func (s *socket) readAhead() (byteCount int) {
 	_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which isDisconnected reports
 		for s.mayReadAhead() {
 			size, _ := nonblocking.Read(descriptor, chunk[:]) // after an error, Read finds the end of the input
-			if size <= 0 {
+			if s.isDrained = size <= 0; s.isDrained {
 				return
 			}
 			s.unread, byteCount = append(s.unread, slices.Clone(chunk[:size])), byteCount+size

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -77,7 +78,7 @@ func TestTimeoutsOfGoRedisPipelineEndBeforeItsReadTimeout(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			store := &timeoutRecorder{Store: testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)}
-			client := connectClient(t, serveStore(t, store, Config{}))
+			client := connectClient(t, serveStore(t, store))
 			client.requireReply("CLIENT SETINFO LIB-NAME go-redis(,go1.26)", okReply)
 			client.requireReply("CLIENT SETINFO LIB-VER "+test.version, okReply)
 
@@ -89,4 +90,27 @@ func TestTimeoutsOfGoRedisPipelineEndBeforeItsReadTimeout(t *testing.T) {
 			require.Eventually(t, func() bool { return client.callCommand("SET other value") == okReply }, testcluster.Timeout, testcluster.PollInterval)
 		})
 	}
+}
+
+func TestInputAfterStallStartsNewPipelineEvenIfReadDoesNotWait(t *testing.T) {
+	listener, err := net.Listen("unix", createSocketPath(t))
+	require.NoError(t, err)
+	defer listener.Close()
+	client := dialAddress(t, "unix", listener.Addr().String())
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	socket, err := newSocket(accepted, DefaultMaxOutputBytes, newBudget(&Config{MaxMemoryBytes: DefaultMaxMemoryBytes}, new(atomic.Int64)))
+	require.NoError(t, err)
+	readByte := func() (emptyReadCount uint64) {
+		_, err := socket.Read(make([]byte, 1))
+		require.NoError(t, err)
+		return socket.emptyReadCount
+	}
+
+	client.sendRaw("a")
+	socket.readAhead()
+	client.sendRaw("bc")
+
+	require.Equal(t, []uint64{0, 1, 1}, []uint64{readByte(), readByte(), readByte()})
 }

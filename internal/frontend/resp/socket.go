@@ -46,8 +46,10 @@ type socket struct {
 	unreadBytes int
 	// uncheckedBytes is the input since the kernels of both sides were last known to have none.
 	uncheckedBytes int
-	// emptyReadCount counts the calls of Read that had to wait for input.
+	// emptyReadCount counts the calls of Read whose input arrived after the kernel had none.
 	emptyReadCount uint64
+	// isDrained is set from a readAhead that has taken all input until the next read from the kernel.
+	isDrained bool
 
 	// acceptedBytes counts the output that Write has got, and sentBytes what the kernel has got of it.
 	acceptedBytes, sentBytes atomic.Int64
@@ -98,8 +100,8 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	}
 	s.reading = readAttempt{buffer: buffer}
 	err := s.raw.Read(s.receiveCallback)
-	if s.reading.hasWaited {
-		s.emptyReadCount++
+	if s.reading.hasWaited || s.isDrained {
+		s.emptyReadCount, s.isDrained = s.emptyReadCount+1, false
 	}
 	switch {
 	case err != nil:
