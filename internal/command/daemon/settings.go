@@ -71,8 +71,8 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	flags.BoolVar(&node.LeaseReads, "lease-reads", false, "answer reads from memory under the lease; stale if a pause stops the host's clocks")
 	flags.BoolVar(&node.ConfirmReads, "confirm-reads", false, "confirm every read with the replicas, as by default; excludes --lease-reads")
 	flags.DurationVar(&node.Timeout, "timeout", 5*time.Second, "how long an operation may wait, as during a recovery")
-	flags.DurationVar(&node.DrainDelay, "drain-delay", 0, "time for the load balancer before a drain ends a handle (default: up to 10s, or 0s with --drain-period)")
-	flags.DurationVar(&node.DrainPeriod, "drain-period", 0, "time over which a drain ends the node's handles (default: 500 a second, from 5s to 1m)")
+	flags.Var((*optionalDuration)(&node.DrainDelay), "drain-delay", "time for the load balancer before a drain ends a handle (default: up to 10s, or 0s with --drain-period)")
+	flags.Var((*optionalDuration)(&node.DrainPeriod), "drain-period", "time over which a drain ends the node's handles (default: 500 a second, from 5s to 1m)")
 	flags.DurationVar(&s.DrainTimeout, "drain-timeout", 3*time.Minute, "time after which a draining node stops regardless")
 	flags.DurationVar(&node.IdleRelease, "idle-release", time.Minute, "how long an unused record without a handle stays in memory")
 	flags.DurationVar(&node.GracePeriod, "grace-period", 45*time.Second, "how long a session outlasts the absence of its node")
@@ -116,6 +116,13 @@ func (s *Settings) Resolve() error {
 	for index, setting := range []string{"listen-address", "client-address", "http-address"} {
 		if address := addresses[index]; address != "" && !strings.HasSuffix(address, ":0") && slices.Contains(addresses[:index], address) {
 			check(setting, fmt.Errorf("%q is already the address of another listener", address))
+		}
+	}
+	// These flags have defaults of their own, so a zero was set, and the library would replace it with its default.
+	durations := []time.Duration{s.Node.Timeout, s.Node.IdleRelease, s.Node.GracePeriod}
+	for index, setting := range []string{"timeout", "idle-release", "grace-period"} {
+		if durations[index] == 0 {
+			check(setting, errors.New("0s must be positive; omit the setting to select its default"))
 		}
 	}
 	if period := cmp.Or(s.Node.DrainPeriod, node.MinDrainPeriod); s.DrainTimeout-s.Node.DrainDelay <= period {
@@ -174,4 +181,25 @@ func (v sizeValue[T]) Set(text string) error {
 	}
 	*v.target = T(size)
 	return nil
+}
+
+// optionalDuration is a flag for a field in which zero selects a computed default. It
+// stores an explicit zero as the shortest duration.
+type optionalDuration time.Duration
+
+func (d *optionalDuration) Type() string { return "duration" }
+
+func (d *optionalDuration) String() string {
+	if *d == 0 {
+		return ""
+	}
+	return time.Duration(*d).Truncate(time.Microsecond).String()
+}
+
+func (d *optionalDuration) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	if err == nil {
+		*d = optionalDuration(cmp.Or(duration, time.Nanosecond))
+	}
+	return err
 }

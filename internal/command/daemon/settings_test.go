@@ -124,3 +124,19 @@ func TestEverySettingIsDocumented(t *testing.T) {
 		require.True(t, strings.Contains(string(document), "| `"+formatKey(flag.Name)+"` |"), flag.Name)
 	})
 }
+
+func TestZeroDurationNeverSelectsDefault(t *testing.T) {
+	settings, err := loadSettings(t, writeTestFile(t, `
+drain_delay = "0s"
+drain_period = "0s"
+grace_period = "0s"
+idle_release = "0s"
+timeout = "0s"
+`))
+	require.NoError(t, err)
+	require.Equal(t, time.Nanosecond, settings.Node.DrainDelay)
+	require.Equal(t, time.Nanosecond, settings.Node.DrainPeriod)
+	for _, setting := range []string{"grace-period", "idle-release", "timeout"} {
+		require.ErrorContains(t, settings.Resolve(), setting+": 0s must be positive")
+	}
+}
