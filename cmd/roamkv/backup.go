@@ -119,6 +119,10 @@ overwrites no record, so delete a damaged one first, and it restores no locks.`,
 		} else {
 			report, err = file.Restore(command.Context(), target, display.showProgress)
 		}
+		if report.IsEndUnconfirmed {
+			return withExitCode(exitOutcomeUnknown, fmt.Errorf("%w\nevery record is written, but the end of the restore was not confirmed; "+
+				"repeat the command only if 'roamkv status' still asks for the restore, which has otherwise finished", err))
+		}
 		if err != nil {
 			return explainInterruption(err, report.WrittenCount, report.HasUnknownOutcome)
 		}

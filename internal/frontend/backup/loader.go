@@ -40,6 +40,8 @@ type Report struct {
 	TooLarge Skipped `json:"too_large"`
 	// HasUnknownOutcome is set if a request may have had effects that the counts omit.
 	HasUnknownOutcome bool `json:"-"`
+	// IsEndUnconfirmed is set if the cluster has every record of a backup, but did not confirm the end of the restore.
+	IsEndUnconfirmed bool `json:"-"`
 }
 
 // Load writes the batches that produce passes to send, several at once, and
@@ -73,6 +75,7 @@ func loadInto(ctx context.Context, target Connection, destination admin.Destinat
 	})
 	if err = group.Wait(); err == nil && destination.BackupID != "" && l.report.TooLarge.Count == 0 {
 		err = l.retryWrite(ctx, func(ctx context.Context) error { return target.Client.EndRestore(ctx, l.destination) })
+		l.report.IsEndUnconfirmed = err != nil
 	}
 	return l.report, err
 }
