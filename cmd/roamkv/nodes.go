@@ -115,8 +115,19 @@ most members are absent.`,
 		if *isDiskLost {
 			return printMessage(command, action, "Declared the disk of %s lost.", action.Node)
 		}
-		return printMessage(command, action, "Removed %s.", action.Node)
+		return printMessage(command, action, "Removed %s.%s", action.Node, describeRemainingWait(ctx, client, action.Node))
 	})
 	command.ValidArgsFunction = flags.completeNodeNames
 	return command
+}
+
+// describeRemainingWait returns a sentence if records still wait for the disk of a removed node, and otherwise "".
+func describeRemainingWait(ctx context.Context, client *admin.Client, name string) string {
+	status, _ := client.GetStatus(ctx) // The removal has succeeded in any case.
+	for _, waiting := range status.Health.Waiting {
+		if waiting.Node == name {
+			return " Records still wait for it: " + waiting.Advice + "."
+		}
+	}
+	return ""
 }

@@ -12,7 +12,7 @@ func (m *Map) ExcludeMembers(names []string) *Map {
 		if !slices.Contains(names, member.Name) {
 			draft.Members = append(draft.Members, member)
 		} else if !member.Decommissioning && !slices.ContainsFunc(absentZones, func(absent AbsentZone) bool { return absent.Zone == member.Zone }) {
-			absentZones = append(absentZones, AbsentZone{member.Zone, member.Name})
+			absentZones = append(absentZones, AbsentZone{Zone: member.Zone, LastNode: member.Name})
 		}
 	}
 	copy(draft.Settings.AbsentZones[:], absentZones)

@@ -12,10 +12,28 @@ import (
 // MaxZoneCount is the number of zones beyond which a further one changes no rule.
 const MaxZoneCount = 3
 
+// maxEarlierNodeCount limits AbsentZone.EarlierNodes, which is an array to keep Settings comparable.
+const maxEarlierNodeCount = 7
+
 // AbsentZone is a zone that has no member, and still counts as part of the cluster.
+// The absence ends when all of its nodes have been removed.
 type AbsentZone struct {
-	// LastNode names the member that left the zone last. Its removal ends the absence.
+	// LastNode names the node that left the zone last, and has not been removed.
 	Zone, LastNode string
+	// EarlierNodes names those that left before it, latest first. It ends with zero values.
+	EarlierNodes [maxEarlierNodeCount]string
+}
+
+// NewAbsentZone keeps as many of names as fit. There must be at least one.
+func NewAbsentZone(zone string, names []string) AbsentZone {
+	absent := AbsentZone{Zone: zone, LastNode: names[0]}
+	copy(absent.EarlierNodes[:], names[1:])
+	return absent
+}
+
+// ListNodes returns LastNode and EarlierNodes.
+func (z *AbsentZone) ListNodes() []string {
+	return slices.DeleteFunc(append([]string{z.LastNode}, z.EarlierNodes[:]...), func(name string) bool { return name == "" })
 }
 
 // AbsentZones ends with zero values.
@@ -30,7 +48,11 @@ func (z AbsentZones) List() []AbsentZone {
 func (z *AbsentZones) Code(c *wire.Codec) {
 	for index := range z {
 		wire.String(c, &z[index].Zone)
-		wire.String(c, &z[index].LastNode)
+		if wire.String(c, &z[index].LastNode); z[index].LastNode != "" {
+			for earlier := range z[index].EarlierNodes {
+				wire.String(c, &z[index].EarlierNodes[earlier])
+			}
+		}
 	}
 }
 
@@ -48,19 +70,60 @@ func (m *Map) GetZoneRule() ZoneRule {
 			zones = append(zones, member.Zone)
 		}
 	}
-	for _, absent := range m.Settings.AbsentZones.List() {
-		if isNew(absent.Zone) {
+	for index := range m.Settings.AbsentZones {
+		if absent := &m.Settings.AbsentZones[index]; absent.LastNode != "" && isNew(absent.Zone) {
 			zones = append(zones, absent.Zone)
 		}
 	}
 	for id := 0; id < len(m.Partitions) && len(zones) < MaxZoneCount; id++ {
 		for _, voter := range m.Partitions[id].Voters {
-			if isNew(voter.Zone) && !voter.DiskLost && m.FindMemberByName(voter.Name) == nil {
+			if isNew(voter.Zone) && m.mayReturn(voter) {
 				zones = append(zones, voter.Zone)
 			}
 		}
 	}
 	return ZoneRule(len(zones))
+}
+
+// zoneQuorumFormatVersion is the first format in which no leader plans voters in one of several zones.
+const zoneQuorumFormatVersion = 5
+
+// GetQuorumZoneRule returns the rule for IsWriteQuorum and CanCommit. In an earlier format, a leader of an
+// earlier release may put all voters in one zone for as long as it likes, and they commit as in that release.
+func (m *Map) GetQuorumZoneRule() ZoneRule {
+	if m.GetFormatVersion() < zoneQuorumFormatVersion {
+		return 1
+	}
+	return m.GetZoneRule()
+}
+
+func (m *Map) mayReturn(voter Replica) bool {
+	return !voter.DiskLost && m.FindMemberByName(voter.Name) == nil
+}
+
+// ListAbsentZoneNodes returns, for each zone that GetZoneRule counts without a member, the sorted
+// names of the nodes for which it counts. It stops counting once all are removed with lost disks.
+func (m *Map) ListAbsentZoneNodes() map[string][]string {
+	namesByZone, hasMember := map[string][]string{}, map[string]bool{}
+	for index := range m.Members {
+		if !m.Members[index].Decommissioning {
+			hasMember[m.Members[index].Zone] = true
+		}
+	}
+	for _, absent := range m.Settings.AbsentZones.List() {
+		namesByZone[absent.Zone] = absent.ListNodes()
+	}
+	for _, partition := range m.Partitions {
+		for _, voter := range partition.Voters {
+			if !hasMember[voter.Zone] && !slices.Contains(namesByZone[voter.Zone], voter.Name) && m.mayReturn(voter) {
+				namesByZone[voter.Zone] = append(namesByZone[voter.Zone], voter.Name)
+			}
+		}
+	}
+	for _, names := range namesByZone {
+		slices.Sort(names)
+	}
+	return namesByZone
 }
 
 // SurvivesZoneLoss reports whether one of replicas remains after the loss of any zone.

@@ -67,10 +67,10 @@ func (c *coordinator) listAbsentNodes() (absent []clustermap.Member) {
 // that failed before this process started may support no newer format. The layer keeps absentSince.
 func (l *Layer) ReportAbsences(absentSince map[string]time.Time) { l.reportedAbsences = absentSince }
 
-// ReportRemoval says that an operator has removed the named node, so that the format does not
-// await its incarnations so far. The map does not record that, and any member may become the leader.
+// ReportRemoval says that an operator has removed the named node, so that neither the format nor its zone
+// awaits its incarnations so far. The map does not record that, and any member may become the leader.
 func (l *Layer) ReportRemoval(name string) {
-	if current := l.maps.current; current != nil && current.GetFormatVersion() < l.config.MaxFormatVersion {
+	if current := l.maps.current; current != nil {
 		if l.removedUpTo == nil {
 			l.removedUpTo = map[string]clustermap.Incarnation{}
 		}
@@ -83,9 +83,6 @@ func (d *leader) raiseFormatVersion(next *clustermap.Settings, changedMembers []
 	t, config := &d.coordinator.formatTimer, &d.layer.config
 	if next.FormatVersion >= config.MaxFormatVersion || len(d.getMap().Members) == 0 {
 		return
-	}
-	for _, name := range d.listRemovedNames() {
-		d.layer.ReportRemoval(name)
 	}
 	if t.elapsed >= config.FormatRaiseDelay && t.checkedMap == d.getMap() {
 		next.FormatVersion = max(next.FormatVersion, min(t.version, findCommonVersion(changedMembers), config.MaxFormatVersion))

@@ -130,12 +130,15 @@ func (d *leader) proposeMapChange() {
 	if len(input.Removed) == 0 && l.now.Monotonic < d.nextEpochAt {
 		return
 	}
+	if len(input.Removed) > 0 {
+		input.AbsentNodes = d.coordinator.listAbsentNodes()
+	}
 	input.Joiners = d.listJoiners()
 	input.LostDisks, input.Demotions = d.listLostDisks(), d.listDemotionChanges()
 	for _, entry := range d.coordinator.state.Coordinators.Current {
 		input.Coordinators = append(input.Coordinators, entry.Name)
 	}
-	delta := d.logPlanner.Plan(current, d.addSettingsChange(d.planner.Plan(current, input)), input)
+	delta := d.logPlanner.Plan(current, d.addSettingsChange(d.planner.Plan(current, input), input.AbsentNodes), input)
 	if delta == nil {
 		return
 	}

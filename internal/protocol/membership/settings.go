@@ -59,7 +59,7 @@ func (d *leader) handleSettingsRequest(request *SettingsRequest) {
 
 // addSettingsChange completes the new members of planned, which may be nil, and adds
 // any change of the settings.
-func (d *leader) addSettingsChange(planned *clustermap.Delta) *clustermap.Delta {
+func (d *leader) addSettingsChange(planned *clustermap.Delta, absentNodes []clustermap.Member) *clustermap.Delta {
 	current := d.getMap()
 	next, delta := current.Settings, cmp.Or(planned, &clustermap.Delta{BaseEpoch: current.Epoch})
 	if delta.Settings != nil {
@@ -73,7 +73,11 @@ func (d *leader) addSettingsChange(planned *clustermap.Delta) *clustermap.Delta 
 		}
 	}
 	d.raisePurgeCutoffs(delta)
-	next.AbsentZones = placement.PlanAbsentZones(current, delta, d.listRemovedNames())
+	removedNames := d.listRemovedNames()
+	for _, name := range removedNames {
+		d.layer.ReportRemoval(name)
+	}
+	next.AbsentZones = placement.PlanAbsentZones(current, delta, removedNames, absentNodes)
 	if d.settings.isRestoreComplete && next.AwaitedBackup != "" && d.time.current.IsSynchronized() {
 		if next.AwaitedBackup = ""; current.GetFormatVersion() >= 5 {
 			next.RestoredAt = d.time.current.UnixMilli()

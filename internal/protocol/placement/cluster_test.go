@@ -117,7 +117,7 @@ func (c *testCluster) apply(input Input) {
 	if delta != nil || len(input.LostDisks) > 0 {
 		delta = cmp.Or(delta, &clustermap.Delta{BaseEpoch: c.current.Epoch})
 		delta.Settings = cmp.Or(delta.Settings, new(c.current.Settings))
-		delta.Settings.AbsentZones = PlanAbsentZones(c.current, delta, input.LostDisks)
+		delta.Settings.AbsentZones = PlanAbsentZones(c.current, delta, input.LostDisks, input.AbsentNodes)
 	}
 	if c.logPlanner != nil {
 		c.reportLogs()

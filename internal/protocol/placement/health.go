@@ -5,6 +5,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
@@ -45,6 +46,11 @@ type Waiting struct {
 	Advice string `json:"advice"`
 }
 
+// AdvisesDeclaration reports whether Advice names 'roamkv remove --disk-lost', so that a plain removal would not end the wait.
+func (w Waiting) AdvisesDeclaration() bool {
+	return strings.Contains(w.Advice, formatDeclarations(w.Node))
+}
+
 // Diagnose summarizes m.
 func Diagnose(m *clustermap.Map) Health {
 	health := CountPartitions(m)
@@ -63,7 +69,7 @@ func CountPartitions(m *clustermap.Map) Health {
 	}
 	health := Health{IsPlaced: true}
 	health.Logs, health.SealedLogs, health.BlockedLogs = len(m.Logs), len(m.ListSealedLogs()), m.CountBlockedLogs()
-	hasDrainingVoter, canUseMoreZones, zoneRule := false, false, m.GetZoneRule()
+	hasDrainingVoter, canUseMoreZones, zoneRule, quorumRule := false, false, m.GetZoneRule(), m.GetQuorumZoneRule()
 	usableZoneCount := len(collectZones(m, func(member *clustermap.Member) bool { return !isGivingUpReplicas(member) }))
 	for _, partition := range m.Partitions {
 		health.IsPlaced = health.IsPlaced && len(partition.Voters) > 0
@@ -72,7 +78,7 @@ func CountPartitions(m *clustermap.Map) Health {
 		if liveCount < max(1, len(partition.Voters), min(replicaCount, len(m.Members))) {
 			health.DegradedPartitions++
 		}
-		if !zoneRule.CanCommit(partition, m.IsWritable) {
+		if !quorumRule.CanCommit(partition, m.IsWritable) {
 			health.UnavailablePartitions++
 		}
 		if !zoneRule.SurvivesZoneLoss(partition.Voters) || !zoneRule.KeepsMajorityAfterZoneLoss(partition.Voters) {
@@ -92,7 +98,8 @@ func listWaiting(m *clustermap.Map) []Waiting {
 	for _, member := range m.Members {
 		isPresent[member.Name] = true
 	}
-	byNode, hasDecisiveAdvice, zoneRule := map[string]Waiting{}, map[string]bool{}, m.GetZoneRule()
+	byNode, hasDecisiveAdvice, zoneRule := map[string]Waiting{}, map[string]bool{}, m.GetQuorumZoneRule()
+	zoneDeclarations := listZoneDeclarations(m)
 	for id, partition := range m.Partitions {
 		addWaiting := func(name string, isDecisive bool, formatAdvice func(name string) string) {
 			waiting := byNode[name]
@@ -117,6 +124,12 @@ func listWaiting(m *clustermap.Map) []Waiting {
 		isAwaited := func(replica clustermap.Replica) bool { return !isPresent[replica.Name] && !replica.DiskLost }
 		awaitsDisk := needsRecovery(m, partition) && slices.ContainsFunc(partition.Voters, isAwaited)
 		hasSource := slices.ContainsFunc(partition.Voters, func(replica clustermap.Replica) bool { return isPresent[replica.Name] })
+		if !awaitsDisk && hasSource && len(zoneDeclarations) > 0 {
+			for _, name := range zoneDeclarations {
+				addWaiting(name, false, describeMissingZone)
+			}
+			continue
+		}
 		for _, replica := range partition.Voters {
 			if !isPresent[replica.Name] && (!awaitsDisk || !replica.DiskLost) {
 				addWaiting(replica.Name, awaitsDisk, func(name string) string { return chooseAdvice(name, awaitsDisk, hasSource) })
@@ -129,6 +142,28 @@ func listWaiting(m *clustermap.Map) []Waiting {
 		list = append(list, byNode[name])
 	}
 	return list
+}
+
+// listZoneDeclarations returns the nodes whose removal with lost disks would let the members, which
+// are all in one zone, commit writes by themselves (R19). It returns nil if that would not suffice.
+func listZoneDeclarations(m *clustermap.Map) []string {
+	if len(listSuccessors(m)) < minVoterCount || len(collectZones(m, func(*clustermap.Member) bool { return true })) > 1 {
+		return nil
+	}
+	return slices.Concat(slices.Collect(maps.Values(m.ListAbsentZoneNodes()))...)
+}
+
+func describeMissingZone(name string) string {
+	return fmt.Sprintf("start %s or add a node in another zone, because a write needs two zones; if its zone is gone for good, run %s", name, formatDeclarations(name))
+}
+
+// formatDeclarations returns the commands that declare the disks of the named nodes lost.
+func formatDeclarations(names ...string) string {
+	commands := make([]string, len(names))
+	for index, name := range names {
+		commands[index] = fmt.Sprintf("'roamkv remove %s --disk-lost'", escapeArgument(name))
+	}
+	return strings.Join(commands, " and ")
 }
 
 // BlocksRecovery reports whether a recovery has found too few current disks, and
@@ -149,7 +184,7 @@ func isBlockingSource(m *clustermap.Map, partition *clustermap.Partition, name s
 // blocks a recovery.
 func DescribeEmptyDisk(name string) string {
 	return fmt.Sprintf("%[1]s runs on an empty or old disk, and too few other disks are current; restart it with its latest data directory. "+
-		"If that is gone for good, run 'roamkv remove %[2]s --disk-lost', which can lose acknowledged writes", name, escapeArgument(name))
+		"If that is gone for good, run %[2]s, which can lose acknowledged writes", name, formatDeclarations(name))
 }
 
 var shellSyntax = regexp.MustCompile(`[^\w.:/@-]`)
@@ -160,7 +195,7 @@ func escapeArgument(name string) string { return shellSyntax.ReplaceAllString(na
 func chooseAdvice(name string, awaitsDisk, hasSource bool) string {
 	switch {
 	case awaitsDisk:
-		return fmt.Sprintf("start %[1]s with its data directory; if that is gone for good, declare its disk lost with 'roamkv remove %[2]s --disk-lost'", name, escapeArgument(name))
+		return fmt.Sprintf("start %[1]s with its data directory; if that is gone for good, declare its disk lost with %[2]s", name, formatDeclarations(name))
 	case hasSource:
 		return fmt.Sprintf("start %s or add another node: a write needs two copies, in two zones if the cluster has several", name)
 	default:
@@ -194,9 +229,12 @@ func listWarnings(m *clustermap.Map) []string {
 		warnings = append(warnings, fmt.Sprintf(
 			"%d partitions have two voters in one zone, so the loss of that zone stops them; keep nodes in at least 3 zones", sharedZoneCount))
 	}
-	for _, absent := range m.Settings.AbsentZones.List() {
-		warnings = append(warnings, fmt.Sprintf("zone %s has no running node; start one, or if the zone is gone for good, run 'roamkv remove %s --disk-lost'",
-			absent.Zone, escapeArgument(absent.LastNode)))
+	// A further zone changes no rule, so it needs no repair.
+	if len(collectZones(m, func(member *clustermap.Member) bool { return !member.Decommissioning })) < clustermap.MaxZoneCount {
+		namesByZone := m.ListAbsentZoneNodes()
+		for _, zone := range slices.Sorted(maps.Keys(namesByZone)) {
+			warnings = append(warnings, fmt.Sprintf("zone %s has no running node; start one, or if the zone is gone for good, run %s", zone, formatDeclarations(namesByZone[zone]...)))
+		}
 	}
 	if lostCount > 0 {
 		warnings = append(warnings, fmt.Sprintf(

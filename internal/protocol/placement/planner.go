@@ -95,6 +95,9 @@ type Input struct {
 	Demotions map[clustermap.Incarnation]clustermap.Demotion
 	// LostDisks names the nodes whose disks an operator declared lost (R8).
 	LostDisks []string
+	// AbsentNodes has the last incarnations of the nodes that have left and may return, latest first (R19).
+	// It is needed only with Removed.
+	AbsentNodes []clustermap.Member
 	// Coordinators names the nodes that are the last choice for replicas (R12).
 	Coordinators []string
 	// ElapsedReplacementDelay comes from a ReplacementTimer. It shortens the
@@ -151,7 +154,7 @@ func (p *Planner) Plan(current *clustermap.Map, input Input) *clustermap.Delta {
 		delta = &clustermap.Delta{BaseEpoch: current.Epoch}
 	}
 	draft := mustApply(current, delta)
-	draft.Settings.AbsentZones = PlanAbsentZones(current, delta, input.LostDisks)
+	draft.Settings.AbsentZones = PlanAbsentZones(current, delta, input.LostDisks, input.AbsentNodes)
 	p.planPartitions(draft, input)
 	for index, partition := range draft.Partitions {
 		if partition != current.Partitions[index] {

@@ -11,27 +11,38 @@ import (
 // absentZonesFormatVersion is the first format that has Settings.AbsentZones.
 const absentZonesFormatVersion = 5
 
-// PlanAbsentZones returns Settings.AbsentZones for the map that follows current by delta.
-// removedNames lists the nodes that an operator is removing. It keeps only as many zones as
-// the members lack to MaxZoneCount, and none before a partition has had voters in two.
-func PlanAbsentZones(current *clustermap.Map, delta *clustermap.Delta, removedNames []string) (planned clustermap.AbsentZones) {
+// PlanAbsentZones returns Settings.AbsentZones for the map that follows current by delta. removedNames
+// lists the nodes that an operator is removing, and absentNodes those that left before delta and may return.
+// It keeps only as many zones as the members lack to MaxZoneCount, and none before a partition has had voters in two.
+func PlanAbsentZones(current *clustermap.Map, delta *clustermap.Delta, removedNames []string, absentNodes []clustermap.Member) (planned clustermap.AbsentZones) {
 	if current.GetFormatVersion() < absentZonesFormatVersion || len(delta.Removed)+len(delta.Members)+len(removedNames) == 0 {
 		return current.Settings.AbsentZones
 	}
 	next := mustApply(current, &clustermap.Delta{BaseEpoch: current.Epoch, Removed: delta.Removed, Members: delta.Members})
-	var candidates []clustermap.AbsentZone
+	var candidates []string
+	namesByZone := map[string][]string{}
 	if slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool { return clustermap.CountZones(partition.Voters) > 1 }) {
 		for _, incarnation := range delta.Removed {
 			if member := current.FindMember(incarnation); !member.Decommissioning {
-				candidates = append(candidates, clustermap.AbsentZone{Zone: member.Zone, LastNode: member.Name})
+				candidates, namesByZone[member.Zone] = append(candidates, member.Zone), append(namesByZone[member.Zone], member.Name)
 			}
 		}
 	}
+	for _, absent := range absentNodes {
+		if names := namesByZone[absent.Zone]; len(names) > 0 {
+			namesByZone[absent.Zone] = append(names, absent.Name)
+		}
+	}
+	for _, absent := range current.Settings.AbsentZones.List() {
+		candidates, namesByZone[absent.Zone] = append(candidates, absent.Zone), append(namesByZone[absent.Zone], absent.ListNodes()...)
+	}
 	zones, absentCount := collectZones(next, func(member *clustermap.Member) bool { return !member.Decommissioning }), 0
-	for _, absent := range append(candidates, current.Settings.AbsentZones.List()...) {
-		isObsolete := zones[absent.Zone] || slices.Contains(removedNames, absent.LastNode) || next.FindMemberByName(absent.LastNode) != nil
-		if !isObsolete && len(zones) < clustermap.MaxZoneCount {
-			planned[absentCount], zones[absent.Zone] = absent, true
+	isObsolete := func(name string) bool {
+		return slices.Contains(removedNames, name) || next.FindMemberByName(name) != nil
+	}
+	for _, zone := range candidates {
+		if names := slices.DeleteFunc(slices.Clone(namesByZone[zone]), isObsolete); len(names) > 0 && !zones[zone] && len(zones) < clustermap.MaxZoneCount {
+			planned[absentCount], zones[zone] = clustermap.NewAbsentZone(zone, names), true
 			absentCount++
 		}
 	}

@@ -164,7 +164,7 @@ func (r *quorumRules) addReply(id quorumRequestID, reply quorumReply) {
 	configuration := r.cluster.invariants.configurations[configurationID{request.partition, number}]
 	request.hasQuorum = request.hasMajority(configuration.Voters, number, isWrite) &&
 		(len(configuration.Next) == 0 || request.hasMajority(configuration.Next, number, isWrite)) &&
-		(!isWrite || countZones(request.listReplied(slices.Concat(configuration.Voters, configuration.Next), number)) >= min(2, countMemberZones(r.step.before.installed), countMemberZones(r.step.after.installed)))
+		(!isWrite || request.formatVersion < 5 || countZones(request.listReplied(slices.Concat(configuration.Voters, configuration.Next), number)) >= min(2, countMemberZones(r.step.before.installed), countMemberZones(r.step.after.installed)))
 	if isWrite && r.cluster.settings.memoryDurability && request.formatVersion >= 5 {
 		request.hasQuorum = request.hasQuorum && request.survivesCrashAndLostDisk(configuration.Voters, number) &&
 			(len(configuration.Next) == 0 || request.survivesCrashAndLostDisk(configuration.Next, number))
