@@ -10,4 +10,4 @@ State: fixed
 
 **Cost.** None.
 
-**Test.** `TestRollOmitsPlannedNodeThatIsRemoved`.
+**Test.** `TestRollOmitsPlannedNodeOnlyIfItIsRemoved`. This fix caused K376, whose fix replaces it.

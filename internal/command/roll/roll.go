@@ -108,6 +108,7 @@ func hasNode(batches []Batch, name string) bool {
 // RunBatches adds batches for the nodes that join meanwhile. It stops at the first batch that
 // fails, and also fails if a node has stayed absent. Its error names the zones that remain.
 func (r *Roll) RunBatches(ctx context.Context, batches []Batch) error {
+	batches = slices.Clone(batches)
 	for index := 0; index < len(batches); index++ {
 		batch := batches[index]
 		run := batchRun{Roll: r, Batch: batch, label: fmt.Sprintf("[%d/%d] %s", index+1, len(batches), batch.Zone)}
@@ -117,6 +118,7 @@ func (r *Roll) RunBatches(ctx context.Context, batches []Batch) error {
 		if len(run.Nodes) > 0 {
 			r.CompletedBatches = append(r.CompletedBatches, run.Batch)
 		}
+		batches[index] = run.Batch // An omitted node that returns gets a further batch.
 		batches = slices.Concat(batches, r.planFurtherBatches(run.after, batches))
 	}
 	if names := r.listOmittedNames(); len(names) > 0 {
@@ -201,11 +203,7 @@ func (b *batchRun) checkSafeToStop(ctx context.Context, status admin.Status) err
 		return err
 	}
 	b.recordNodes(status)
-	// A node that has been removed since the plan is neither a member nor absent.
-	b.Nodes = slices.DeleteFunc(slices.Clone(b.Nodes), func(name string) bool {
-		_, isKnown := b.zoneByName[name]
-		return !isKnown
-	})
+	b.Nodes = slices.DeleteFunc(slices.Clone(b.Nodes), status.IsRemoved)
 	if len(b.Nodes) == 0 {
 		b.after = status
 		return nil

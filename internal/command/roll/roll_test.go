@@ -131,22 +131,43 @@ func TestRollOmitsNodeThatIsRemovedMeanwhile(t *testing.T) {
 	require.Equal(t, batches, roll.CompletedBatches)
 }
 
-func TestRollOmitsPlannedNodeThatIsRemoved(t *testing.T) {
-	c := newFakeCluster()
-	roll := Roll{Cluster: c, BatchTimeout: 10 * time.Second, ShowProgress: func(string) {}, RestartNode: func(_ context.Context, member admin.Member) error {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.status.FindMember(member.Name).Report = newReport(true, time.Now())
-		return nil
-	}}
-	batches, err := roll.PlanBatches(t.Context())
-	require.NoError(t, err)
-	remainingCount := len(c.status.Nodes) - 1
-	c.status.Nodes = c.status.Nodes[:remainingCount]
-	require.NoError(t, roll.RunBatches(t.Context(), batches))
-	var names []string
-	for _, batch := range roll.CompletedBatches {
-		names = append(names, batch.Nodes...)
+func TestRollOmitsPlannedNodeOnlyIfItIsRemoved(t *testing.T) {
+	crash, exit := admin.Departure{Name: "a2", Reason: "exited"}, admin.Departure{Name: "a2", Reason: "left"}
+	for name, test := range map[string]struct {
+		departures    []admin.Departure
+		removed       []string
+		doesReturn    bool
+		expectedNames []string
+		expectedError string
+	}{
+		"crashed and removed":     {departures: []admin.Departure{exit, crash}, expectedNames: []string{"a1", "b1", "b2"}},
+		"drained for good":        {departures: []admin.Departure{exit}, removed: []string{"a2"}, expectedNames: []string{"a1", "b1", "b2"}},
+		"removed, and returns":    {removed: []string{"a2"}, doesReturn: true, expectedNames: []string{"a1", "b1", "b2", "a2"}},
+		"stopped by SIGTERM":      {departures: []admin.Departure{crash, exit}, expectedNames: []string{"a1"}, expectedError: "a2 does not answer"},
+		"departure not on record": {expectedNames: []string{"a1"}, expectedError: "a2 does not answer"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newFakeCluster()
+			stopped := c.status.Nodes[1]
+			roll := Roll{Cluster: c, MaxNodeCount: 1, BatchTimeout: time.Minute, ShowProgress: func(string) {}, RestartNode: func(_ context.Context, member admin.Member) error {
+				c.restarted = append(c.restarted, member.Name)
+				c.status.FindMember(member.Name).Report = newReport(true, time.Now())
+				if test.doesReturn && member.Name == "b1" {
+					c.status.Nodes, c.status.Removed = slices.Insert(c.status.Nodes, 1, stopped), nil
+				}
+				return nil
+			}}
+			batches, err := roll.PlanBatches(t.Context())
+			require.NoError(t, err)
+			c.status.Nodes, c.status.Departures, c.status.Removed = slices.Delete(c.status.Nodes, 1, 2), test.departures, test.removed
+
+			if err := roll.RunBatches(t.Context(), batches); test.expectedError == "" {
+				require.NoError(t, err, name)
+			} else {
+				require.ErrorContains(t, err, test.expectedError, name)
+			}
+			require.Equal(t, test.expectedNames, c.restarted, name)
+			require.Len(t, roll.CompletedBatches, len(test.expectedNames), name)
+		})
 	}
-	require.Len(t, names, remainingCount)
 }

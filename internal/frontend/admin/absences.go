@@ -6,6 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // listAbsences adds to the recorded absences the nodes that the cluster still counts
@@ -51,10 +52,35 @@ func (s *Status) isAbsent(name string) bool {
 	return slices.ContainsFunc(s.Absent, func(absence Absence) bool { return absence.Name == name })
 }
 
-func describeAbsences(absences []Absence) monitor.Problem {
+// IsRemoved reports whether s shows that the named node has been removed or drained for good.
+// A node that SIGTERM has stopped is neither a member nor absent, but is expected back.
+func (s *Status) IsRemoved(name string) bool {
+	if s.FindMember(name) != nil || s.isAbsent(name) {
+		return false
+	}
+	// Earlier releases omit Removed. A failed node stays absent until its removal.
+	hasFailed := false
+	for _, departure := range s.Departures {
+		if departure.Name == name {
+			hasFailed = departure.Reason != clustermap.ReasonLeft.String()
+		}
+	}
+	return hasFailed || slices.Contains(s.Removed, name)
+}
+
+func describeAbsences(absences []Absence, health node.Health) monitor.Problem {
 	problem := monitor.Problem{Repair: "start each with 'roamkv serve', or run 'roamkv remove NODE' if it is gone for good"}
 	for _, absence := range absences {
 		problem.Nodes = append(problem.Nodes, absence.Name)
+	}
+	var awaitedNames []string
+	for _, waiting := range health.Waiting {
+		if waiting.AdvisesDeclaration() && slices.Contains(problem.Nodes, waiting.Node) {
+			awaitedNames = append(awaitedNames, waiting.Node)
+		}
+	}
+	if len(awaitedNames) > 0 {
+		problem.Repair += ", with --disk-lost for " + monitor.FormatNames(awaitedNames)
 	}
 	problem.Cause = "not running: " + monitor.FormatNames(problem.Nodes)
 	return problem

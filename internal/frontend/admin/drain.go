@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"strconv"
 
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -69,19 +68,21 @@ func (s *Server) checkDrain(expectedName string, isForced bool) error {
 	case err != nil:
 		return newError(CodeUnavailable, "node %q reaches no leader that could move its replicas: %v; retry, or pass --force", name, err)
 	default:
-		return survey.explainRefusal(checkCopiesAfterDrain(current, name))
+		return survey.explainRefusal(checkStateAfterDrain(survey, name))
 	}
 }
 
-// checkCopiesAfterDrain returns an error unless every partition can have three copies without the named node.
-func checkCopiesAfterDrain(current *clustermap.Map, name string) error {
+// checkStateAfterDrain returns an error unless, without the named node, every partition can have
+// three copies and the other members reach each other.
+func checkStateAfterDrain(survey memberSurvey, name string) error {
+	current := survey.corrected
 	switch {
 	case node.CountSuccessors(current, name) < faultTolerantNodeCount:
 		return newError(CodeRefused, "without %q only two nodes can store copies, so one more failure would stop writes; add a node first, or pass --force", name)
 	case !node.CanHandOver(current, name):
 		return newError(CodeRefused, "without %q all copies are in one zone, whose loss would destroy them; add a node in another zone first, or pass --force", name)
 	}
-	if err := cmp.Or(node.CheckRecordsAvailable(current), node.CheckHealthyQuorums(current, name)); err != nil {
+	if err := cmp.Or(node.CheckRecordsAvailable(current), node.CheckHealthyQuorums(current, name), survey.checkRelays([]string{name})); err != nil {
 		return newError(CodeRefused, "%v; --force drains anyway", err)
 	}
 	return nil

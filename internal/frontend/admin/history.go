@@ -45,6 +45,8 @@ type history struct {
 	Departures []Departure `json:"departures"`
 	Absences   []Absence   `json:"absences"`
 	Recoveries []Recovery  `json:"recoveries"`
+	// Removed is Status.Removed.
+	Removed []string `json:"removed,omitempty"`
 }
 
 // historyLog derives a history from successive views. It is safe for concurrent use.
@@ -56,6 +58,7 @@ type historyLog struct {
 	previous   *clustermap.Map
 	departures []Departure
 	absences   []Absence
+	removed    []string
 	recoveries recoveryLog
 	// silentSince dates the departures that a leader commits only after an outage.
 	silentSince map[clustermap.Incarnation]time.Time
@@ -117,6 +120,7 @@ func (l *historyLog) adoptHistory(past history, requestMap *clustermap.Map) (isA
 		l.startedAt, l.departures, l.recoveries.recent = past.StartedAt, past.Departures, past.Recoveries
 		l.recoveries.outageCountedUntil = time.Time{}
 		l.absences = slices.DeleteFunc(past.Absences, func(absence Absence) bool { return requestMap.FindMemberByName(absence.Name) != nil })
+		l.removed = slices.DeleteFunc(past.Removed, func(name string) bool { return requestMap.FindMemberByName(name) != nil })
 	}
 	return true
 }
@@ -126,7 +130,7 @@ func (l *historyLog) getHistory(source observedNode) history {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.absences = slices.DeleteFunc(l.absences, func(absence Absence) bool { return time.Since(absence.Time) > maxAbsenceAge })
-	return history{l.startedAt, append([]Departure{}, l.departures...), slices.Clone(l.absences), append([]Recovery{}, l.recoveries.recent...)}
+	return history{l.startedAt, append([]Departure{}, l.departures...), slices.Clone(l.absences), append([]Recovery{}, l.recoveries.recent...), slices.Clone(l.removed)}
 }
 
 func (l *historyLog) getAbsenceTimes() map[string]time.Time {
@@ -139,10 +143,13 @@ func (l *historyLog) getAbsenceTimes() map[string]time.Time {
 	return absentSince
 }
 
-func (l *historyLog) forgetAbsence(name string) {
+func (l *historyLog) recordRemoval(name string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.absences = slices.DeleteFunc(l.absences, func(absence Absence) bool { return absence.Name == name })
+	if !slices.Contains(l.removed, name) {
+		l.removed = keepLast(append(l.removed, name), maxAbsenceCount)
+	}
 }
 
 func (l *historyLog) observeNode(source observedNode) {
@@ -174,27 +181,34 @@ func (l *historyLog) recordDepartures(current *clustermap.Map, expulsions []clus
 		if current.IsMember(member.Incarnation) {
 			continue
 		}
-		reason := findReason(member, expulsions)
+		reason, isDecommissioned := findReason(member, expulsions)
+		if isDecommissioned && reason == clustermap.ReasonLeft && !slices.Contains(l.removed, member.Name) {
+			l.removed = append(l.removed, member.Name)
+		}
 		departure := Departure{member.Name, reason.String(), cmp.Or(l.silentSince[member.Incarnation], now)}
 		if l.departures = append(l.departures, departure); reason != clustermap.ReasonLeft {
 			failed, l.absences = append(failed, member), append(l.absences, Absence{Departure: departure, Zone: member.Zone, Address: member.Address})
 		}
 	}
 	l.absences = slices.DeleteFunc(l.absences, func(absence Absence) bool { return current.FindMemberByName(absence.Name) != nil })
+	l.removed = keepLast(slices.DeleteFunc(l.removed, func(name string) bool {
+		member := current.FindMemberByName(name)
+		return member != nil && !l.previous.IsMember(member.Incarnation)
+	}), maxAbsenceCount)
 	l.departures, l.absences = keepLast(l.departures, maxDepartureCount), keepLast(l.absences, maxAbsenceCount)
 	return failed
 }
 
-func findReason(member clustermap.Member, expulsions []clustermap.Expulsion) clustermap.Reason {
+func findReason(member clustermap.Member, expulsions []clustermap.Expulsion) (reason clustermap.Reason, isDecommissioned bool) {
 	for _, expulsion := range expulsions {
 		if expulsion.Incarnation == member.Incarnation {
-			return expulsion.Reason
+			return expulsion.Reason, expulsion.Decommissioning
 		}
 	}
 	if member.Draining {
-		return clustermap.ReasonLeft
+		return clustermap.ReasonLeft, member.Decommissioning
 	}
-	return clustermap.ReasonSilent
+	return clustermap.ReasonSilent, false
 }
 
 func keepLast[T any](elements []T, count int) []T {

@@ -46,7 +46,7 @@ func (s *Server) checkSafeToStop(request *http.Request) (any, error) {
 	survey, err := s.surveyMembers(names)
 	if err == nil {
 		remaining := survey.corrected.ExcludeMembers(survey.leavingNames)
-		err = survey.explainRefusal(errors.Join(checkCopies(remaining, names), s.checkCoordinatorQuorum(remaining, survey.reports, names)))
+		err = survey.explainRefusal(errors.Join(checkCopies(remaining, names), s.checkCoordinatorQuorum(remaining, survey.reports, names), survey.checkRelays(names)))
 	}
 	if err != nil {
 		return Safety{Nodes: names, Reason: err.Error()}, nil
@@ -96,7 +96,7 @@ func (s *Server) removeNode(request *http.Request) (any, error) {
 // forgetNode ends the absence of a removed node, which the map does not record.
 func (s *Server) forgetNode(name string) any {
 	s.history.observeNode(s.node)
-	s.history.forgetAbsence(name)
+	s.history.recordRemoval(name)
 	s.controller.ReportRemoval(name)
 	return Action{name}
 }
@@ -109,7 +109,7 @@ func (s *Server) isKnownNode(name string) bool {
 	}
 	hasName := func(replica clustermap.Replica) bool { return replica.Name == name }
 	return current.FindMemberByName(name) != nil ||
-		slices.ContainsFunc(current.Settings.AbsentZones.List(), func(absent clustermap.AbsentZone) bool { return absent.LastNode == name }) ||
+		slices.ContainsFunc(current.Settings.AbsentZones.List(), func(absent clustermap.AbsentZone) bool { return slices.Contains(absent.ListNodes(), name) }) ||
 		slices.ContainsFunc(status.Coordinators, func(c clustermap.Coordinator) bool { return c.Name == name }) ||
 		slices.ContainsFunc(status.Expulsions, func(e clustermap.Expulsion) bool { return e.Name == name }) ||
 		slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {

@@ -62,6 +62,8 @@ type Status struct {
 	// Problems lists the critical ones first.
 	Problems []monitor.Problem `json:"problems"`
 	Absent   []Absence         `json:"absent"`
+	// Removed names the nodes that an operator has recently removed or drained for good, and that have not returned.
+	Removed []string `json:"removed,omitempty"`
 	// Departures lists the recent ones, oldest first.
 	Departures []Departure `json:"departures"`
 }
@@ -120,7 +122,7 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 	status := Status{
 		State: StateUnknown, Leader: local.Leader, Health: view.Health,
 		Self:  Self{Name: s.node.Name(), Version: s.config.Version, IsReady: s.monitor.IsReadyForClients(), IsReadyForRestore: s.monitor.IsReadyForRestore()},
-		Nodes: []Member{}, Problems: []monitor.Problem{}, Absent: []Absence{}, Departures: past.Departures,
+		Nodes: []Member{}, Problems: []monitor.Problem{}, Absent: []Absence{}, Departures: past.Departures, Removed: past.Removed,
 	}
 	if view.Map != nil {
 		status.describeMap(view.Map, local.Coordinators)
@@ -162,7 +164,7 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 		return absence.Name == s.node.Name() || view.IsRejoining(absence.Name)
 	})
 	if len(otherAbsences) > 0 && view.LeaseLostAt.IsZero() {
-		status.addProblems(describeAbsences(otherAbsences))
+		status.addProblems(describeAbsences(otherAbsences, view.Health))
 	}
 	return status
 }

@@ -68,6 +68,34 @@ func (s *Server) hasLeaseAfterRenewal() bool {
 	return s.node.HasLease()
 }
 
+// checkRelays returns an error if two members that stay have a broken link, and none of
+// the others that stay has a direct link to both. A relay forwards only directly (M15).
+func (m memberSurvey) checkRelays(stoppingNames []string) error {
+	var remainingNames []string
+	isRemaining, isBroken := map[string]bool{}, map[[2]string]bool{}
+	for _, member := range m.corrected.Members {
+		if !slices.Contains(stoppingNames, member.Name) && !slices.Contains(m.leavingNames, member.Name) {
+			remainingNames, isRemaining[member.Name] = append(remainingNames, member.Name), true
+		}
+	}
+	for _, name := range remainingNames {
+		for _, peer := range m.reports[name].BrokenLinks {
+			isBroken[[2]string{name, peer}], isBroken[[2]string{peer, name}] = true, true
+		}
+	}
+	for _, name := range remainingNames {
+		for _, peer := range m.reports[name].BrokenLinks {
+			canRelay := func(relay string) bool {
+				return relay != name && relay != peer && !isBroken[[2]string{name, relay}] && !isBroken[[2]string{relay, peer}]
+			}
+			if isRemaining[peer] && !slices.ContainsFunc(remainingNames, canRelay) {
+				return fmt.Errorf("the link between %q and %q is broken, and without %q no node could relay between them; repair the network first", name, peer, stoppingNames)
+			}
+		}
+	}
+	return nil
+}
+
 // explainRefusal names the members that the check behind err did not count on. err may be nil.
 func (m memberSurvey) explainRefusal(err error) error {
 	if err != nil && len(m.silentNames) > 0 {

@@ -49,6 +49,8 @@ type Report struct {
 	// HasFailed is set if the node cannot stay a member without a restart.
 	HasFailed     bool `json:"failed,omitempty"`
 	HasFailedDisk bool `json:"failed_disk,omitempty"`
+	// BrokenLinks names the members that the node reaches only through a relay, or not at all. Earlier releases omit it.
+	BrokenLinks []string `json:"broken_links,omitempty"`
 	// RaftID is the ID under which the node can vote, or 0. Earlier releases omit it.
 	RaftID *uint64 `json:"raft_id,omitempty"`
 	// StartedAt tells a restart from a rejoin. The second release omits it.
@@ -144,6 +146,8 @@ func (r *Reporter) BuildReport() *Report {
 	report.IsDraining = r.readiness.IsDraining()
 	report.HasFailed, report.HasFailedDisk = !r.readiness.IsAlive(), r.source.GetDiskError() != nil
 	report.RaftID = new(r.getRaftID())
+	links := r.source.Core.GetLinkMonitor().GetStatus()
+	report.BrokenLinks = slices.Concat(links.RelayedPeers, links.UnreachablePeers)
 	if traffic.bypassesLog {
 		report.Problems = append(report.Problems, Problem{
 			Cause: "its owner log is full or stalled, so its writes go to the voters and cost more", Repair: "look for a node with slow syncs or round trips",

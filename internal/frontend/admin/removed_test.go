@@ -1,0 +1,38 @@
+package admin_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
+)
+
+func TestStatusTellsRemovalFromOrderlyStop(t *testing.T) {
+	t.Parallel()
+	c := startServedCluster(t, testcluster.Options{Nodes: 5})
+	waitForRemoved := func(memberCount int, expected ...string) admin.Status {
+		return c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) {
+			require.Equal(t, admin.StateHealthy, overview.Status.State)
+			require.Len(t, overview.Status.Nodes, memberCount)
+			require.ElementsMatch(t, expected, overview.Status.Removed)
+		}).Status
+	}
+	waitForRemoved(5)
+	_, err := c.getClient(4).DrainNode(t.Context(), "", true)
+	require.NoError(t, err)
+	c.Stop(4)
+	require.True(t, new(waitForRemoved(4, "node-4")).IsRemoved("node-4"))
+
+	require.NoError(t, c.Node(3).Drain(t.Context()))
+	c.Stop(3)
+	require.False(t, new(waitForRemoved(3, "node-4")).IsRemoved("node-3"))
+	_, err = c.getClient(1).RemoveNode(t.Context(), "node-3", false)
+	require.NoError(t, err)
+	waitForRemoved(3, "node-3", "node-4")
+
+	c.StartNodes(4)
+	waitForRemoved(4, "node-3")
+}
