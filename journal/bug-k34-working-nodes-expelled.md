@@ -17,10 +17,10 @@ Every case that could be reproduced is fixed. Earlier runs also expelled nodes i
 ## A member loses its links to all coordinators
 
 - **Symptom:** it was expelled for 0.1 s (seed 301309107 at 855f5bc). Scripts showed that at a round trip of 30 ms too, which the manual covers.
-- **Cause:** a relay takes two round trips, and the next renewal and the leader's own switch followed those (M15). All tested relays could also be coordinators.
-- **Fix:** the member renews through a relay as soon as that has completed one round trip, and the grant returns through it. One tested relay is no coordinator. A renewal at the switch alone would not bring the grant back.
-- **Limit:** at a round trip of 60 ms, twice the stated maximum, 9 of 54 scripts still expelled the member.
-- **Test:** `TestMemberWithoutLinksToCoordinatorsStays`.
+- **Cause:** a relay takes two round trips, and the next renewal and the leader's own switch followed those (M15). All tested relays could also be coordinators, and an announcement from the leader ended the search.
+- **Fix:** the member renews through a relay as soon as that has completed one round trip, and the grant returns through it. One tested relay is no coordinator, and an announcement is no answer. A renewal at the switch alone would not bring the grant back.
+- **Limit:** the search must still fit into a lease. 900 scripts at round trips of 30 and 36 ms expelled nobody, but one did at 40 ms, and 9 of 54 at 60 ms. The manual states 30 ms.
+- **Tests:** `TestMemberWithoutLinksToCoordinatorsStays`, `TestAnnouncementsDoNotHideBrokenLinksToCoordinators`.
 
 ## A late member
 

@@ -109,7 +109,9 @@ func (c *Core) GetMembershipIdleTime() time.Duration {
 }
 
 func (c *Core) receiveMembership(fromAddress string, message wire.Message) {
-	c.monitor.RecordControlFrame(fromAddress)
+	if !membership.IsAnnouncement(fromAddress, message) {
+		c.monitor.RecordControlFrame(fromAddress)
+	}
 	c.control.mutex.Lock()
 	defer c.control.mutex.Unlock()
 	c.control.layer.Receive(fromAddress, message)

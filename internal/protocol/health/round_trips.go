@@ -84,13 +84,14 @@ func (r *roundTrips) getBaseline() time.Duration {
 	return min(r.minimums[0], r.minimums[1])
 }
 
-// computeMedian needs a whole window, and a ping after since. An outstanding ping counts with its age,
-// or with the latest round trip if that is longer: all samples are young if the window spans only one round trip.
+// computeMedian needs a whole window, and a ping after since. Otherwise it returns the latest round trip.
+// An outstanding ping counts with its age, or with the latest round trip if that is longer,
+// because all samples are young if the window spans only one round trip.
 func (r *roundTrips) computeMedian(since, now time.Duration) (median time.Duration, isKnown bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.samples) < roundTripWindow || r.lastPingAt < since {
-		return 0, false
+		return r.lastDelay, false
 	}
 	var delays [roundTripWindow]time.Duration
 	for index, sample := range r.samples {

@@ -52,6 +52,13 @@ func ExpectsAnswer(message wire.Message) bool {
 	return kind == joinRequestKind || kind == leaseRequestKind || kind == coordinatorKind || kind == mapRequestKind
 }
 
+// IsAnnouncement reports whether message is the leader's own, which it sends unasked. That does not
+// show that the leader receives this node's frames (M15).
+func IsAnnouncement(fromAddress string, message wire.Message) bool {
+	announcement, isDiscovery := message.(*discoveryMessage)
+	return isDiscovery && announcement.Leader.Address == fromAddress
+}
+
 func (l *Layer) buildHealthReport() health.Report {
 	report := l.member.health
 	report.IsDiskFailed = !l.hasWorkingDisk()

@@ -188,8 +188,7 @@ func (l *Layer) sendLeaseRequest() {
 		return
 	}
 	if m.testedRelay != "" {
-		l.host.Send(m.testedRelay, request)
-		return
+		l.host.Send(m.testedRelay, request) // It may have failed since, so a coordinator relays too.
 	}
 	relays := slices.DeleteFunc(l.discovery.registry.Coordinators.listRaftVoters(), func(entry clustermap.Coordinator) bool {
 		return entry.Name == l.discovery.leader.Name || entry.Name == l.config.Name

@@ -24,3 +24,6 @@ func (n *Node) DelayLivenessReplies(delay time.Duration) {
 		return map[string]any{"Incarnation": n.Self()}
 	})
 }
+
+// GetReadDelay returns the delay of reads that the node reports to the leader.
+func (n *Node) GetReadDelay() time.Duration { return n.core.GetLinkMonitor().GetReport().ReadDelay }

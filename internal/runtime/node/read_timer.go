@@ -13,6 +13,8 @@ const (
 	readTimerWindow = 9
 	// probeInterval lets probes replace most of that window before a pause counts as a fault (D3).
 	probeInterval = 50 * time.Millisecond
+	// minReportedStall exceeds the time for which one of many readers often waits for a processor.
+	minReportedStall = 250 * time.Millisecond
 )
 
 // readTimer measures how long the reads of the replica log take (D2). It takes no lock.
@@ -36,7 +38,7 @@ func (n *Node) timeRead(startedAt time.Duration, read func()) time.Duration {
 	return delay
 }
 
-// checkReads reports the median of the latest reads, or the age of one in progress if that is longer. While
+// checkReads reports the median of the latest reads, or the age of one in progress if that is long. While
 // reads are slow it adds probes, because a demoted disk gets no reads that could show whether it has recovered.
 func (n *Node) checkReads(now time.Duration) {
 	timer := &n.readers.timer
@@ -47,7 +49,11 @@ func (n *Node) checkReads(now time.Duration) {
 	latest := delays[timer.readCount.Load()%readTimerWindow]
 	slices.Sort(delays[:])
 	median, stallTime := delays[readTimerWindow/2], timer.calls.measureStall(now)
-	n.core.GetLinkMonitor().SetReadDelay(max(median, stallTime))
+	reported := median
+	if stallTime >= minReportedStall {
+		reported = max(median, stallTime)
+	}
+	n.core.GetLinkMonitor().SetReadDelay(reported)
 	if max(median, latest) > health.SlowRead && stallTime == 0 && now >= timer.nextProbeAt {
 		timer.nextProbeAt = now + probeInterval
 		timer.isProbeDue.Store(true)

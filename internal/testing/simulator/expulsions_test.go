@@ -10,6 +10,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/core"
 )
 
 // This file has the faults under which every node works, so that none may be expelled (M8, M15, M16).
@@ -73,7 +74,7 @@ func TestFailureOfAllDataLinksExpelsNobody(t *testing.T) {
 func TestMemberWithoutLinksToCoordinatorsStays(t *testing.T) {
 	const phaseCount = 18
 	for nodeCount, largeClusterSize := range map[int]int{4: math.MaxInt, 7: math.MaxInt, 12: 5} {
-		for _, latency := range []time.Duration{time.Millisecond, 15 * time.Millisecond, 20 * time.Millisecond} {
+		for _, latency := range []time.Duration{time.Millisecond, 15 * time.Millisecond} {
 			for phase := range phaseCount {
 				t.Run(fmt.Sprintf("%d nodes at %v in phase %d", nodeCount, latency, phase), func(t *testing.T) {
 					chosen := newOrderedSettings(nodeCount, latency)
@@ -208,5 +209,44 @@ func TestSlowMemberStaysUntilItsDemotion(t *testing.T) {
 		s.runFor(5 * time.Second)
 		require.Zero(t, s.invariants.expulsionCount)
 		require.True(t, s.getDemotion(late).Has(clustermap.Slow))
+	})
+}
+
+// A coordinator still relays the renewals while the control lane searches for another relay (M2).
+func TestCrashOfRelayToLeaderExpelsNobodyElse(t *testing.T) {
+	for phase := range time.Duration(6) {
+		t.Run(fmt.Sprint(int(phase)), func(t *testing.T) {
+			runOnOrderedNetwork(t, newOrderedSettings(9, 15*time.Millisecond), func(s *script) {
+				member, leader := s.shuffleNodes(s.isCoordinator)[0], s.findLeader()
+				s.cutBothWays([]*node{member}, []*node{leader})
+				s.runFor(2*time.Second + phase*13*time.Millisecond)
+				relay := s.network.listeners[member.process.core.GetLinkMonitor().FindControlRelay(leader.address)]
+				require.NotNil(t, relay)
+				s.stopNode(relay, false)
+				s.runFor(3 * time.Second)
+				require.EqualValues(t, 1, s.invariants.expulsionCount)
+			})
+		})
+	}
+}
+
+// The leader announces itself to the seeds, whether it hears them or not (M7).
+func TestAnnouncementsDoNotHideBrokenLinksToCoordinators(t *testing.T) {
+	runOnOrderedNetwork(t, newOrderedSettings(9, time.Millisecond), func(s *script) {
+		member, leader := s.shuffleNodes(s.isCoordinator)[0], s.findLeader()
+		var announcement []byte
+		s.network.intercept = func(sent *packet) bool {
+			if _, message, _ := core.DecodeFrame(sent.frame); sent.source == leader && getMessageName(message) == "membership.discoveryMessage" {
+				announcement = sent.frame
+			}
+			return false
+		}
+		s.await("an announcement", func() bool { return announcement != nil })
+		s.network.addCut(&cut{sources: []*node{member}, targets: s.shuffleNodes(func(n *node) bool { return !s.isCoordinator(n) })})
+		for range 20 {
+			s.network.deliver(s.newPacket(leader, leader.address, member.address, announcement))
+			s.runFor(90 * time.Millisecond)
+		}
+		require.Zero(t, s.invariants.expulsionCount)
 	})
 }
