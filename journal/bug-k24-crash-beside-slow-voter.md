@@ -2,7 +2,8 @@
 
 State: open
 
-The stall no longer lasts as long as the fault, but it still takes a copy through the slow link.
+With exit watchers, the stall no longer lasts as long as the fault, but it still takes a copy through the slow link.
+Without them, no heartbeat excuses a slow node. In the simulator, with keys of 1 KB, there were five expulsions instead of one, and a third of the acquires failed until 110 s after the crash.
 
 - **Found by:** models that reviewed the project, in its journal or manual.
 - **Symptom:** a voter crashes in the 1.6 s before a slow fellow voter is demoted, and its devices resume after 7 to 20 s. One slow member also delays all records of a crashed home, by 0.4 s at 1 Mbit/s.
