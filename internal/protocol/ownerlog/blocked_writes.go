@@ -1,13 +1,14 @@
 package ownerlog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
-// This file logs the writes that would be direct, while their voters have no write quorum (L2).
+// This file logs the requests that would be direct, while their voters have no write quorum (L2).
 
 // lacksQuorum reports whether the map shows that a direct write of key would wait.
 func (w *Writer) lacksQuorum(key string) bool {
@@ -18,9 +19,36 @@ func (w *Writer) isBlocked(partition *clustermap.Partition) bool {
 	return !w.zoneRule.CanCommit(partition, w.clusterMap.IsWritable)
 }
 
+// mayLackQuorum is also true without a lease, because no map may then show a failure.
+func (w *Writer) mayLackQuorum(key string) bool {
+	return !w.host.HasLease(w.host.Now()) || w.lacksQuorum(key)
+}
+
+// isLarge reports whether copied is logged only while its voters may lack a quorum.
+func (w *Writer) isLarge(copied *versioned.Copy) bool {
+	return copied.CountBytes() > w.config.MaxRecordBytes
+}
+
+// mayLogBeyondLimit reports whether copied may be logged although it exceeds Config.MaxRecordBytes
+// with the entries of key. Large copies leave most of the log to the others.
+func (w *Writer) mayLogBeyondLimit(key string, copied *versioned.Copy) bool {
+	if !w.appender.hasRoom() {
+		return false
+	}
+	fits := !w.isLarge(copied) ||
+		copied.CountBytes() <= w.config.MaxLogBytes/largeCopyDivisor && w.appender.current.retainedBytes < w.config.MaxLogBytes/largeCopiesDivisor
+	return fits && w.mayLackQuorum(key)
+}
+
+// shouldAppendLarge reports whether a large copy gets an ordinary entry. Its record, which may
+// be nil, may have one whole value and Config.MaxRecordBytes of patches.
+func (w *Writer) shouldAppendLarge(key string, record *dirtyRecord, copied *versioned.Copy) bool {
+	return w.isLarge(copied) && record.countBytes() <= copied.CountBytes()+w.config.MaxRecordBytes && w.mayLogBeyondLimit(key, copied)
+}
+
 // shouldReplaceEntries reports whether to log copied although record, which may be nil, is at its limit.
 func (w *Writer) shouldReplaceEntries(record *dirtyRecord, copied *versioned.Copy) bool {
-	return record != nil && w.appender.hasRoom() && copied.CountBytes() <= w.config.MaxRecordBytes && w.lacksQuorum(record.key)
+	return record != nil && w.mayLogBeyondLimit(record.key, copied)
 }
 
 // replaceEntries logs copied as a repetition, whose commit makes the earlier entries obsolete (L6).
@@ -31,11 +59,30 @@ func (w *Writer) replaceEntries(record *dirtyRecord, copied *versioned.Copy) (en
 	return w.appender.appendEntry(record, &versioned.Patch{}, true, now)
 }
 
-// logBlockedWrites logs the direct writes of dirty records that began before their voters failed.
-func (w *Writer) logBlockedWrites() {
-	if len(w.records) == 0 || !slices.ContainsFunc(w.clusterMap.Partitions, w.isBlocked) {
+// logBlockedRequests logs the requests that wait for voters which may have failed since.
+func (w *Writer) logBlockedRequests() {
+	now := w.host.Now()
+	w.nextBlockedCheckAt = now.Monotonic + w.config.MaxTimeout
+	if !w.appender.hasRoom() || len(w.records)+len(w.confirmations) == 0 ||
+		w.host.HasLease(now) && !slices.ContainsFunc(w.clusterMap.Partitions, w.isBlocked) {
 		return
 	}
+	w.logBlockedWrites()
+	w.logBlockedConfirmations()
+}
+
+// logBlockedConfirmations may repeat those that are in a batch already, since that may have been lost.
+func (w *Writer) logBlockedConfirmations() {
+	for _, key := range slices.Sorted(maps.Keys(w.confirmations)) {
+		if w.mayLackQuorum(key) {
+			open := w.appender.joinBatch(w.host.Now().Monotonic)
+			open.confirmations = append(open.confirmations, w.confirmations[key])
+		}
+	}
+}
+
+// logBlockedWrites logs the direct writes of dirty records that began before their voters failed.
+func (w *Writer) logBlockedWrites() {
 	var keys []string
 	for key, record := range w.records {
 		if record.sent.Version.Compare(record.logged.Version) > 0 {

@@ -77,6 +77,10 @@ const (
 	voterLatencyMargin = 4
 	// A stalled log is polled after a quarter of the stall's age, so a short stall ends soon.
 	pollAgeDivisor = 4
+	// While its voters may lack a quorum, a copy above MaxRecordBytes is logged if it takes at most
+	// a sixteenth of MaxLogBytes, and less than a quarter is in use.
+	largeCopyDivisor   = 16
+	largeCopiesDivisor = 4
 	// A round of a barrier delays the next one by at most roundOverlapFactor times RetryInterval.
 	roundOverlapFactor = 2
 	// A pacer stops after maxPacingCredit intervals in a row that gained nothing. It tries

@@ -44,6 +44,8 @@ type Writer struct {
 	overlaps overlapDetector
 	// nextBypassAt is the earliest time at which the writes of a stalled log go to the voters.
 	nextBypassAt time.Duration
+	// nextBlockedCheckAt is when logBlockedRequests is due, since no map announces the end of a lease.
+	nextBlockedCheckAt time.Duration
 	// records has the dirty records.
 	records map[string]*dirtyRecord
 	flushes flushSchedule
@@ -76,7 +78,7 @@ func (w *Writer) InstallMap(clusterMap *clustermap.Map) {
 	if w.appender.installLogs(clusterMap.ListLogs(w.self), w.sendDirectly); w.appender.current != previous {
 		w.flushes.expediteAll()
 	}
-	w.logBlockedWrites()
+	w.logBlockedRequests()
 }
 
 // Close precedes the end of the incarnation, at which the owner drops even dirty
@@ -96,14 +98,17 @@ func (w *Writer) Commit(key string, base, copied versioned.Copy, source versione
 	case source == versioned.Recovered:
 		// L12: so the first commit after a recovery makes the granted entries obsolete.
 		return w.client.Overwrite(key, versioned.Copy{}, copied, replication.WriteOptions{NeedsSync: true})
-	case w.appender.hasRoom() && record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes && !w.isLone(key) && w.client.ReleaseLoad(key):
+	case w.appender.hasRoom() && (record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes && !w.isLone(key) || w.shouldAppendLarge(key, record, &copied)) &&
+		w.client.ReleaseLoad(key):
+		// A large record starts with a whole value, so that the log's size shows what its repetition will take (L6).
+		isLargeStart := record == nil && w.isLarge(&copied)
 		if record == nil {
 			record = newDirtyRecord(key, base)
 			record.partition = w.clusterMap.HashKey(key)
 			w.records[key] = record
 		}
 		// L2: the voters may never have a loaded version, and may purge a tombstone.
-		return w.appendWrite(record, &base, &copied, source == versioned.Committed && !base.Tombstone)
+		return w.appendWrite(record, &base, &copied, source == versioned.Committed && !base.Tombstone && !isLargeStart)
 	case w.shouldReplaceEntries(record, &copied):
 		return w.replaceEntries(record, &copied)
 	case w.appender.current != nil && !w.appender.hasRoom():
@@ -275,6 +280,9 @@ func (w *Writer) Tick() {
 	w.bypassStalledLog(now)
 	w.flushDueGroups(now)
 	w.repeatOldEntries(now)
+	if now >= w.nextBlockedCheckAt {
+		w.logBlockedRequests()
+	}
 }
 
 // ListObsoleteLogs returns the closed logs that the leader may remove (L7).

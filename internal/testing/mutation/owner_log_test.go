@@ -51,6 +51,18 @@ var ownerLogMutations = []mutation{
 		skipStatement("protocol/ownerlog/writer.go", "w.logBlockedWrites()"),
 	},
 	{
+		"L2 a confirmation in flight waits for failed voters", "simulator.TestReadInFlightOutlastsFailureOfTwoVoters",
+		skipStatement("protocol/ownerlog/blocked_writes.go", "w.logBlockedConfirmations()"),
+	},
+	{
+		"L2 only a map shows that voters have failed", "simulator.TestHandleWithoutLeaseOutlastsFailureOfVoters",
+		forceFalse("protocol/ownerlog/blocked_writes.go", "!w.host.HasLease(w.host.Now())"),
+	},
+	{
+		"L2 a large record waits for failed voters", "simulator.TestRequestIDsOutlastFailureOfTwoVoters",
+		forceFalse("protocol/ownerlog/blocked_writes.go", "copied.CountBytes() <= w.config.MaxLogBytes/largeCopyDivisor"),
+	},
+	{
 		"L2 a record's entries have no size limit", "simulator.TestWritesBeyondLimitAreDirect",
 		forceTrue("protocol/ownerlog/writer.go", "record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes"),
 	},

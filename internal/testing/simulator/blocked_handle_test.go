@@ -1,0 +1,72 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const blockedHandleKey = "key"
+
+// runWithLoggingHolder gives steps the holder of a record, and two voters of it that hold no copy of its log.
+func runWithLoggingHolder(t *testing.T, steps func(s *script, owner *node, token uint64, voters []*node)) {
+	chosen := newQuietSettings(9)
+	chosen.config.Membership.Placement.MinLogMemberCount, chosen.nodesPerVoter, chosen.immediateNoticeRate = fullCopyCount, 4, 0
+	chosen.config.OwnerLog.MaxRecordBytes = 1 << 10
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		s.runFor(5 * chosen.leaseDuration)
+		voters := s.listVoters(blockedHandleKey)[:2]
+		owner := s.shuffleNodes(func(n *node) bool {
+			return slices.ContainsFunc(voters, func(voter *node) bool { return s.listLogs(n)[0].FindHolder(voter.name) != nil })
+		})[0]
+		steps(s, owner, s.acquireAndIncrement(owner, blockedHandleKey), voters)
+	})
+}
+
+// L2: the first confirmation goes to the voters before any map shows their failure.
+func TestReadInFlightOutlastsFailureOfTwoVoters(t *testing.T) {
+	runWithLoggingHolder(t, func(s *script, owner *node, token uint64, voters []*node) {
+		s.runFor(5 * s.settings.leaseDuration)
+		s.cutPower(voters...)
+		s.startOperation(owner, &operation{key: blockedHandleKey, token: token, confirmRead: true})
+		s.runFor(10 * s.settings.leaseDuration)
+
+		require.EqualValues(t, 1, s.execute(owner.process, &operation{key: blockedHandleKey, token: token, confirmRead: true}).observed.value)
+	})
+}
+
+// L2: the request log soon exceeds MaxRecordBytes, since no id expires during an outage.
+func TestRequestIDsOutlastFailureOfTwoVoters(t *testing.T) {
+	const writeCount = 200
+	runWithLoggingHolder(t, func(s *script, owner *node, token uint64, voters []*node) {
+		s.cutPower(voters...)
+		for range writeCount {
+			s.execute(owner.process, &operation{key: blockedHandleKey, action: actionIncrement, token: token, hasID: true})
+			s.runFor(2 * tickInterval)
+		}
+
+		s.cutPower(owner)
+		s.startNodes()
+		s.awaitHealth()
+		require.EqualValues(t, 1+writeCount, s.readValue(voters[0], blockedHandleKey))
+	})
+}
+
+// L2: without a leader, no map shows that the voters have failed.
+func TestHandleWithoutLeaseOutlastsFailureOfVoters(t *testing.T) {
+	const writeCount = 100
+	chosen := newLogSettings()
+	chosen.config.OwnerLog.MaxRecordBytes = 1 << 10
+	runLogScript(t, chosen, func(s *logScript) {
+		s.acquirePadded(s.owner)
+		s.cutPower(slices.Concat(s.voters, s.successors)...)
+		for range writeCount {
+			s.incrementValue(s.owner)
+		}
+
+		s.cutPower(s.owner)
+		s.startNodes()
+		s.requireValue(1 + writeCount)
+	})
+}
