@@ -48,7 +48,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L2 a direct write in flight waits for failed voters", "simulator.TestHandleOutlastsFailureOfTwoVoters",
-		skipStatement("protocol/ownerlog/writer.go", "w.logBlockedWrites()"),
+		replaceText("protocol/ownerlog/blocked_writes.go", "\tw.logBlockedWrites()\n", ""),
 	},
 	{
 		"L2 a confirmation in flight waits for failed voters", "simulator.TestReadInFlightOutlastsFailureOfTwoVoters",
