@@ -82,6 +82,11 @@ func TestBlockedLogDelaysNeitherWillsNorScans(t *testing.T) {
 	holder.runCommand("ROAM.RELEASE", keys[0], token, "DETACH")
 
 	require.NotEmpty(t, holder.listRows("ROAM.EVENTS", 30_000), "the will of a writable record with a grace period of 2 s")
+	holder.runCommand("DEL", keys[len(keys)-1])
+	for key, expected := range map[string]bool{keys[0]: true, keys[len(keys)-1]: false} {
+		_, body := owner.getHTTP("/v1/exists?key=" + key)
+		require.JSONEq(t, fmt.Sprintf(`{"exists": %t}`, expected), body)
+	}
 	reply := holder.attemptCommand("DBSIZE")
 	knownissue.AllowFailure(t, "K22", func(t knownissue.T) { require.False(t, isError(reply), reply) })
 }

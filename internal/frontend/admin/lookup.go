@@ -9,6 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -77,6 +78,14 @@ func (s *Server) addPlacement(request *http.Request, err error) error {
 // checkExistence scans the voters, because a read could move the record.
 func (s *Server) checkExistence(request *http.Request) (any, error) {
 	key, placement, err := s.findPlacement(request)
+	if err == nil && s.monitor.GetClusterView().Health.BlockedLogs > 0 {
+		// No barrier can pass, but the key's home knows whether that log can have a write of it (L10).
+		read := node.Request{Key: key, Operations: []record.Operation{record.GetType()}, KeepsOwner: true}
+		if err := s.store.Execute(request.Context(), &read); err != nil {
+			return nil, err
+		}
+		return map[string]bool{"exists": read.Results[0].Found}, nil
+	}
 	if err == nil {
 		err = s.store.BeginPartitionScan(request.Context(), clustermap.PartitionID(placement.Partition))
 	}
