@@ -76,7 +76,7 @@ func (w *Writer) logBlockedConfirmations() {
 	for _, key := range slices.Sorted(maps.Keys(w.confirmations)) {
 		if w.mayLackQuorum(key) {
 			open := w.appender.joinBatch(w.host.Now().Monotonic)
-			open.confirmations = append(open.confirmations, w.confirmations[key])
+			open.confirmations = append(open.confirmations, w.confirmations[key].confirmation)
 		}
 	}
 }

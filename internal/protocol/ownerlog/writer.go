@@ -52,7 +52,7 @@ type Writer struct {
 	// loads has the encoded grantedEntries of each load in progress that has any.
 	loads map[string]string
 	// confirmations has the outstanding confirmation of each key.
-	confirmations map[string]confirmation
+	confirmations map[string]outstandingConfirmation
 	stats         WriterStats
 }
 
@@ -63,7 +63,7 @@ func NewWriter(config Config, self clustermap.Incarnation, clusterMap *clusterma
 		records:       map[string]*dirtyRecord{},
 		flushes:       flushSchedule{byVoter: map[clustermap.Incarnation]*flushGroup{}},
 		loads:         map[string]string{},
-		confirmations: map[string]confirmation{},
+		confirmations: map[string]outstandingConfirmation{},
 	}
 	w.appender = newAppender(&w.config, host, &w.stats)
 	client.SetListener(w)
@@ -170,17 +170,32 @@ type confirmation struct {
 	sequence, id uint64
 }
 
+type outstandingConfirmation struct {
+	confirmation
+	// isDirect is set once the Client has it, which then does the retransmissions.
+	isDirect bool
+}
+
+// confirmDirectly gives requested to the voters, unless it is answered or they have it.
+func (w *Writer) confirmDirectly(requested confirmation) {
+	if outstanding := w.confirmations[requested.key]; outstanding.confirmation == requested && !outstanding.isDirect {
+		w.confirmations[requested.key] = outstandingConfirmation{requested, true}
+		w.client.Confirm(requested.key, requested.sequence, requested.id)
+	}
+}
+
 // Confirm shares the open batch, whose commit proves ownership (L3). Without one it asks
 // the voters, which need no sync. Without a lease or a quorum, it starts a batch instead, as for a lone write.
 func (w *Writer) Confirm(key string, sequence, id uint64) {
-	w.confirmations[key] = confirmation{key, sequence, id}
+	requested := confirmation{key, sequence, id}
+	w.confirmations[key] = outstandingConfirmation{confirmation: requested}
 	now := w.host.Now()
 	if !w.HasOpenBatch() && (!w.appender.hasRoom() || w.host.HasLease(now) && !w.lacksQuorum(key)) {
-		w.client.Confirm(key, sequence, id)
+		w.confirmDirectly(requested)
 		return
 	}
 	open := w.appender.joinBatch(now.Monotonic)
-	open.confirmations = append(open.confirmations, w.confirmations[key])
+	open.confirmations = append(open.confirmations, requested)
 }
 
 // OnConfirmed implements replication.Listener. The voters also get the confirmations of
@@ -250,9 +265,7 @@ func (w *Writer) sendDirectly(late *sentBatch) {
 		w.flushRecord(write.record, sendingUrgently)
 	}
 	for _, requested := range late.confirmations {
-		if w.confirmations[requested.key] == requested {
-			w.client.Confirm(requested.key, requested.sequence, requested.id)
-		}
+		w.confirmDirectly(requested)
 	}
 }
 

@@ -44,7 +44,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L2 a record at its limit waits for failed voters", "simulator.TestHandleOutlastsFailureOfTwoVoters",
-		forceFalse("protocol/ownerlog/writer.go", "w.shouldReplaceEntries(record, &copied)"),
+		forceFalse("protocol/ownerlog/blocked_writes.go", "w.mayLogBeyondLimit(record.key, copied)"),
 	},
 	{
 		"L2 a direct write in flight waits for failed voters", "simulator.TestHandleOutlastsFailureOfTwoVoters",

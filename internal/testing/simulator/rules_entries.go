@@ -19,10 +19,12 @@ type entryRules struct {
 	presumedFlushes []keySequence
 	// batchMaps has the maps under which the open batch may have taken its entries.
 	batchMaps []*clustermap.Map
+	// hasLackedLease is set if it may have taken some without a lease.
+	hasLackedLease bool
 }
 
 func newEntryRules(owner *logOwnerRules) *entryRules {
-	return &entryRules{owner, map[keySequence]bool{}, map[keySequence]bool{}, map[keySequence]uint64{}, nil, nil}
+	return &entryRules{owner, map[keySequence]bool{}, map[keySequence]bool{}, map[keySequence]uint64{}, nil, nil, false}
 }
 
 // checkStep follows that of logOwnerRules.
@@ -35,6 +37,7 @@ func (r *entryRules) checkStep(s *step) {
 		r.loadNumbers[keySequence{load.Key, load.Sequence}] = load.ConfigNumber
 	}
 	r.batchMaps = slices.Compact(append(r.batchMaps, s.before.installed, s.after.installed))
+	r.hasLackedLease = r.hasLackedLease || !r.core.HasLease()
 	for index := range s.logged {
 		entry := &s.logged[index]
 		if id := (keySequence{entry.Key, entry.Copy.Version.Sequence}); r.isLoaded[id] {
@@ -57,7 +60,7 @@ func (r *entryRules) checkStep(s *step) {
 		}
 	}
 	if !r.isBatchTimerArmed {
-		r.batchMaps = nil
+		r.batchMaps, r.hasLackedLease = nil, !r.core.HasLease()
 	}
 	// Membership learns of an expulsion a tick before the data layers. If its map also lacks the log, recordAppends skips the batch.
 	if s.after.self != s.before.self || len(r.presumedFlushes) > 0 && r.core.Status().Self != s.after.self {
@@ -91,11 +94,13 @@ func (r *entryRules) checkLimits(added *sentEntry) {
 			}
 		}
 	}
-	// While its voters have no quorum, a whole value replaces the entries of a record.
-	isReplacement := added.Patch.IsZero() && slices.ContainsFunc(r.batchMaps, func(m *clustermap.Map) bool {
+	// While its voters may lack a quorum, a whole value replaces the entries of a record, and patches may follow a large one.
+	config := &r.cluster.settings.config.OwnerLog
+	mayLackQuorum := r.hasLackedLease || slices.ContainsFunc(r.batchMaps, func(m *clustermap.Map) bool {
 		return m != nil && !m.GetZoneRule().CanCommit(m.Partitions[m.HashKey(added.Key)], m.IsWritable)
 	})
-	if config := &r.cluster.settings.config.OwnerLog; logBytes >= config.MaxLogBytes || recordBytes > config.MaxRecordBytes && !isReplacement {
+	isExempt := mayLackQuorum && (added.Patch.IsZero() || recordBytes <= config.MaxRecordBytes+config.MaxLogBytes/16)
+	if logBytes >= config.MaxLogBytes || recordBytes > config.MaxRecordBytes && !isExempt {
 		r.failRule("L2", "logged %q, which has %d bytes of entries, in a log of %d bytes", added.Key, recordBytes, logBytes)
 	}
 }
