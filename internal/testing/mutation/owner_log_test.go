@@ -40,7 +40,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L3 a confirmation needs the voters without a lease", "simulator.TestLogServesOwnerWithoutLeaseAndVoters",
-		forceTrue("protocol/ownerlog/writer.go", "w.host.HasLease(now)"),
+		append(forceTrue("protocol/ownerlog/writer.go", "w.host.HasLease(now)"), skipStatement("protocol/ownerlog/blocked_writes.go", "w.logBlockedConfirmations()")...),
 	},
 	{
 		"L2 a record at its limit waits for failed voters", "simulator.TestHandleOutlastsFailureOfTwoVoters",
