@@ -9,11 +9,6 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## From the code
 
-- A failed acquire may stall a holder whose logged writes cannot reach a blocked partition.
-- A mass expiry may keep a crashed node's log from being removed, which blocks scans and backups.
-- A node whose own replicas have filled its disk never discards them.
-- An owner log's batch that passes its checksum but does not decode panics. `hasBatchAt` accepts any tag, so a crafted value could make an intact log look corrupt.
-- Repeated short outages could keep a busy record's request log full.
 
 ## Limits of fixes, which have no expected failure yet
 

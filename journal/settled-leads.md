@@ -8,3 +8,4 @@ Models tried these, and found the behaviour intended.
 - **A slow member that has rejoined delays locates.** By the code, only those that find no handle, until their timeout, and only until that member has verified its handles. Without its answer, "no handle" could be wrong (K102).
 - **K200's script still reports memory in use.** Those are idle records of available keys, which the script counts after 15 s although `idle_release` is a minute. Of about 20,000, 325 remained after 155 s, when the script passes, and their number was still falling. No acquire failed.
 - **A node drops a spare's background copies after a step of its clock.** A step looks like a suspend, so the node must drop data frames until its next grant (M20). Each such write is already on a quorum, and the periodic repair (R9) completes the third copy, as after any lost frame.
+- **Repeated short outages keep a request log full.** They do, if under 40 s apart. But each outage starts the promised 30 s of every id again, so a bounded log can only refuse new ids retryably. Old ids are still answered, writes without an id go on, and 40 s after the last outage there is room (`TestRepeatedOutagesFillRequestLogUntilWindowAfterLast`).
