@@ -21,4 +21,4 @@ With the crash at 3.05 s in `workloads/slow-voter-6.json`, devices resumed only 
 | Old grants kept arriving, so its watcher sent no frequent heartbeats | [K34](bug-k34-working-nodes-expelled.md#a-late-member) | `TestLateMemberWhoseGrantsAreQueuedStays` |
 | With the crash at 2.3 s, it was expelled before its demotion | The same | `TestSlowMemberStaysUntilItsDemotion` |
 
-Devices on healthy nodes now resume after 7 to 15 s. Those that move to the slow node itself wait for its link.
+Devices on healthy nodes now resume after 7 to 18 s, in single runs with the crash at 2.3 to 3.3 s. Those that move to the slow node itself wait for its link.
