@@ -12,6 +12,8 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## Limits of fixes, which have no expected failure yet
 
+- K353: a write of a record above 32 KiB that begins before its voters' failure is known waits for them.
+- K412: after a power loss during or just after a holder's snapshot, a crafted value can still make that log look corrupt.
 - K341: beside 128 blocked reads, a pipeline takes a round trip for each read.
 
 ## Checks that are weaker than they could be
