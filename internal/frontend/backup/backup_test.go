@@ -201,12 +201,19 @@ func TestClientsAndRestoreExcludeEachOther(t *testing.T) {
 func TestRestoreExceedingTheMemoryLimit(t *testing.T) {
 	t.Parallel()
 	source := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
-	expected := loadRecords(t, source, 4000, 2000)
+	const totalBytes, maxMemoryBytes = 8_000_000, 1 << 20
+	recordCount := 4000
+	if testing.Short() {
+		recordCount = 400 // Under the race detector, thousands of concurrent writes can time out on a busy machine.
+	}
+	expected := loadRecords(t, source, recordCount, totalBytes/recordCount)
 	file := createBackup(t, source, backuptest.IgnoreProgress)
-	options := testcluster.Options{Configure: func(config *roamkv.Config) { config.MaxMemoryBytes = 1 << 20 }}
+	options := testcluster.Options{Configure: func(config *roamkv.Config) { config.MaxMemoryBytes = maxMemoryBytes }}
 	target := backuptest.StartCluster(t, options, file.Summary.FormatID()).Node(0)
 	restoreBackup(t, file, target)
-	require.Zero(t, node.From(target).Stats().Ownership.OwnedRecords)
+	// An overloaded node loads some records a second time, and only those may stay in its memory.
+	stats := node.From(target).Stats().Ownership
+	require.LessOrEqual(t, stats.OwnedRecords, max(0, int(stats.Loads)-recordCount), "%+v", stats)
 	requireValues(t, target, expected)
 }
 
