@@ -9,7 +9,7 @@ Without them, no heartbeat excuses a slow node. In the simulator, with keys of 1
 - **Symptom:** a voter crashes in the 1.6 s before a slow fellow voter is demoted, and its devices resume after 7 to 20 s. One slow member also delays all records of a crashed home, by 0.4 s at 1 Mbit/s.
 - **Cause:** the slow survivor may have the only live copy of a write, so loads and the new voter's copy need it. A new home needs every member's report (O8).
 - **Tried:** [six changes](slow-voter.md#what-failed) did not help.
-- **Test:** `TestCrashBesideSlowVoterStallsNoRecordForLong`, an expected failure.
+- **Test:** `TestCrashBesideSlowVoterStallsNoRecordForLong`, an expected failure. Its nodes have no exit watchers. When its acquires were repeated, a third failed until 110 s after the crash, and there were four more expulsions.
 
 ## The stall without an end
 

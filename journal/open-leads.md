@@ -20,4 +20,4 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 - The simulator's check of O11 is waived while a node has an unverified handle of unknown size. Only two tests of `ownership` check how such handles count.
 - Its check of R12 covers only the first three coordinators. In clusters of eight, the fourth or fifth sometimes becomes a voter although other nodes suffice, because its selection ignores a placement that is in progress. That costs only speed.
-- With a quarter of a core under the race detector, `TestRestoreExceedingTheMemoryLimit` times out. It once found 93 records still owned on an overloaded machine, probably those of writes that had timed out.
+- On a starved core, a restore loaded 435 records where it wrote 400, without a timeout, and 20 stayed in memory. The cause of the second loads is unknown. `TestRestoreExceedingTheMemoryLimit` allows as many records to stay.
