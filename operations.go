@@ -107,16 +107,16 @@ func (r recordRef) Increment(ctx context.Context, field string, delta int64, opt
 //
 // A queue keeps its record and its numbering even when it is empty. Delete, Set and an
 // expiry remove it. The next one continues the numbering while the record's token is
-// live, or within one commit. Otherwise it starts above all earlier numbers, and refuses them.
-// So a key that has had a queue keeps a small record for ever.
+// live, or within one commit, and otherwise starts at 1 again.
 func (r recordRef) Enqueue(ctx context.Context, value string, options ...Option) (sequence uint64, err error) {
 	result, err := r.applyChange(ctx, Enqueue(value), options)
 	return uint64(result.Number), err
 }
 
 // TrimQueue removes the queue's entries up to and including sequence. It fails with
-// [ErrQueueReset] if sequence belongs to an earlier queue of the key, or if the queue has not
-// reached it, except that math.MaxInt64 and above remove all entries.
+// [ErrQueueReset] if the queue has not reached sequence, except that math.MaxInt64 and above
+// remove all entries. Numbers can repeat between tokens, so without a handle use
+// [Handle.TrimQueueThrough].
 func (r recordRef) TrimQueue(ctx context.Context, sequence uint64, options ...Option) (removedCount int, err error) {
 	result, err := r.applyChange(ctx, TrimQueue(sequence), options)
 	return int(result.Number), err

@@ -60,8 +60,8 @@ func (r Record) QueueAfter(sequence uint64) iter.Seq2[uint64, string] {
 // QueueLength returns the number of entries in the queue.
 func (r Record) QueueLength() int { return r.encoded.Queue().Len() }
 
-// LastSequence returns the number before that of the next entry: the result of the queue's
-// last Enqueue, even if its entry was trimmed, or 0 if the key has never had a queue.
+// LastSequence returns the result of the last Enqueue, even if its entry was trimmed,
+// or 0 if the next entry gets the number 1.
 func (r Record) LastSequence() uint64 { return r.encoded.Queue().LastSequence() }
 
 // ExpiresAt returns when the record expires, or the zero time if it has no

@@ -41,7 +41,7 @@ func (e *Entry) getRestorableRecord() record.Record {
 	return e.Record.WithIdleTimeout(e.Record.IdleTimeout())
 }
 
-// isExpired reports whether no contents, lock or numbering of a queue remains at now, in Unix milliseconds.
+// isExpired reports whether neither contents nor locks remain at now, in Unix milliseconds.
 func (e *Entry) isExpired(now int64) bool {
 	expiresAt := e.getRestorableRecord().ExpiresAt()
 	hasContents := e.Record.Exists() && (expiresAt == 0 || expiresAt > now)

@@ -62,7 +62,7 @@ func ReadPage(ctx context.Context, source Source, cursor Cursor) (Page, error) {
 		if err != nil {
 			return Page{}, err
 		}
-		// A record without contents is not among the Entries, but may hold locks or a queue's numbering.
+		// A record without contents is not among the Entries, but may hold locks.
 		for _, entry := range slices.Concat(scanned.Entries, scanned.Retained) {
 			if err := builder.addEntry(entry, now.UnixMilli()); err != nil {
 				return Page{}, err
@@ -89,7 +89,7 @@ func (b *pageBuilder) addEntry(scanned node.ScanEntry, now int64) error {
 	if entry.isExpired(now) {
 		return nil
 	}
-	entry.Record = entry.Record.WithRestorableQueue()
+	entry.Record = entry.Record.WithPortableQueue()
 	b.page.RecordCount++
 	b.page.HighestTerm = max(b.page.HighestTerm, versioned.GetTerm(scanned.Copy.Version.Sequence))
 	if b.batch.Add(entry); b.batch.IsFull() {

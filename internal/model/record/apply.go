@@ -74,10 +74,8 @@ func Apply(current Record, operations []Operation, context Context, results []Re
 			unchangedCount++
 		}
 	}
-	if changed && next.hasSection(hasQueue) {
-		if decoded := next.decode(); decoded.endRemovedQueue(&context) {
-			next = decoded.encode(decoded.contents)
-		}
+	if changed && !context.keepsQueueNumbering() {
+		next = next.TrimRemovedQueue()
 	}
 	return next, changed || len(next) != len(current)
 }
@@ -349,7 +347,11 @@ func (e *editor) replace(operation *Operation) Result {
 		if !operation.hasFlag(IfAbsent) || source.idleTimeout != 0 {
 			e.context.Suspension.discard()
 		}
-		source.queue = e.context.restoreQueue(source.queue, e.queue)
+		if !e.context.keepsQueueNumbering() {
+			e.queue = Queue{}
+		}
+		source.queue = source.queue.renumberAfter(e.queue.lastSequence)
+		source.queue.id = e.context.selectQueueID(e.queue)
 		e.state = source
 		e.expire(&e.context)
 		e.commit(e.contents)

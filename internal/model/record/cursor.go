@@ -60,15 +60,12 @@ func (q Queue) CheckCursor(cursor Cursor) (missedCount uint64, err error) {
 	if result := q.checkForReset(cursor); result.Failure != NoFailure {
 		return 0, result.Err()
 	}
-	return q.trimmedSequence - min(max(cursor.Sequence, q.getBase()), q.trimmedSequence), nil
+	return q.trimmedSequence - min(cursor.Sequence, q.trimmedSequence), nil
 }
 
 func (q Queue) checkForReset(cursor Cursor) Result {
 	if cursor.HasQueueID() && cursor.Sequence != 0 && cursor != q.GetCursor(cursor.Sequence) {
 		return newFailure(FailureQueueReset, "the cursor belongs to an earlier queue of the key")
-	}
-	if cursor.Sequence != 0 && cursor.Sequence < q.getBase() {
-		return newFailure(FailureQueueReset, "the sequence number %d belongs to an earlier queue of the key, and this one begins after %d", cursor.Sequence, q.getBase())
 	}
 	if q.lastSequence < cursor.Sequence && cursor.Sequence < maxSequence {
 		return newFailure(FailureQueueReset, "the cursor is %d, and the last sequence number is %d", cursor.Sequence, q.lastSequence)
@@ -84,7 +81,5 @@ func (c *Context) selectQueueID(previous Queue) string {
 	if previous.lastSequence != 0 || c.FormatVersion < queueFormatVersion {
 		return previous.id
 	}
-	id := cmp.Or(c.newQueueID, c.Version)
-	id.Sequence &^= hasBase
-	return string(appendVersion(nil, id))
+	return string(appendVersion(nil, cmp.Or(c.newQueueID, c.Version)))
 }

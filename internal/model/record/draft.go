@@ -124,10 +124,6 @@ func (e *editor) commitDraft(commit *Operation) Result {
 	if e.isTooLarge(source.measureContents()) {
 		return e.newSizeFailure(uint64(source.measureContents()))
 	}
-	if source.queue.getBase() < e.queue.getBase() {
-		// The token has ended since the draft began, which leaves the revision as it is (Q2).
-		return Result{Failure: FailureRevisionMismatch}
-	}
 	if len(commit.Fields) > 0 {
 		if failure := e.runOrderedOperations(commit.Fields); failure.Failure != NoFailure {
 			return failure

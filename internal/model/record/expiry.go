@@ -32,7 +32,10 @@ func (s *state) expire(context *Context) (changed bool) {
 		s.resetIdleExpiry(context)
 		changed = true
 	}
-	return s.endRemovedQueue(context) || changed
+	if s.queue.isRemoved() && !context.keepsQueueNumbering() {
+		s.queue, changed = Queue{}, true
+	}
+	return changed
 }
 
 func (s *state) resetIdleExpiry(context *Context) {

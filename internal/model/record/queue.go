@@ -27,7 +27,6 @@ type Queue struct {
 	trimmedSequence, lastSequence uint64
 	entries                       string
 	// id is the encoded version at which the numbering began, or "" if that was before format 4 (Q3).
-	// Unless the queue is its key's first, the id also has the base (Q2).
 	id string
 	// exists is false if the record has no queue, or only the numbering of a removed one.
 	exists bool
@@ -67,15 +66,23 @@ func ReadQueueWithID(after Cursor, maxCount uint64) Operation {
 // Queue returns the queue of the record, which is the zero Queue if it has none.
 func (r Record) Queue() Queue { return r.decode().queue }
 
+// TrimRemovedQueue returns the record without the numbering of a removed queue.
+func (r Record) TrimRemovedQueue() Record {
+	if !r.hasSection(hasQueue) || !r.Queue().isRemoved() {
+		return r
+	}
+	decoded := r.decode()
+	decoded.queue = Queue{}
+	return decoded.encode(decoded.contents)
+}
+
 // WithPortableQueue returns the record without what only its owner may set: the id of
 // its queue, and the numbering of a removed one. Format 3 can decode the result.
 func (r Record) WithPortableQueue() Record {
-	decoded := r.decode()
-	if decoded.queue.isRemoved() {
-		decoded.queue = Queue{}
-	} else if decoded.queue.id == "" {
+	if r = r.TrimRemovedQueue(); r.Queue().id == "" {
 		return r
 	}
+	decoded := r.decode()
 	decoded.queue.id = ""
 	return decoded.encode(decoded.contents)
 }
@@ -179,7 +186,7 @@ func AlignQueues(base, next string) (baseOffset, nextOffset int) {
 	return len(base) - len(kept.entries) - len(kept.id) - len(before.contents), len(next) - len(after.queue.id) - after.measureContents()
 }
 
-// keepsQueueNumbering reports whether the next queue continues a removed one, under the same id (Q2).
+// keepsQueueNumbering reports whether a removed queue's numbering outlasts the step (Q2).
 func (c *Context) keepsQueueNumbering() bool {
 	return c.HasSession && c.FormatVersion >= queueFormatVersion
 }

@@ -16,17 +16,15 @@ import (
 func TestQueueMatchesModel(t *testing.T) {
 	o, random := newOwner(t), rand.New(rand.NewPCG(1, 2))
 	entries, fields, lastSequence := map[uint64]string{}, map[string]string{}, uint64(0)
-	var base uint64
 	for range 20_000 {
 		value, name := strings.Repeat("x", random.IntN(200)), fmt.Sprint(random.IntN(2))
-		sequence := max(base, 1) - 1 + random.Uint64N(lastSequence-base+4)
-		isReset := sequence > lastSequence || sequence != 0 && sequence < base
+		sequence := random.Uint64N(lastSequence + 3)
 		switch choice := random.IntN(100); {
 		case choice < 40:
 			lastSequence++
 			entries[lastSequence] = value
 			require.EqualValues(t, lastSequence, o.run(Enqueue(value)).Number)
-		case choice < 55 && isReset:
+		case choice < 55 && sequence > lastSequence:
 			require.ErrorIs(t, o.run(TrimQueue(sequence)).Err(), ErrQueueReset)
 		case choice < 55:
 			previousCount := len(entries)
@@ -34,7 +32,7 @@ func TestQueueMatchesModel(t *testing.T) {
 			require.EqualValues(t, previousCount-len(entries), o.run(TrimQueue(sequence)).Number)
 		case choice < 70:
 			expected, maxCount := map[uint64]string{}, random.IntN(5)
-			for next := sequence + 1; !isReset && next <= lastSequence && len(expected) < maxCount; next++ {
+			for next := sequence + 1; next <= lastSequence && len(expected) < maxCount; next++ {
 				if value, found := entries[next]; found {
 					expected[next] = value
 				}
@@ -51,13 +49,11 @@ func TestQueueMatchesModel(t *testing.T) {
 		default:
 			o.run([]Operation{Delete(), SetExpiry(10), Set(value, 10)}[choice-97])
 			o.advanceTime(10)
-			if entries, fields = map[uint64]string{}, map[string]string{}; lastSequence > base {
-				base, lastSequence = lastSequence+1, lastSequence+1
-			}
+			entries, fields, lastSequence = map[uint64]string{}, map[string]string{}, 0
 		}
 		require.Equal(t, entries, maps.Collect(o.record.Queue().All()))
 		require.Equal(t, fields, maps.Collect(o.record.Fields()))
-		require.Equal(t, lastSequence > base || len(fields) > 0, o.record.Exists())
+		require.Equal(t, lastSequence > 0 || len(fields) > 0, o.record.Exists())
 	}
 }
 
@@ -75,8 +71,7 @@ func TestQueueSharesTypeAndSizeLimitWithFields(t *testing.T) {
 	}
 
 	require.NoError(t, o.run(Set(large, 0)).Err())
-	require.False(t, o.record.Queue().Exists())
-	require.Zero(t, o.record.Queue().Len())
+	require.Zero(t, o.record.Queue())
 	for _, operation := range []Operation{Enqueue(""), TrimQueue(1), ReadQueue(0, 1)} {
 		require.ErrorIs(t, o.run(operation).Err(), ErrWrongType)
 	}
@@ -119,7 +114,7 @@ func TestRemovedQueueIsNoContentsAndEndsWithToken(t *testing.T) {
 
 	o.setSession(false, false)
 	require.ErrorIs(t, o.run(TrimQueue(1)).Err(), ErrQueueReset)
-	require.EqualValues(t, 3, o.run(Enqueue("new")).Number)
+	require.EqualValues(t, 1, o.run(Enqueue("new")).Number)
 }
 
 func TestFormat3HasNoRemovedQueueAndNoNewFailure(t *testing.T) {

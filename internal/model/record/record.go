@@ -149,12 +149,9 @@ func (r Record) IdleExpiresAt() int64 {
 	return r.decode().idleExpiresAt
 }
 
-// RetainUntil returns until when the record must be stored once it has no contents: for ever if
-// it has a queue's numbering (Q2), and otherwise until the latest expiry of its locks, or 0.
+// RetainUntil returns the latest expiry of the locks, or 0. A record that does
+// not exist must be stored until then.
 func (r Record) RetainUntil() int64 {
-	if r.hasSection(hasQueue) {
-		return endOfTime
-	}
 	var latest int64
 	for lock := range r.Locks() {
 		latest = max(latest, lock.ExpiresAt)

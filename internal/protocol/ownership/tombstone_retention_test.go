@@ -58,9 +58,7 @@ var (
 		"Record.idleExpiresAt": {store: func(l *Layer, p *pipeline) {
 			p.latest.record = p.latest.record.WithIdleTimeout(60_000).WithIdleStart(l.now.UnixMilli())
 		}},
-		"Record.queue": {store: func(l *Layer, p *pipeline) {
-			l.applyOperations(p, step{operations: []record.Operation{record.Enqueue("entry"), record.Delete()}, results: make([]record.Result, 2)})
-		}},
+		"Record.queue": withLiveToken,
 
 		"Metadata.Generation":   storeMetadata(func(m *recordMetadata, _ int64) { m.Generation = 1 }),
 		"Metadata.Floor":        storeMetadata(func(m *recordMetadata, now int64) { m.Floor = now }),

@@ -167,10 +167,10 @@ func TestQueueCursorDetectsQueueThatWasRecreatedWithoutToken(t *testing.T) {
 		for cursor := range entries {
 			require.NoError(t, last.UnmarshalText([]byte(cursor.String())))
 		}
+		require.EqualValues(t, len(values), last.Sequence())
 		return last
 	}
 	oldCursor, newCursor := recreateQueue("old"), recreateQueue("first", "second")
-	require.Equal(t, []uint64{1, 4}, []uint64{oldCursor.Sequence(), newCursor.Sequence()})
 
 	entries, _, err := getRecord(t, reader, "key").ReadQueue(oldCursor)
 	require.ErrorIs(t, err, roamkv.ErrQueueReset)

@@ -36,34 +36,18 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q2 a restore reuses sequence numbers", "record.TestQueueNumberingContinuesWhileTokenIsLive",
-		replaceText("model/record/queue_numbering.go", "source.renumberAfter(previous.lastSequence)", "source"),
-	},
-	{
-		"Q2 the numbering ends with the token", "record.TestSequenceNumbersNeverRepeat",
-		forceTrue("model/record/queue_numbering.go", "c.FormatVersion < queueFormatVersion"),
-	},
-	{
-		"Q2 a purge forgets the numbering", "record.TestSequenceNumbersNeverRepeat",
-		skipStatement("model/record/record.go", "return endOfTime"),
-	},
-	{
-		"Q2 a draft continues a numbering that has ended", "record.TestDraftConflictsWithEndOfNumbering",
-		forceFalse("model/record/draft.go", "source.queue.getBase() < e.queue.getBase()"),
-	},
-	{
-		"Q3 a later queue accepts a plain number", "record.TestSequenceNumbersNeverRepeat",
-		forceFalse("model/record/cursor.go", "cursor.Sequence < q.getBase()"),
+		replaceText("model/record/apply.go", "if !e.context.keepsQueueNumbering() {", "{"),
 	},
 	{
 		"Q2 format 3 stores a removed queue", "record.TestFormat3HasNoRemovedQueueAndNoNewFailure",
 		replaceText("model/record/queue.go", " && c.FormatVersion >= queueFormatVersion", ""),
 	},
 	{
-		"Q3 a cursor may exceed the queue", "record.TestQueueMatchesModel",
+		"Q3 a cursor may exceed the queue", "record.TestRemovedQueueIsNoContentsAndEndsWithToken",
 		forceFalse("model/record/cursor.go", "q.lastSequence < cursor.Sequence"),
 	},
 	{
-		"Q3 a later queue accepts a cursor", "record.TestRestoredClusterRefusesCursors",
+		"Q3 a later queue accepts a cursor", "record.TestCursorOfEarlierQueueIsRefusedUnlessNumberingContinued",
 		forceFalse("model/record/cursor.go", "cursor.HasQueueID()"),
 	},
 	{

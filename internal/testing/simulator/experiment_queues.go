@@ -39,7 +39,7 @@ func (e *experiment) replaceQueue() {
 	for _, hasSession := range []bool{false, true} {
 		for range replacementCount {
 			queue := readRecord().Queue()
-			cursor := drawOne(e.random, queue.GetCursor(queue.LastSequence()), record.Cursor{Sequence: queue.LastSequence()})
+			cursor := queue.GetCursor(queue.LastSequence())
 			e.runQueueStep(clientapi.Execute, record.Delete())
 			e.runQueueStep(clientapi.Execute, drawOne(e.random, record.Restore(backup), record.Enqueue("new")))
 			trim := e.runQueueStep(clientapi.Execute, record.TrimQueueThrough(cursor))

@@ -15,8 +15,6 @@ type recordState struct {
 	queue queueState
 	// isQueueRemoved is set while queue only keeps the numbering for a live token (Q2).
 	isQueueRemoved bool
-	// isNumberingEnded is set from the end of that token until the next enqueue.
-	isNumberingEnded bool
 	// expiry, idleTimeout and lock are the operations that set them, or nil.
 	expiry, idleTimeout, lock *operation
 	lockVersion               versioned.Version
@@ -85,15 +83,12 @@ func (s specification) listExpiries(state recordState, o *operation) []recordSta
 		candidates = append(candidates, expired)
 	}
 	for _, candidate := range candidates {
-		if candidate.isQueueRemoved && s.hasUsedFormat3 {
-			candidates = append(candidates, candidate.restartNumbering())
-		}
+		// The numbering can restart only if the token has ended.
 		if candidate.isQueueRemoved {
-			candidate.endToken()
+			if candidate.queue, candidate.isQueueRemoved = (queueState{}), false; !s.hasUsedFormat3 {
+				candidate.endToken()
+			}
 			candidates = append(candidates, candidate)
-		}
-		if candidate.isNumberingEnded && s.hasUsedFormat3 {
-			candidates = append(candidates, candidate.restartNumbering())
 		}
 	}
 	if !s.mayHaveExpired(state.lock, o) {
@@ -121,22 +116,16 @@ func (s specification) mustHaveExpired(setter, o *operation) bool {
 func (r *recordState) endToken() {
 	r.hasHandle, r.acquire = false, nil
 	if r.isQueueRemoved {
-		r.queue.lastSequence++
-		r.isQueueRemoved, r.isNumberingEnded = false, true
+		r.queue, r.isQueueRemoved = queueState{}, false
 	}
 	if r.value == 0 {
 		r.idleTimeout = nil
 	}
 }
 
-func (r recordState) restartNumbering() recordState {
-	r.queue, r.isQueueRemoved, r.isNumberingEnded = queueState{}, false, false
-	return r
-}
-
 // deleteContents keeps the idle timeout and the queue's numbering if the record may have a session.
 func (r recordState) deleteContents(o *operation) recordState {
-	r.value, r.expiry, r.queue.entries, r.isQueueRemoved = 0, nil, "", r.queue.lastSequence != 0 && !r.isNumberingEnded
+	r.value, r.expiry, r.queue.entries, r.isQueueRemoved = 0, nil, "", r.queue.lastSequence != 0
 	if !o.followsAcquire {
 		r.endToken()
 	}
@@ -204,7 +193,7 @@ func (r recordState) applyWrite(o *operation) (recordState, bool) {
 			r.expiry = nil
 		}
 	case o.action == actionEnqueue:
-		r.value, r.queue, r.isQueueRemoved, r.isNumberingEnded = o.getValue(), r.queue.enqueue(o.getValue()), false, false
+		r.value, r.queue, r.isQueueRemoved = o.getValue(), r.queue.enqueue(o.getValue()), false
 	case o.action == actionTrimQueue && r.queue.trim(o.getTrimmedSequence()) != r.queue:
 		r.queue = r.queue.trim(o.getTrimmedSequence())
 	case o.action == actionSetExpiring:

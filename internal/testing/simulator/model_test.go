@@ -50,8 +50,6 @@ func TestSpecification(t *testing.T) {
 		}
 	}
 
-	readBase := read(0)
-	readBase.result.observed.queue.lastSequence = 2
 	for name, test := range map[string]struct {
 		operations []operation
 		isLegal    bool
@@ -75,8 +73,7 @@ func TestSpecification(t *testing.T) {
 		"enqueue and trim":                   {[]operation{enqueue, readEntry, observeQueue(actionTrimQueue, 1, "1:1000,"), observeQueue(actionRead, 1, "")}, true},
 		"lost entry":                         {[]operation{enqueue, observeQueue(actionRead, 1, "")}, false},
 		"duplicated entry":                   {[]operation{enqueue, observeQueue(actionRead, 2, "1:1000,2:1000,")}, false},
-		"numbering restarts without a token": {[]operation{enqueue, observeQueue(actionDelete, 1, "1:1000,"), read(0)}, false},
-		"numbering ends without a token":     {[]operation{enqueue, observeQueue(actionDelete, 1, "1:1000,"), readBase}, true},
+		"numbering restarts without a token": {[]operation{enqueue, observeQueue(actionDelete, 1, "1:1000,"), read(0)}, true},
 		"numbering restarts under a token":   {[]operation{enqueue, acquire(5, 0), observeQueue(actionDelete, 1, "1:1000,"), fencedRead}, false},
 		"field without its entry":            {[]operation{enqueue, observeQueue(actionRead, 0, "")}, false},
 

@@ -6,14 +6,14 @@ import "slices"
 type queueModel struct {
 	entries      []Entry
 	lastSequence uint64
-	// base is the number before the first entry, and differs for each queue of the key.
-	base                 uint64
+	// id changes whenever the numbers start again.
+	id                   int
 	exists, hasLiveToken bool
 }
 
 // queuePosition is the meaning of a cursor.
 type queuePosition struct {
-	base     uint64
+	queueID  int
 	sequence uint64
 }
 
@@ -28,7 +28,7 @@ func (k *checker) checkQueue(calls []*call) {
 			return
 		}
 		position, hasCursor := positions[c.Cursor]
-		isReset := hasCursor && position.base != queue.base
+		isReset := hasCursor && position.queueID != queue.id
 		if isReset || c.Outcome == queueReset {
 			k.expect(cursorChecked, isReset == (c.Outcome == queueReset), c)
 			continue
@@ -48,7 +48,7 @@ func (k *checker) checkQueue(calls []*call) {
 				k.expect(cursorChecked, c.Number == queue.lastSequence-position.sequence-uint64(len(unread)), c)
 			}
 			if c.NextCursor != "" {
-				positions[c.NextCursor] = queuePosition{queue.base, c.Entries[len(c.Entries)-1].Sequence}
+				positions[c.NextCursor] = queuePosition{queue.id, c.Entries[len(c.Entries)-1].Sequence}
 			}
 		case trim:
 			k.expect(cursorChecked, c.Number == uint64(len(queue.entries)-len(unread)), c)
@@ -58,8 +58,8 @@ func (k *checker) checkQueue(calls []*call) {
 		case acquire, release:
 			queue.hasLiveToken = c.Action == acquire
 		}
-		if !queue.exists && !queue.hasLiveToken && queue.lastSequence != queue.base {
-			queue = queueModel{base: queue.lastSequence + 1, lastSequence: queue.lastSequence + 1}
+		if !queue.exists && !queue.hasLiveToken {
+			queue = queueModel{id: queue.id + 1}
 		}
 	}
 }

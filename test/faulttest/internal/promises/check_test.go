@@ -69,7 +69,7 @@ func (e *example) addQueue() {
 	e.addCall("gap", "a", Request{Action: read, Cursor: "cursor"}, Reply{Number: 1, Entries: []Entry{{3, 23}}})
 	e.addCall("queue release", "a", Request{Action: release, Token: 5}, Reply{})
 	e.addCall("deletion", "a", Request{Action: remove}, Reply{})
-	e.addCall("new numbering", "a", Request{Action: enqueue, Value: 24}, Reply{Number: 5})
+	e.addCall("new numbering", "a", Request{Action: enqueue, Value: 24}, Reply{Number: 1})
 	e.addCall("reset", "a", Request{Action: read, Cursor: "cursor"}, Reply{Outcome: queueReset})
 }
 
