@@ -71,7 +71,8 @@ func (n *Node) Enqueue(ctx context.Context, key, value string, options ...Option
 	return n.selectKey(key).Enqueue(ctx, value, options...)
 }
 
-// TrimQueue is [Handle.TrimQueue] by key.
+// TrimQueue is [Handle.TrimQueue] by key. It accepts only 0, and math.MaxInt64 and above, and
+// otherwise fails with [ErrCursorRequired]. Use [Node.TrimQueueThrough].
 func (n *Node) TrimQueue(ctx context.Context, key string, sequence uint64, options ...Option) (removedCount int, err error) {
 	return n.selectKey(key).TrimQueue(ctx, sequence, options...)
 }

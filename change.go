@@ -107,7 +107,8 @@ func EnqueueWithLimit(value string, limit QueueLimit) Change {
 	return Change{operation: operation}
 }
 
-// TrimQueue is [Handle.TrimQueue] as a change.
+// TrimQueue is [Handle.TrimQueue] as a change. In [Node.Apply], it has the restriction of
+// [Node.TrimQueue]. In [Draft.Apply], sequence must come from that draft or its handle's session.
 func TrimQueue(sequence uint64) Change { return Change{operation: record.TrimQueue(sequence)} }
 
 // TrimQueueThrough is [Handle.TrimQueueThrough] as a change.

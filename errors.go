@@ -79,6 +79,10 @@ var (
 	// Read again from the zero cursor.
 	ErrQueueReset = record.ErrQueueReset
 
+	// ErrCursorRequired reports a trim by key with a sequence number, which can match a later
+	// queue of the key. Pass a cursor from [Record.ReadQueue] to [Node.TrimQueueThrough].
+	ErrCursorRequired = record.ErrCursorRequired
+
 	// ErrLockNotHeld reports an operation whose [WithLock] has ended.
 	ErrLockNotHeld = record.ErrLockNotHeld
 )

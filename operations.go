@@ -115,8 +115,8 @@ func (r recordRef) Enqueue(ctx context.Context, value string, options ...Option)
 
 // TrimQueue removes the queue's entries up to and including sequence. It fails with
 // [ErrQueueReset] if the queue has not reached sequence, except that math.MaxInt64 and above
-// remove all entries. Numbers can repeat between tokens, so without a handle use
-// [Handle.TrimQueueThrough].
+// remove all entries. Numbers can repeat between tokens, so sequence must come from this
+// session. To keep a position for longer, use [Handle.TrimQueueThrough].
 func (r recordRef) TrimQueue(ctx context.Context, sequence uint64, options ...Option) (removedCount int, err error) {
 	result, err := r.applyChange(ctx, TrimQueue(sequence), options)
 	return int(result.Number), err

@@ -75,6 +75,9 @@ func (r recordRef) runStep(ctx context.Context, option Option, turn clientapi.Tu
 // executeStep applies operations as one atomic step. It returns the first
 // failure, or else the call, which the caller recycles.
 func (r recordRef) executeStep(ctx context.Context, option Option, turn clientapi.Turn, operations []record.Operation) (*call, error) {
+	if err := r.checkQueueCursors(operations); err != nil {
+		return nil, err
+	}
 	c := calls.Get().(*call)
 	request := &c.request
 	// A composite literal would take a copy of the request on each waiting caller's stack.

@@ -143,8 +143,13 @@ func (w backlogWriter) enqueueUnderLock(ctx context.Context) (isEnqueued bool, e
 // a clean start, an expiry and the next holder of the lock all prevent.
 func (w backlogWriter) moveQueueToPage(ctx context.Context, record roamkv.Record, pageKey string) error {
 	var messages []string
-	for _, message := range record.QueueAfter(0) {
-		messages = append(messages, message)
+	var lastCursor roamkv.QueueCursor
+	entries, _, err := record.ReadQueue(lastCursor)
+	if err != nil {
+		return err
+	}
+	for cursor, message := range entries {
+		messages, lastCursor = append(messages, message), cursor
 	}
 	var encoded bytes.Buffer
 	if err := gob.NewEncoder(&encoded).Encode(messages); err != nil {
@@ -155,8 +160,8 @@ func (w backlogWriter) moveQueueToPage(ctx context.Context, record roamkv.Record
 		return err
 	}
 	written := page{pageKey, record.LastSequence() - uint64(len(messages)) + 1, record.LastSequence()}
-	_, err := w.applyIfSubscribed(ctx, roamkv.CompareAndSwapField(nextPageField, pageKey, ""),
-		roamkv.TrimQueue(written.lastSequence), roamkv.SetField(pageKey, written.formatRange()))
+	_, err = w.applyIfSubscribed(ctx, roamkv.CompareAndSwapField(nextPageField, pageKey, ""),
+		roamkv.TrimQueueThrough(lastCursor), roamkv.SetField(pageKey, written.formatRange()))
 	if errors.Is(err, roamkv.ErrMismatch) { // The next enqueue shows whether the subscription has ended.
 		return nil
 	}

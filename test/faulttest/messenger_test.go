@@ -3,8 +3,10 @@ package faulttest
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
@@ -83,17 +85,20 @@ func (c redisConnection) enqueue(entry call.QueueEntry) call.MessagingReply {
 }
 
 func (c redisConnection) readQueue(cursor call.QueueEntry) call.MessagingReply {
-	pairs, err := c.Do(context.Background(), "ROAM.READQUEUE", cursor.Key, cursor.Sequence, "COUNT", queuePageSize).Slice()
+	pairs, err := c.Do(context.Background(), "ROAM.READQUEUE", cursor.Key, cursor.Cursor, "COUNT", queuePageSize).Slice()
 	reply := newRedisReply(err)
 	for _, pair := range pairs {
 		fields := pair.([]any)
-		reply.Entries = append(reply.Entries, call.QueueEntry{Key: cursor.Key, Sequence: fields[0].(int64), Value: fields[1].(string)})
+		text := fmt.Sprint(fields[0]) // an integer in format 3
+		sequenceText, _, _ := strings.Cut(text, "@")
+		sequence, _ := strconv.ParseInt(sequenceText, 10, 64) // queueChecker rejects the number 0
+		reply.Entries = append(reply.Entries, call.QueueEntry{Key: cursor.Key, Sequence: sequence, Cursor: text, Value: fields[1].(string)})
 	}
 	return reply
 }
 
 func (c redisConnection) trimQueue(cursor call.QueueEntry) call.MessagingReply {
-	return newRedisReply(c.Do(context.Background(), "ROAM.TRIMQUEUE", cursor.Key, cursor.Sequence).Err())
+	return newRedisReply(c.Do(context.Background(), "ROAM.TRIMQUEUE", cursor.Key, cursor.Cursor).Err())
 }
 
 func (c redisConnection) acquireWithWill(will call.Will) call.MessagingReply {

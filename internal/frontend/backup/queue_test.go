@@ -16,7 +16,10 @@ func TestRestoreKeepsQueueAndItsNumbering(t *testing.T) {
 	ctx, options := t.Context(), testcluster.Options{Nodes: 1}
 	source := testcluster.Start(t, options).Node(0)
 	for key, trimmedSequence := range map[string]uint64{"trimmed": 1, "empty": 2} {
-		must(source.Apply(ctx, key, []roamkv.Change{roamkv.Enqueue("a"), roamkv.Enqueue("b"), roamkv.TrimQueue(trimmedSequence)}))(t)
+		require.NoError(t, source.Update(ctx, key, func(draft *roamkv.Draft) error {
+			draft.Apply(roamkv.Enqueue("a"), roamkv.Enqueue("b"), roamkv.TrimQueue(trimmedSequence))
+			return nil
+		}))
 	}
 	file := createBackup(t, source, backuptest.IgnoreProgress)
 	target := backuptest.StartCluster(t, options, file.Summary.FormatID()).Node(0)
@@ -25,4 +28,29 @@ func TestRestoreKeepsQueueAndItsNumbering(t *testing.T) {
 		require.Equal(t, expected, maps.Collect(must(target.Get(ctx, key))(t).QueueAfter(0)))
 		require.EqualValues(t, 3, must(target.Enqueue(ctx, key, "c"))(t))
 	}
+}
+
+// The entries that followed the backup are lost, and the restored queue repeats their numbers.
+func TestPositionThatFollowedBackupTrimsNoEntryAfterRestore(t *testing.T) {
+	t.Parallel()
+	ctx, options := t.Context(), testcluster.Options{Nodes: 1}
+	source := testcluster.Start(t, options).Node(0)
+	must(source.Enqueue(ctx, "inbox", "saved"))(t)
+	file := createBackup(t, source, backuptest.IgnoreProgress)
+	must(source.Enqueue(ctx, "inbox", "lost"))(t)
+	var lastCursor roamkv.QueueCursor
+	entries, _, err := must(source.Get(ctx, "inbox"))(t).ReadQueue(lastCursor)
+	require.NoError(t, err)
+	for cursor := range entries {
+		lastCursor = cursor
+	}
+	target := backuptest.StartCluster(t, options, file.Summary.FormatID()).Node(0)
+	restoreBackup(t, file, target)
+	require.Equal(t, lastCursor.Sequence(), must(target.Enqueue(ctx, "inbox", "unread"))(t))
+
+	_, err = target.TrimQueue(ctx, "inbox", lastCursor.Sequence())
+	require.ErrorIs(t, err, roamkv.ErrCursorRequired)
+	_, err = target.TrimQueueThrough(ctx, "inbox", lastCursor)
+	require.ErrorIs(t, err, roamkv.ErrQueueReset)
+	require.Equal(t, 2, must(target.Get(ctx, "inbox"))(t).QueueLength())
 }

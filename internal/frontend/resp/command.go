@@ -49,6 +49,8 @@ type invocation struct {
 	command   *command
 	arguments []string
 	operation record.Operation
+	// prefersCursors is set for a read of a queue without a token.
+	prefersCursors bool
 	// err is the reply of a command that did not parse.
 	err error
 }

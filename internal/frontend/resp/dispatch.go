@@ -152,13 +152,16 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 	if !found.hasFlag(isWrite) && options.requestID == "" && !options.confirmRead && !c.pipeline.hasKey(key) {
 		if current, isLocal := c.readLocal(key, options.token); isLocal {
 			c.waitForRoom(len(current) * len(arguments)) // each argument can repeat the contents
-			return c.answerLocally(found, arguments, current)
+			return c.answerLocally(found, arguments, options, current)
 		}
 	}
 	pending := c.newCall(respondToCommand)
 	parsed := parseInvocation(found, key, pending.arguments.copyArguments(arguments[1:]))
 	if parsed.err != nil {
 		return parsed.err
+	}
+	if err := c.requireQueueCursors(&parsed, options); err != nil {
+		return err
 	}
 	pending.invocations = append(pending.invocations, parsed)
 	pending.request.Operations = append(pending.request.Operations, parsed.operation)
@@ -181,10 +184,13 @@ func (c *connection) readLocal(key string, token uint64) (record.Record, bool) {
 }
 
 // answerLocally runs a read on a record in local memory, without allocating.
-func (c *connection) answerLocally(found *command, arguments []string, current record.Record) error {
+func (c *connection) answerLocally(found *command, arguments []string, options requestOptions, current record.Record) error {
 	local := &c.localInvocation
 	if *local = parseInvocation(found, arguments[0], arguments[1:]); local.err != nil {
 		return local.err
+	}
+	if err := c.requireQueueCursors(local, options); err != nil {
+		return err
 	}
 	var context record.Context
 	if kind := local.operation.Kind; kind == record.KindGetExpiry || kind == record.KindGetLock {

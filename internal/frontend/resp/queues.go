@@ -1,11 +1,13 @@
 package resp
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 var queueCommands = []*command{
@@ -87,6 +89,27 @@ func parseQueueCursor(argument string) (record.Cursor, error) {
 	return cursor, nil
 }
 
+// requireQueueCursors makes a command without a token accept and return only cursors (Q3).
+// It must not be called for a transaction that acquires a token.
+func (c *connection) requireQueueCursors(parsed *invocation, options requestOptions) error {
+	kind := parsed.operation.Kind
+	if options.token != 0 || parsed.err != nil || kind != record.KindReadQueue && kind != record.KindTrimQueue {
+		return nil
+	}
+	clusterMap := c.server.node.Map()
+	if err := node.CheckCursorWithoutToken(&parsed.operation, clusterMap); errors.Is(err, record.ErrCursorRequired) {
+		return newError("ERR %v: pass a cursor from ROAM.READQUEUE key 0 WITHCURSORS, or use ROAM.FENCED", err)
+	} else if err != nil {
+		return err
+	}
+	parsed.prefersCursors = kind == record.KindReadQueue
+	// A repeat must match a first run through a node of format 4 (O16). From format 5, every result has the id.
+	if parsed.prefersCursors && options.requestID == "" && record.HasQueueIDs(clusterMap.GetFormatVersion()) {
+		parsed.operation = parsed.operation.WithQueueID()
+	}
+	return nil
+}
+
 func replyQueue(w *replyWriter, read *invocation, result *record.Result) {
 	queue, missedCount, err := read.operation.DecodeQueue(result)
 	if err != nil {
@@ -97,7 +120,7 @@ func replyQueue(w *replyWriter, read *invocation, result *record.Result) {
 		w.writeArrayHeader(2)
 		w.writeInteger(int64(missedCount))
 	}
-	hasCursors := containsOption(read.arguments, "WITHCURSORS")
+	hasCursors := containsOption(read.arguments, "WITHCURSORS") || read.prefersCursors && read.operation.HasQueueID(result)
 	w.writeArrayHeader(queue.Len())
 	for sequence, value := range queue.All() {
 		if w.writeArrayHeader(2); hasCursors {

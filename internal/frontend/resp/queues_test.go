@@ -1,12 +1,28 @@
 package resp
 
 import (
+	"fmt"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
+
+// readCursor returns the cursor of the entry of "key" that has sequence.
+func (c *testClient) readCursor(sequence int) string {
+	c.t.Helper()
+	for _, pair := range c.callCommand("ROAM.READQUEUE key 0 WITHCURSORS").([]any) {
+		if cursor := pair.([]any)[0].(string); strings.HasPrefix(cursor, strconv.Itoa(sequence)+"@") {
+			return cursor
+		}
+	}
+	require.FailNow(c.t, "the queue lacks the entry", "sequence %d", sequence)
+	return ""
+}
 
 func TestQueueCommands(t *testing.T) {
 	_, servers := startThreeNodes(t)
@@ -18,13 +34,15 @@ func TestQueueCommands(t *testing.T) {
 	backEnd.requireError("ROAM.ONCE id ROAM.ENQUEUE key b", "ERR request id reused")
 	require.Equal(t, []any{int64(2), int64(1)}, backEnd.runTransaction("ROAM.ENQUEUE key b", "HSET key field value"))
 
-	first, second := []any{int64(1), "a"}, []any{int64(2), "b"}
 	for _, client := range []*testClient{holder, backEnd} {
+		first, second := []any{client.readCursor(1), "a"}, []any{client.readCursor(2), "b"}
 		client.requireReply("ROAM.READQUEUE key 0", []any{first, second})
 		client.requireReply("ROAM.READQUEUE key 0 count 1", []any{first})
-		client.requireReply("ROAM.READQUEUE key 1", []any{second})
+		client.requireReply("ROAM.READQUEUE key "+client.readCursor(1), []any{second})
 		client.requireReply("ROAM.READQUEUE key 18446744073709551615", []any{})
 	}
+	holder.requireReply(fenced+" ROAM.READQUEUE key 0", []any{[]any{int64(1), "a"}, []any{int64(2), "b"}})
+	holder.requireReply(fenced+" ROAM.READQUEUE key 1", []any{[]any{int64(2), "b"}})
 	for _, invalid := range []string{"TRIMQUEUE key -1", "READQUEUE key x", "READQUEUE key 0 COUNT 0", "READQUEUE key 0 1"} {
 		holder.requireError("ROAM."+invalid, "ERR")
 	}
@@ -46,20 +64,24 @@ func TestQueueReportsLimitGapAndReset(t *testing.T) {
 	for _, invalid := range []string{"MAXLEN", "MAXLEN 0", "MAXBYTES -1", "DROP"} {
 		backEnd.requireError("ROAM.ENQUEUE key c "+invalid, "ERR")
 	}
-	holder.requireReply("ROAM.READQUEUE key 0 COUNT 5 WITHMISSED", []any{int64(1), []any{[]any{int64(2), "b"}}})
+	fenced, cursor := "ROAM.FENCED "+token, holder.readCursor(2)
+	holder.requireReply(fenced+" ROAM.READQUEUE key 0 COUNT 5 WITHMISSED", []any{int64(1), []any{[]any{int64(2), "b"}}})
 
 	backEnd.requireReply("DEL key", int64(1))
+	holder.requireReply(fenced+" ROAM.READQUEUE key 1 WITHMISSED", []any{int64(1), []any{}})
+	holder.requireReply(fenced+" ROAM.READQUEUE key 2 WITHMISSED", []any{int64(0), []any{}})
+	holder.requireError(fenced+" ROAM.READQUEUE key 3", "QUEUERESET")
 	for _, client := range []*testClient{holder, backEnd} {
-		client.requireReply("ROAM.READQUEUE key 1 WITHMISSED", []any{int64(1), []any{}})
-		client.requireReply("ROAM.READQUEUE key 2 WITHMISSED", []any{int64(0), []any{}})
-		client.requireError("ROAM.READQUEUE key 3", "QUEUERESET")
+		client.requireReply("ROAM.READQUEUE key 1"+cursor[1:]+" WITHMISSED", []any{int64(1), []any{}})
+		client.requireReply("ROAM.READQUEUE key "+cursor+" WITHMISSED", []any{int64(0), []any{}})
+		client.requireError("ROAM.READQUEUE key 3"+cursor[1:], "QUEUERESET")
 	}
 
 	holder.requireReply("ROAM.RELEASE key "+token, okReply)
 	backEnd.requireReply("ROAM.ENQUEUE key c", int64(1))
-	backEnd.requireError("ROAM.READQUEUE key 2", "QUEUERESET")
-	backEnd.requireError("ROAM.TRIMQUEUE key 2", "QUEUERESET")
-	backEnd.requireReply("ROAM.READQUEUE key 0", []any{[]any{int64(1), "c"}})
+	backEnd.requireError("ROAM.READQUEUE key "+cursor, "QUEUERESET")
+	backEnd.requireError("ROAM.TRIMQUEUE key "+cursor, "QUEUERESET")
+	backEnd.requireReply("ROAM.READQUEUE key 0", []any{[]any{backEnd.readCursor(1), "c"}})
 }
 
 func TestCursorDetectsQueueThatWasRecreatedWithoutToken(t *testing.T) {
@@ -82,20 +104,72 @@ func TestCursorDetectsQueueThatWasRecreatedWithoutToken(t *testing.T) {
 		client.requireError("ROAM.TRIMQUEUE key 1@", "ERR")
 	}
 	newCursor := readFirstCursor()
-	reader.requireReply("ROAM.READQUEUE key "+newCursor, []any{[]any{int64(2), "second"}})
+	reader.requireReply("ROAM.READQUEUE key "+newCursor, []any{[]any{reader.readCursor(2), "second"}})
 	reader.requireReply("ROAM.TRIMQUEUE key "+newCursor, int64(1))
 }
 
 func TestPlainNumberSkipsNoEntryOfRecreatedQueue(t *testing.T) {
-	client := connectClient(t, startSingleNode(t, Config{}))
-	client.requireReply("ROAM.ENQUEUE key old", int64(1))
-	client.requireReply("ROAM.READQUEUE key 0", []any{[]any{int64(1), "old"}})
-	client.requireReply("DEL key", int64(1))
-	client.runTransaction("ROAM.ENQUEUE key first", "ROAM.ENQUEUE key second")
+	const refusal = "ERR a queue cursor is required"
+	_, servers := startThreeNodes(t)
+	for index, server := range servers {
+		client := connectClient(t, server)
+		client.callCommand("DEL key")
+		client.requireReply("ROAM.ENQUEUE key old", int64(1))
+		var positions []any
+		for _, prefix := range []string{"", "ROAM.CONFIRMED ", "ROAM.ONCE " + strconv.Itoa(index) + " "} {
+			positions = append(positions, client.callCommand(prefix + "ROAM.READQUEUE key 0").([]any)[0].([]any)[0])
+		}
+		positions = append(positions, client.runTransaction("ROAM.READQUEUE key 0").([]any)[0].([]any)[0].([]any)[0])
+		client.requireReply("DEL key", int64(1))
+		require.Equal(t, []any{int64(1), int64(2)}, client.runTransaction("ROAM.ENQUEUE key first", "ROAM.ENQUEUE key second"))
 
-	if entries, isPage := client.callCommand("ROAM.READQUEUE key 1").([]any); isPage {
-		knownissue.ExpectFailure(t, "K12", func(t knownissue.T) { require.Len(t, entries, 2) })
-	} else {
-		t.Fatal("the read was refused, so K12 is fixed: require that, and remove the expected failure")
+		for _, command := range []string{"ROAM.READQUEUE key ", "ROAM.CONFIRMED ROAM.READQUEUE key ", "ROAM.TRIMQUEUE key "} {
+			for _, position := range positions {
+				client.requireError(command+fmt.Sprint(position), "QUEUERESET")
+			}
+			client.requireError(command+"1", refusal)
+			requireErrorReply(t, client.runTransaction("HSET key field value", command+"1"), refusal)
+		}
+		client.requireReply("HLEN key", int64(0))
+		client.requireReply("ROAM.TRIMQUEUE key 0", int64(0))
+		client.requireReply("ROAM.TRIMQUEUE key 9223372036854775807", int64(2))
 	}
+}
+
+func TestSessionUsesPlainNumbers(t *testing.T) {
+	client := connectClient(t, startSingleNode(t, Config{}))
+	client.runTransaction("ROAM.ENQUEUE key a", "ROAM.ENQUEUE key b", "ROAM.ENQUEUE key c")
+	replies := client.runTransaction("ROAM.ACQUIRE key", "ROAM.READQUEUE key 2", "ROAM.TRIMQUEUE key 1").([]any)
+	require.Equal(t, []any{[]any{[]any{int64(3), "c"}}, int64(1)}, replies[1:])
+	fenced := "ROAM.FENCED " + replies[0].(string)
+	require.Equal(t, replies[1:], client.runTransaction("ROAM.READQUEUE key 2", fenced+" ROAM.TRIMQUEUE key 2"))
+	client.requireError("ROAM.READQUEUE key 2", "ERR a queue cursor is required")
+	client.requireReply(fenced+" ROAM.TRIMQUEUE key 3", int64(1))
+}
+
+// storeWithFormat imitates a node whose map has formatVersion.
+type storeWithFormat struct {
+	Store
+	formatVersion uint32
+}
+
+func (s storeWithFormat) Map() *clustermap.Map {
+	current := *s.Store.Map()
+	current.Settings.FormatVersion = s.formatVersion
+	return &current
+}
+
+func TestPlainNumberIsAcceptedOnlyInFormatWithoutCursors(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
+	connectThrough := func(store Store) *testClient {
+		server, err := Listen(Config{Address: "127.0.0.1:0"}, store)
+		require.NoError(t, err)
+		t.Cleanup(func() { server.Close() })
+		return connectClient(t, server)
+	}
+	former := connectThrough(storeWithFormat{cluster.Internal(0), 3})
+	former.requireReply("ROAM.ENQUEUE key a", int64(1))
+	connectThrough(joiningStore{cluster.Internal(0)}).requireError("ROAM.TRIMQUEUE key 1", "TRYAGAIN")
+	connectThrough(storeWithFormat{cluster.Internal(0), 4}).requireError("ROAM.TRIMQUEUE key 1", "ERR a queue cursor is required")
+	former.requireReply("ROAM.TRIMQUEUE key 1", int64(1))
 }

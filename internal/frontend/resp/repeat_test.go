@@ -20,15 +20,16 @@ func (c *testClient) runWatchedTransaction(id string, commands ...string) any {
 }
 
 func TestRepeatReturnsFirstReplyOrIsRejected(t *testing.T) {
+	client := connectClient(t, startSingleNode(t, Config{}))
+	client.runTransaction("HSET key a 11 b 22", "ROAM.ENQUEUE key v", "ROAM.ENQUEUE key first", "ROAM.ENQUEUE key "+strings.Repeat("x", 20),
+		"ROAM.ENQUEUE key third", "EXPIRE key 1000")
+	client.requireReply("ROAM.TRIMQUEUE key "+client.readCursor(1), int64(1))
 	commands := []string{
-		"ROAM.READQUEUE key 0", "ROAM.READQUEUE key 0 WITHCURSORS", "ROAM.READQUEUE key 0 WITHMISSED", "ROAM.READQUEUE key 3 COUNT 1 WITHMISSED",
-		"ROAM.READQUEUE key 9", "ROAM.READQUEUE key 1@1.1", "HMGET key a", "HMGET key b", "HMGET key a b", "HGETALL key", "HKEYS key", "HVALS key",
+		"ROAM.READQUEUE key 0", "ROAM.READQUEUE key 0 WITHCURSORS", "ROAM.READQUEUE key 0 WITHMISSED", "ROAM.READQUEUE key " + client.readCursor(3) + " COUNT 1 WITHMISSED",
+		"ROAM.READQUEUE key 9" + client.readCursor(3)[1:], "ROAM.READQUEUE key 1@1.1", "HMGET key a", "HMGET key b", "HMGET key a b", "HGETALL key", "HKEYS key", "HVALS key",
 		"HSCAN key 0", "HSCAN key 0 MATCH a", "MGET key", "MGET key key", "EXISTS key", "EXISTS key key", "TYPE key", "HGET key a", "HSTRLEN key a",
 		"HEXISTS key a", "TTL key", "PTTL key", "PEXPIRETIME key", "SET key x NX", "SET key x NX GET",
 	}
-	client := connectClient(t, startSingleNode(t, Config{}))
-	client.runTransaction("HSET key a 11 b 22", "ROAM.ENQUEUE key v", "ROAM.ENQUEUE key first", "ROAM.ENQUEUE key "+strings.Repeat("x", 20),
-		"ROAM.ENQUEUE key third", "ROAM.TRIMQUEUE key 1", "EXPIRE key 1000")
 	for index, first := range commands {
 		id := strconv.Itoa(index)
 		expected := client.runWatchedTransaction(id, first)
@@ -45,9 +46,11 @@ func TestRepeatReturnsFirstReplyOrIsRejected(t *testing.T) {
 
 func TestRepeatWithRecomputedCursorReturnsFirstPage(t *testing.T) {
 	client := connectClient(t, startSingleNode(t, Config{}))
-	client.runTransaction("ROAM.ENQUEUE key a", "ROAM.ENQUEUE key b", "ROAM.ENQUEUE key c", "ROAM.ENQUEUE key d", "ROAM.TRIMQUEUE key 1")
-	for _, cursor := range []string{"0", "1", "4"} {
-		require.Equal(t, []any{[]any{int64(1), []any{[]any{int64(2), "b"}}}, int64(1)},
+	client.runTransaction("ROAM.ENQUEUE key a", "ROAM.ENQUEUE key b", "ROAM.ENQUEUE key c", "ROAM.ENQUEUE key d")
+	cursors := []string{"0", client.readCursor(1), client.readCursor(4)}
+	client.requireReply("ROAM.TRIMQUEUE key "+cursors[1], int64(1))
+	for _, cursor := range cursors {
+		require.Equal(t, []any{[]any{int64(1), []any{[]any{client.readCursor(2), "b"}}}, int64(1)},
 			client.runWatchedTransaction("id", "ROAM.READQUEUE key "+cursor+" COUNT 1 WITHMISSED", "HSET key cursor "+cursor))
 	}
 }

@@ -228,7 +228,7 @@ func (c *connection) runExec(_ []string, options requestOptions) error {
 	case t.hasAcquire():
 		return c.submitAcquireTransaction(&t)
 	case t.hasKey:
-		c.submitTransaction(&t)
+		return c.submitTransaction(&t)
 	default:
 		// Only the output applies back-pressure within a reply, so this one is built in its turn.
 		pending := c.newCall(func(c *connection, done *call) { done.writeResults(c.server, &c.output, nil) })
@@ -239,7 +239,12 @@ func (c *connection) runExec(_ []string, options requestOptions) error {
 	return nil
 }
 
-func (c *connection) submitTransaction(t *transaction) {
+func (c *connection) submitTransaction(t *transaction) error {
+	for index := range t.invocations {
+		if err := c.requireQueueCursors(&t.invocations[index], t.options); err != nil {
+			return err
+		}
+	}
 	pending := c.newCall(respondToTransaction)
 	pending.invocations, pending.size = t.invocations, t.size
 	// The first operation is always the guard, so that a repeat under ROAM.ONCE
@@ -256,6 +261,7 @@ func (c *connection) submitTransaction(t *transaction) {
 	}
 	pending.request.Operations = t.appendOperations(append(make([]record.Operation, 0, 1+len(t.invocations)), guard))
 	c.submitOperations(pending, t.key, t.options)
+	return nil
 }
 
 func (t *transaction) appendOperations(operations []record.Operation) []record.Operation {

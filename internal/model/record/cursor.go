@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -15,6 +16,12 @@ type Cursor struct {
 	// queueID is the encoded id of the queue, or "" if the cursor is only a number.
 	queueID string
 }
+
+// ErrCursorRequired refuses a request that has a plain sequence number and no token.
+var ErrCursorRequired = errors.New("a queue cursor is required without a token, because a sequence number can match a later queue")
+
+// HasQueueIDs reports whether every node of a cluster with formatVersion returns and checks the ids of queues.
+func HasQueueIDs(formatVersion uint32) bool { return formatVersion >= queueFormatVersion }
 
 // cursorFormat is the text of a cursor with a queue id.
 const cursorFormat = "%d@%x.%x"
@@ -75,6 +82,25 @@ func (q Queue) checkForReset(cursor Cursor) Result {
 
 // GetCursor returns the parameter of a trim or a read of the queue.
 func (o *Operation) GetCursor() Cursor { return Cursor{uint64(o.Number), o.Expected} }
+
+// HasPlainSequence reports whether o reads or trims a queue at a sequence number without a queue id.
+// 0 and maxSequence or more do not count, because they mean the same in every queue.
+func (o *Operation) HasPlainSequence() bool {
+	cursor := o.GetCursor()
+	return (o.Kind == KindReadQueue || o.Kind == KindTrimQueue) && !cursor.HasQueueID() && cursor.Sequence != 0 && cursor.Sequence < maxSequence
+}
+
+// WithQueueID returns o, which reads the queue, as a ReadQueueWithID.
+func (o Operation) WithQueueID() Operation { return o.With(returnsQueueID) }
+
+// HasQueueID reports whether DecodeQueue finds the queue's id in result.
+func (o *Operation) HasQueueID(result *Result) bool {
+	return result.Number < 0 || o.hasFlag(returnsQueueID)
+}
+
+// GetResultFlags returns the flags of o on which the meaning of a result of format 5 depends (O16).
+// A page has the queue's id, whether or not its read has asked for it.
+func (o *Operation) GetResultFlags() Flags { return o.Flags &^ (MustSucceed | returnsQueueID) }
 
 // selectQueueID returns the id of the queue that follows previous. Versions never repeat for a key, even after a purge.
 func (c *Context) selectQueueID(previous Queue) string {

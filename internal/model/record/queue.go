@@ -95,7 +95,7 @@ func (r Record) WithPortableQueue() Record {
 func (o *Operation) DecodeQueue(result *Result) (queue Queue, missedCount uint64, err error) {
 	queue = Queue{trimmedSequence: uint64(result.Number), entries: result.Value, exists: result.Found}
 	isPage, missedText := result.Number < 0, "0"
-	if isPage || o.hasFlag(returnsQueueID) {
+	if o.HasQueueID(result) {
 		queue.id, queue.entries, _ = cutString(result.Value)
 	}
 	if isPage {

@@ -32,10 +32,12 @@ func TestRepeatAfterUpgradeReturnsFirstResult(t *testing.T) {
 
 func TestDerivedArgumentsDoNotCoverResultFormat(t *testing.T) {
 	guard := record.RequireRevision(versioned.Version{})
+	plainRead := record.ReadQueue(0, 1).WithLabel("roam.readqueue", nil)
+	cursorRead := record.ReadQueueWithID(record.Cursor{}, 1).WithLabel("roam.readqueue", []string{"WITHCURSORS"})
 	for _, format := range []uint32{4, wire.Version} {
 		for _, pair := range [][2]record.Operation{
-			{record.ReadQueue(0, 1), record.ReadQueueWithID(record.Cursor{}, 1)},
-			{record.ReadQueueWithID(record.Cursor{}, 1), record.ReadQueue(0, 1)},
+			{plainRead, cursorRead},
+			{cursorRead, plainRead},
 			{record.Set("a", 0), record.Set("a", 0).With(record.ReturnPrevious)},
 			{record.Set("a", 0).With(record.ReturnPrevious), record.Set("a", 0)},
 		} {

@@ -63,7 +63,7 @@ func (l *Layer) computeFingerprint(operations []record.Operation, formatVersion 
 
 // appendResultFormat appends the flags and the label of operation, if it has any.
 func appendResultFormat(buffer []byte, operation *record.Operation) []byte {
-	format := record.Operation{Flags: operation.Flags &^ record.MustSucceed}
+	format := record.Operation{Flags: operation.GetResultFlags()}
 	if operation.IsReadOnly() {
 		format.Value, format.Fields = operation.Value, operation.Fields
 	}

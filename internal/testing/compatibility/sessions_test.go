@@ -19,8 +19,10 @@ const firstSessionFormat = 3
 func writeSessions(t *testing.T, writer *roamkv.Node) {
 	ctx := t.Context()
 	for key, trimmedSequence := range map[string]uint64{"queue": 1, "empty queue": 2} {
-		_, err := writer.Apply(ctx, key, []roamkv.Change{roamkv.Enqueue("first"), roamkv.Enqueue(binaryValue), roamkv.TrimQueue(trimmedSequence)})
-		require.NoError(t, err)
+		require.NoError(t, writer.Update(ctx, key, func(draft *roamkv.Draft) error {
+			draft.Apply(roamkv.Enqueue("first"), roamkv.Enqueue(binaryValue), roamkv.TrimQueue(trimmedSequence))
+			return nil
+		}))
 	}
 	// Each session's value is its token.
 	handles := map[string]*roamkv.Handle{}

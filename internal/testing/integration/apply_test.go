@@ -74,6 +74,9 @@ func TestChangesHaveSameEffectInEveryCall(t *testing.T) {
 			_, err = handle.Apply(ctx, changes)
 		case "Node.Apply":
 			_, err = node.Apply(ctx, handle.Key(), changes)
+			if errors.Is(err, roamkv.ErrCursorRequired) { // An Update is the call by key that accepts sequence numbers.
+				err = node.Update(ctx, handle.Key(), func(draft *roamkv.Draft) error { draft.Apply(changes...); return nil })
+			}
 		case "Draft.Apply":
 			err = handle.Update(ctx, func(draft *roamkv.Draft) error { draft.Apply(changes...); return nil })
 		case "AcquireAndApply":

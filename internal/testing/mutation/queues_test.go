@@ -51,6 +51,14 @@ var queueMutations = []mutation{
 		forceFalse("model/record/cursor.go", "cursor.HasQueueID()"),
 	},
 	{
+		"Q3 a request without a token accepts a plain number", "resp.TestPlainNumberSkipsNoEntryOfRecreatedQueue",
+		forceTrue("runtime/node/queue_cursors.go", "!operation.HasPlainSequence()"),
+	},
+	{
+		"Q3 a read without a token returns plain numbers", "resp.TestPlainNumberSkipsNoEntryOfRecreatedQueue",
+		forceFalse("frontend/resp/queues.go", "read.prefersCursors"),
+	},
+	{
 		"Q3 format 3 stores a queue id", "record.TestQueueIDOutlastsDraftAndIsNotPortable",
 		forceFalse("model/record/cursor.go", "c.FormatVersion < queueFormatVersion"),
 	},
