@@ -5,23 +5,31 @@ State: fixed
 **Found** by a model, by review, and shown on real processes by a tester. A consumer read 7 entries without `WITHCURSORS`. The key expired and got 8 new entries.
 The read after 7 returned only the eighth, and the trim through it removed all eight.
 
-**Cause.** A plain number has no queue id (Q3), and without a live token a new queue started at 1.
+**Cause.** A plain number has no queue id (Q3), and without a live token a new queue starts at 1.
+Two consumers with the same 7, one from each queue, send the same bytes to the same state. So a fix either never repeats a number, or refuses plain ones.
 
-**Fix.** A key's numbers never repeat (Q2). The tombstone keeps the last one and is never purged, and backups carry it. The next queue starts two above it,
-so every earlier number is below the queue's base and fails as a reset, as a cursor does. A read from 0 misses nothing. It works from format 4.
+**First attempt, withdrawn.** Commit 4e2971f, with e14e7e9 and ef33e54, never repeated a key's numbers: the tombstone kept the last one, and was never purged. It was not released.
+Short-lived keys grew memory, disk and backups without a bound, and the tombstones also kept request results ([K481](bug-k481-deleted-queue-keeps-results.md)) and generations ([K480](bug-k480-deleted-queue-keeps-generation.md)).
+It also broke the promise that a queue's numbers start at 1, which a tester's history checker reported.
 
-Two consumers with the same 7, one from each queue, send the same bytes to the same state. So a complete fix either refuses plain numbers or never repeats one.
+**Fix.** A read without a token returns cursors by default. The node that receives such a request refuses a plain number, with `ERR` or `ErrCursorRequired`, before anything applies.
+0 and "all" stay valid. Handles, `ROAM.FENCED`, transactions with `ROAM.ACQUIRE` and drafts keep plain numbers. HTTP and the command line take no queue positions.
+It works from format 4, so a program that breaks does so while the nodes can still go back. Nothing that is stored or sent has a new form.
 
-| Option | Programs that it breaks |
+A repeat that has recomputed its position may now have a cursor where its first run had 0. So the shape of a step (O16) omits the flag that asks for the queue's id, which every page of format 5 has.
+
+These exceptions for plain numbers were weighed, and not built:
+
+| Accept a number without a token | Why not |
 |---|---|
-| Never repeat a number, and keep it in the key (chosen) | Those that count a recreated queue from 1. Their first read or trim with such a number fails as a reset, but `QueueAfter` has no error and yields every entry |
-| Cursors by default, and no plain numbers | All that use `TrimQueue`, `QueueAfter` or the default reply, including both examples. Accepting numbers under a token would still take one from an earlier session |
-| A floor for each partition, or from the purge cutoff | All that count any queue from 1, and only from the first purge on, so never in their tests |
-| Keep the number for a fixed time | None, but the bug returns after that time |
+| On a key's first queue, or above the numbers of earlier ones | A purge forgets those queues. A bound for each partition would refuse correct programs only after the first purge, and so never in their tests |
+| While the key has a live token, or under `WATCH` | The number may precede the token or the `WATCH` |
+| If its connection has just read this queue | Another user of a pooled connection may have made that read |
+| If its entry is already trimmed | It is harmless, but the same program's next number would be refused |
 
-**Cost.** Each key that has had a queue keeps a tombstone on three voters and an entry in each backup, with 53 bytes of value. Nothing frees it. A string under such a key is 36 bytes longer.
+**Cost.** A program without a token breaks if it takes the default reply for integers, computes or stores numbers, or calls `Node.TrimQueue`. One that passes the reply back keeps working,
+except that it can take a number from an old node to an upgraded one. No default reply can be both the entry's number and safe, because the two queues above would return the same one.
 
-**What remains.** A queue that an earlier release has removed has left no number ([K40](bug-k40-fixes-need-raised-format.md)). For a restore of the whole cluster, see [K390](bug-k390-restored-cluster-repeats-queue-numbers.md).
+**What remains.** A number that a program carries into another session, a draft or `QueueAfter`: [K395](bug-k395-number-carried-between-sessions.md). Old nodes and format 3: [K40](bug-k40-fixes-need-raised-format.md).
 
-**Tests.** `TestPlainNumberSkipsNoEntryOfRecreatedQueue`, `TestSequenceNumbersNeverRepeat`, `TestDraftConflictsWithEndOfNumbering`, `TestRestoreKeepsNumberingOfRemovedAndRecreatedQueues`.
-The models of the simulator and of the fault tests expected the restart at 1, and now expect the exact base.
+**Tests.** `TestPlainNumberSkipsNoEntryOfRecreatedQueue`, `TestTrimByKeyRequiresCursor`, `TestSessionUsesPlainNumbers`, `TestUpdateByKeyTrimsNumberOfItsDraft`, `TestPlainNumberIsAcceptedOnlyInFormatWithoutCursors`, `TestRepeatWithRecomputedCursorReturnsFirstPage`.

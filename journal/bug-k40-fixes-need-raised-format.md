@@ -10,7 +10,7 @@ State: open
 
 | Bug | What an upgraded node now does | Cost or limit |
 |---|---|---|
-| K12, queue numbers | Keeps them in format 4, whose nodes store the new id without reading it | An old owner still drops the number of a removed queue. Until format 5, a read from 0 may count an earlier queue's numbers as missed |
+| K12, queue numbers | Returns cursors and refuses plain numbers without a token in format 4 | An old node still returns and accepts plain numbers. Format 3 has no cursors, so there every node does |
 | K16, `memory` durability | Asks for syncs as an owner, and syncs unasked as a voter | Writes wait for the disks during the roll |
 | K52, a failed read in an acquire under a request id | Runs the reads with their checks first, and logs the failure | Such an acquire runs its operations twice |
 | K111, an idle timeout before a draft creates its record | Refuses that `Update` by key retryably | Also if a handle holds the record, where it would be right |

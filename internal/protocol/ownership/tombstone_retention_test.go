@@ -192,3 +192,11 @@ func TestHeaderOfEmptySessionShowsIdleExpiry(t *testing.T) {
 	c.execute(nodeB, record.Set("value", 0))
 	require.Equal(t, versioned.EncodeHolderDeadline(c.now.Add(time.Hour).UnixMilli()), c.stored[testKey].Holder, "new contents have no idle timeout")
 }
+
+func TestTombstoneOfQueueIsPurged(t *testing.T) {
+	c := newTestCluster(t)
+	c.requireSuccess(c.call(nodeA, makeRequestWithID("id", record.Enqueue("entry"), record.ReadQueue(0, 1))))
+	c.execute(nodeA, record.Delete())
+
+	require.True(t, c.purgeIfDue(time.Hour))
+}
