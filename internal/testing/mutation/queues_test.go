@@ -48,7 +48,7 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q3 a later queue accepts a cursor", "record.TestCursorOfEarlierQueueIsRefusedUnlessNumberingContinued",
-		forceFalse("model/record/cursor.go", "cursor.HasQueueID()"),
+		forceFalse("model/record/cursor.go", "cursor != q.GetCursor(cursor.Sequence)"),
 	},
 	{
 		"Q3 a request without a token accepts a plain number", "resp.TestPlainNumberSkipsNoEntryOfRecreatedQueue",
