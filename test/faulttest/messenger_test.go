@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
@@ -84,21 +86,39 @@ func (c redisConnection) enqueue(entry call.QueueEntry) call.MessagingReply {
 	return reply
 }
 
+// runQueueCommand passes the sequence number of position, because format 3 has no cursors.
+// If the node requires a cursor, it adds the id of the queue, which must have an entry.
+func (c redisConnection) runQueueCommand(name string, position call.QueueEntry, options ...any) *redis.Cmd {
+	ctx := context.Background()
+	result := c.Do(ctx, append([]any{name, position.Key, position.Sequence}, options...)...)
+	if !redis.HasErrorPrefix(result.Err(), "a queue cursor is required") {
+		return result
+	}
+	firstPage := c.Do(ctx, "ROAM.READQUEUE", position.Key, 0, "COUNT", 1)
+	pairs, err := firstPage.Slice()
+	if err != nil {
+		return firstPage
+	} else if len(pairs) == 0 {
+		return result
+	}
+	_, queueID, _ := strings.Cut(fmt.Sprint(pairs[0].([]any)[0]), "@")
+	return c.Do(ctx, append([]any{name, position.Key, fmt.Sprint(position.Sequence, "@", queueID)}, options...)...)
+}
+
 func (c redisConnection) readQueue(cursor call.QueueEntry) call.MessagingReply {
-	pairs, err := c.Do(context.Background(), "ROAM.READQUEUE", cursor.Key, cursor.Cursor, "COUNT", queuePageSize).Slice()
+	pairs, err := c.runQueueCommand("ROAM.READQUEUE", cursor, "COUNT", queuePageSize).Slice()
 	reply := newRedisReply(err)
 	for _, pair := range pairs {
 		fields := pair.([]any)
-		text := fmt.Sprint(fields[0]) // an integer in format 3
-		sequenceText, _, _ := strings.Cut(text, "@")
+		sequenceText, _, _ := strings.Cut(fmt.Sprint(fields[0]), "@")
 		sequence, _ := strconv.ParseInt(sequenceText, 10, 64) // queueChecker rejects the number 0
-		reply.Entries = append(reply.Entries, call.QueueEntry{Key: cursor.Key, Sequence: sequence, Cursor: text, Value: fields[1].(string)})
+		reply.Entries = append(reply.Entries, call.QueueEntry{Key: cursor.Key, Sequence: sequence, Value: fields[1].(string)})
 	}
 	return reply
 }
 
 func (c redisConnection) trimQueue(cursor call.QueueEntry) call.MessagingReply {
-	return newRedisReply(c.Do(context.Background(), "ROAM.TRIMQUEUE", cursor.Key, cursor.Cursor).Err())
+	return newRedisReply(c.runQueueCommand("ROAM.TRIMQUEUE", cursor).Err())
 }
 
 func (c redisConnection) acquireWithWill(will call.Will) call.MessagingReply {

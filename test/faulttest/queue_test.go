@@ -20,14 +20,6 @@ type queueChecker struct {
 	// acknowledged and consumed map values to their sequence numbers.
 	acknowledged, consumed       sync.Map
 	acknowledgedSequence, cursor atomic.Int64
-	// cursorTexts maps the sequence numbers of the consumed entries to their cursors.
-	cursorTexts sync.Map
-}
-
-// getPosition returns the argument of a read or a trim at sequence, which is 0 or has been consumed.
-func (k *queueChecker) getPosition(sequence int64) call.QueueEntry {
-	text, _ := k.cursorTexts.LoadOrStore(sequence, "0")
-	return call.QueueEntry{Key: k.key, Cursor: text.(string)}
 }
 
 // isAnswered fails the test on an error that is not retryable.
@@ -52,18 +44,17 @@ func (k *queueChecker) newProducer() func(messenger) {
 // consumeEntries leaves some entries behind, so that the writes replicate as patches.
 func (k *queueChecker) consumeEntries(client messenger) {
 	acknowledgedSequence := k.acknowledgedSequence.Load()
-	reply := client.readQueue(k.getPosition(k.cursor.Load()))
+	reply := client.readQueue(call.QueueEntry{Key: k.key, Sequence: k.cursor.Load()})
 	if !isAnswered(k.t, reply.Reply) {
 		return
 	}
 	for _, entry := range reply.Entries {
-		k.cursorTexts.Store(entry.Sequence, entry.Cursor)
 		assert.Equal(k.t, k.cursor.Add(1), entry.Sequence, "the sequence numbers must have no gap")
 		_, isRepeated := k.consumed.LoadOrStore(entry.Value, entry.Sequence)
 		assert.False(k.t, isRepeated, "entry %v was enqueued twice", entry)
 	}
 	assert.True(k.t, len(reply.Entries) == queuePageSize || k.cursor.Load() >= acknowledgedSequence, "the read misses entry %d", acknowledgedSequence)
-	isAnswered(k.t, client.trimQueue(k.getPosition(max(0, k.cursor.Load()-queuePageSize))).Reply)
+	isAnswered(k.t, client.trimQueue(call.QueueEntry{Key: k.key, Sequence: max(0, k.cursor.Load()-queuePageSize)}).Reply)
 }
 
 func (k *queueChecker) waitForEntries(c *cluster) {

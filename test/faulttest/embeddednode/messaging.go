@@ -23,30 +23,22 @@ func (s *Service) Enqueue(entry call.QueueEntry, reply *call.MessagingReply) err
 	return setOutcome(reply, err)
 }
 
-// ReadQueue returns the entries that follow the cursor of after.
-func (s *Service) ReadQueue(after call.QueueEntry, reply *call.MessagingReply) error {
-	var cursor roamkv.QueueCursor
-	if err := cursor.UnmarshalText([]byte(after.Cursor)); err != nil {
-		return err
-	}
-	record, err := s.node.Get(context.Background(), after.Key)
-	if err != nil {
-		return setOutcome(reply, err)
-	}
-	entries, _, err := record.ReadQueue(cursor)
-	for next, value := range entries {
-		reply.Entries = append(reply.Entries, call.QueueEntry{Key: after.Key, Value: value, Sequence: int64(next.Sequence()), Cursor: next.String()})
+// ReadQueue returns the entries after cursor.
+func (s *Service) ReadQueue(cursor call.QueueEntry, reply *call.MessagingReply) error {
+	record, err := s.node.Get(context.Background(), cursor.Key)
+	for sequence, value := range record.QueueAfter(uint64(cursor.Sequence)) {
+		reply.Entries = append(reply.Entries, call.QueueEntry{Key: cursor.Key, Value: value, Sequence: int64(sequence)})
 	}
 	return setOutcome(reply, err)
 }
 
-// TrimQueue removes the entries up to the cursor of last.
-func (s *Service) TrimQueue(last call.QueueEntry, reply *call.MessagingReply) error {
-	var cursor roamkv.QueueCursor
-	if err := cursor.UnmarshalText([]byte(last.Cursor)); err != nil {
-		return err
-	}
-	_, err := s.node.TrimQueueThrough(context.Background(), last.Key, cursor)
+// TrimQueue removes the entries up to cursor.
+func (s *Service) TrimQueue(cursor call.QueueEntry, reply *call.MessagingReply) error {
+	// By key, only a draft accepts a sequence number in every release.
+	err := s.node.Update(context.Background(), cursor.Key, func(draft *roamkv.Draft) error {
+		draft.Apply(roamkv.TrimQueue(uint64(cursor.Sequence)))
+		return nil
+	})
 	return setOutcome(reply, err)
 }
 

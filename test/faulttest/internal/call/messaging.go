@@ -6,8 +6,6 @@ import "time"
 type QueueEntry struct {
 	Key, Value string
 	Sequence   int64
-	// Cursor is the text of the entry's cursor in a read, a read's result or a trim.
-	Cursor string
 }
 
 // Will asks for, or is, the event that reports the loss of the holder of Key.
