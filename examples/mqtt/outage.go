@@ -76,17 +76,12 @@ func (d *outageDetector) recordProbe(balancerIP string) {
 
 // checkForOutage reports whether a connection from peer, which has just closed, had an outage within gracePeriod.
 // The crash of a load balancer closes its connections before a probe is overdue, so this
-// waits for its next probe, or until stop is closed.
-func (d *outageDetector) checkForOutage(peer net.Addr, stop <-chan struct{}) bool {
+// waits for its next probe, unless the broker has closed a connection that isReplaced.
+func (d *outageDetector) checkForOutage(peer net.Addr, isReplaced bool) bool {
 	// A probe that arrives earlier may have been sent before the crash.
-	for probeAfter := time.Now().Add(outageCheckInterval); ; {
-		if hasOutage, probedAt := d.inspectPeer(peer); hasOutage || probedAt.IsZero() || probedAt.After(probeAfter) {
+	for probeAfter := time.Now().Add(outageCheckInterval); ; time.Sleep(outageCheckInterval) {
+		if hasOutage, probedAt := d.inspectPeer(peer); hasOutage || isReplaced || probedAt.IsZero() || probedAt.After(probeAfter) {
 			return hasOutage
-		}
-		select {
-		case <-stop:
-			return false
-		case <-time.After(outageCheckInterval):
 		}
 	}
 }

@@ -102,7 +102,7 @@ func (s *session) endHandle(outages *outageDetector) {
 	isCausedByClient := errors.Is(cause, context.Canceled) || errors.Is(cause, roamkv.ErrFenced) && s.handle.LossReason() == roamkv.LostByTakeover
 	switch {
 	case errors.Is(s.client.StopCause(), packets.CodeDisconnect): // never
-	case !isCausedByClient, time.Since(s.stalledAt) < gracePeriod, outages.checkForOutage(s.RemoteAddr(), s.handle.Lost()): // unless the client reconnects
+	case !isCausedByClient, time.Since(s.stalledAt) < gracePeriod, outages.checkForOutage(s.RemoteAddr(), errors.Is(cause, roamkv.ErrFenced)): // unless the client reconnects
 		s.handle.Detach()
 		return
 	case s.will != "": // now. Abandon causes no event once the client has reconnected.

@@ -127,6 +127,18 @@ func TestConnectionClosedByCrashOfBalancerHasGracePeriod(t *testing.T) {
 	c.requireNoWills(monitor)
 }
 
+func TestPromptFailoverFromCrashedBalancerCausesNoWill(t *testing.T) {
+	c, monitor := startCluster(t), &device{id: willTopic}
+	c.subscribeDevice(monitor, 2)
+	closed := c.connectRawClient("closed", 0)
+	c.sendProbe(0)
+	require.NoError(t, closed.Close())
+	time.Sleep(minOutage / 4)
+
+	c.connectDevice(&device{id: "closed"}, 2)
+	c.requireNoWills(monitor)
+}
+
 // The broker itself is healthy, as after a short outage of its link, or with a fault on the balancer's side.
 func TestConnectionClosedAfterMissedProbesHasGracePeriod(t *testing.T) {
 	c, monitor := startCluster(t), &device{id: willTopic}
