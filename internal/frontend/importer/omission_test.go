@@ -252,6 +252,17 @@ func TestImportRefusesSlotThatNewServerReceives(t *testing.T) {
 	}
 }
 
+func TestPrimaryWithoutSlotsIsAddressedLikeOthers(t *testing.T) {
+	const nodes = `a 10.0.0.1:6379@16379,owner.example myself,master - 0 0 1 connected 0-16383
+b 10.0.0.2:6379@16379,new.example master - 0 0 2 connected
+c ::1:6380@16380 master - 0 0 3 connected [5-<-a]
+d 10.0.0.4:6379@16379,failed.example master,fail - 0 0 4 disconnected
+e 10.0.0.5:6379@16379,replica.example slave a 0 0 1 connected
+`
+	require.Equal(t, []string{"new.example:6379", "[::1]:6380"}, listPrimariesWithoutSlots(nodes, true))
+	require.Equal(t, []string{"10.0.0.2:6379", "[::1]:6380"}, listPrimariesWithoutSlots(nodes, false))
+}
+
 func TestImportChecksFieldExpiryBesideServerWithoutIt(t *testing.T) {
 	t.Parallel()
 	if startValkey(t).sendCommands(t.Context(), []any{"HPTTL", "hash", "FIELDS", 1, "field"}) != nil {

@@ -1,10 +1,12 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -51,10 +53,14 @@ func (i *importer) checkKeyOwner(address, key string) error {
 }
 
 // checkServersWithoutSlots fails if a primary that owns no slot has keys, as a new server has
-// while it receives its first slot. A user without CLUSTER NODES knows only the given server.
-func (c *sourceClient) checkServersWithoutSlots(ctx context.Context, slotOwnerRunIDs []string) error {
+// while it receives its first slot. runIDs has the slots' owners, by address. A user without CLUSTER NODES knows only the given server.
+func (c *sourceClient) checkServersWithoutSlots(ctx context.Context, runIDs map[string]string) error {
 	nodes, _ := c.Do(ctx, buildCommand(c, "CLUSTER", "NODES")).ToString()
-	listed := listPrimariesWithoutSlots(nodes)
+	usesHostNames := slices.ContainsFunc(slices.Collect(maps.Keys(runIDs)), func(address string) bool {
+		host, _, _ := net.SplitHostPort(address)
+		return net.ParseIP(host) == nil
+	})
+	listed := listPrimariesWithoutSlots(nodes, usesHostNames)
 	return c.source.visitServers(ctx, append(slices.Clone(listed), c.source.address), func(ctx context.Context, address string, server rueidis.Client) error {
 		text, infoErr := server.Do(ctx, buildCommand(server, "INFO")).ToString()
 		keyCount, countErr := server.Do(ctx, buildCommand(server, "DBSIZE")).ToInt64()
@@ -62,7 +68,7 @@ func (c *sourceClient) checkServersWithoutSlots(ctx context.Context, slotOwnerRu
 			return err
 		}
 		info := serverInfo(text)
-		hasNoSlot := slices.Contains(listed, address) || !slices.Contains(slotOwnerRunIDs, info.getField("run_id"))
+		hasNoSlot := slices.Contains(listed, address) || !slices.Contains(slices.Collect(maps.Values(runIDs)), info.getField("run_id"))
 		if hasNoSlot && info.getField("role") == "master" && keyCount > 0 {
 			return errors.Join(errSourceChanged, makeOpenSlotError(address))
 		}
@@ -71,18 +77,22 @@ func (c *sourceClient) checkServersWithoutSlots(ctx context.Context, slotOwnerRu
 }
 
 // listPrimariesWithoutSlots returns their addresses from a reply of CLUSTER NODES. It omits those that have failed.
-func listPrimariesWithoutSlots(nodes string) (addresses []string) {
-	// A line has the id, host:port@bus, the flags and five more fields. Slots follow, and then open slots in brackets.
+func listPrimariesWithoutSlots(nodes string, usesHostNames bool) (addresses []string) {
+	// A line has the id, ip:port@bus[,host name], the flags and five more fields. Slots follow, and then open slots in brackets.
 	const addressIndex, flagsIndex, firstSlotIndex = 1, 2, 8
 	for line := range strings.Lines(nodes) {
 		fields := strings.Fields(line)
 		if len(fields) < firstSlotIndex || len(fields) > firstSlotIndex && !strings.HasPrefix(fields[firstSlotIndex], "[") {
 			continue
 		}
-		address, _, _ := strings.Cut(fields[addressIndex], "@")
+		address, rest, _ := strings.Cut(fields[addressIndex], "@")
 		flags, portIndex := strings.Split(fields[flagsIndex], ","), strings.LastIndexByte(address, ':')
 		if portIndex > 0 && slices.Contains(flags, "master") && !slices.Contains(flags, "fail") && !slices.Contains(flags, "noaddr") {
-			addresses = append(addresses, net.JoinHostPort(address[:portIndex], address[portIndex+1:]))
+			host := address[:portIndex]
+			if parts := strings.Split(rest, ","); usesHostNames && len(parts) > 1 {
+				host = cmp.Or(parts[1], host)
+			}
+			addresses = append(addresses, net.JoinHostPort(host, address[portIndex+1:]))
 		}
 	}
 	return addresses

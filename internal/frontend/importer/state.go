@@ -72,7 +72,7 @@ func readSourceState(ctx context.Context, client *sourceClient, pattern string) 
 		return state.addServer(address, serverInfo(info), keyCount)
 	})
 	if err == nil && client.isCluster {
-		err = client.checkServersWithoutSlots(ctx, slices.Collect(maps.Values(state.runIDs)))
+		err = client.checkServersWithoutSlots(ctx, state.runIDs)
 	}
 	if err != nil {
 		return state, fmt.Errorf("inspect the source: %w", err)
