@@ -5,7 +5,7 @@ State: fixed
 - **Found by:** models that reviewed the project, in its journal or manual.
 - **Symptom:** with a full pipe as standard error, a fatal signal or a panic did not end the process.
 - **Cause:** the Go runtime writes the traceback itself, with blocking writes, after it has stopped all goroutines.
-- **Fix:** on Linux, unless standard error is a file, `serve` makes descriptor 2 a pipe to a child process. That copies the text on, and discards it once a write has taken 2 s. The log still goes directly to the original.
+- **Fix:** on Linux, unless standard error is a file, `serve` makes descriptor 2 a pipe to a child process. That copies the text on, and discards it after 5 s (K475). The log still goes directly to the original.
   The pipe has one page, so that little is lost if the child is killed with a container's first process. If the child ends, the node restores the descriptor.
 - **Rejected:** `O_NONBLOCK`, because other processes share the flag. A kill by the exit watcher, because the runtime writes to standard error before it writes to the crash output, and a container's first process cannot be killed from inside.
   A private non-blocking reopening does not exist for a socket, such as journald's.

@@ -20,8 +20,8 @@ const (
 	relayVariable = "ROAMKV_IS_STDERR_RELAY"
 	// relayPipeBytes limits what is lost at the end of a dump, if the child is killed together with a container's first process.
 	relayPipeBytes = 4 << 10
-	// relayStallTimeout is how long the child waits for one write before it discards its input.
-	relayStallTimeout = 2 * time.Second
+	// relayStallTimeout is how long the child waits for the writes of one dump before it discards its input.
+	relayStallTimeout = 5 * time.Second
 )
 
 // EnableStderrRelay lets RelayStderr run this executable. In that child process, it does not return.
@@ -36,15 +36,20 @@ func EnableStderrRelay() {
 	os.Exit(0)
 }
 
-// copyUnlessStalled copies source to its end. Once a write has taken timeout, it discards source until that write returns.
+// copyUnlessStalled copies source to its end. It waits for destination only for timeout after a pause
+// of source, and later discards what arrives during a write.
 func copyUnlessStalled(destination io.Writer, source io.Reader, timeout time.Duration) {
 	isIdle := make(chan struct{}, 1)
 	isIdle <- struct{}{}
+	var deadline time.Time
 	for {
-		chunk := make([]byte, relayPipeBytes)
+		chunk, readStartedAt := make([]byte, relayPipeBytes), time.Now()
 		size, err := source.Read(chunk)
 		if err != nil {
 			return
+		}
+		if deadline.IsZero() || time.Since(readStartedAt) > timeout {
+			deadline = time.Now().Add(timeout)
 		}
 		select {
 		case <-isIdle:
@@ -58,7 +63,7 @@ func copyUnlessStalled(destination io.Writer, source io.Reader, timeout time.Dur
 		select {
 		case <-isIdle:
 			isIdle <- struct{}{}
-		case <-time.After(timeout):
+		case <-time.After(time.Until(deadline)):
 		}
 	}
 }

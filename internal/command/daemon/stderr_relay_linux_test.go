@@ -1,0 +1,33 @@
+package daemon
+
+import (
+	"bytes"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// slowWriter takes a second for each write.
+type slowWriter struct{ writeCount atomic.Int64 }
+
+func (w *slowWriter) Write(chunk []byte) (int, error) {
+	time.Sleep(time.Second)
+	w.writeCount.Add(1)
+	return len(chunk), nil
+}
+
+func TestRelayWaitsForSlowDestinationOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 5500 * time.Millisecond
+		destination, startedAt := new(slowWriter), time.Now()
+
+		copyUnlessStalled(destination, bytes.NewReader(make([]byte, 100*relayPipeBytes)), timeout)
+
+		require.Equal(t, timeout, time.Since(startedAt))
+		require.EqualValues(t, 5, destination.writeCount.Load())
+		time.Sleep(time.Second) // the last write
+	})
+}
