@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // A client could otherwise send its commands, close its socket, and pass for root.
@@ -24,4 +26,20 @@ func TestClosedSocketHasNoUser(t *testing.T) {
 	require.NoError(t, client.Close())
 
 	require.ErrorContains(t, checkPeerUser(address, clientAddress), "closed")
+}
+
+func TestOwnUserMayCloseBeforeConnectionIsAccepted(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	require.NoError(t, client.Close())
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+
+	knownissue.ExpectFailure(t, "K471", func(t knownissue.T) {
+		require.NoError(t, checkPeerUser(accepted.LocalAddr().(*net.TCPAddr), accepted.RemoteAddr().(*net.TCPAddr)))
+	})
 }
