@@ -2,18 +2,28 @@ package roamkv
 
 import (
 	"context"
+	"errors"
 	"crypto/rand"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // ClusterTime returns the time by which records and locks expire. Compare
 // [Record.ExpiresAt] and [Lock.ExpiresAt] with it rather than with [time.Now], which
 // differs if this machine's clock is wrong. It waits only just after a join or a
-// step of that clock. It fails with [ErrUnavailable] once the node has been cut off for 5 s.
+// step of that clock. Once the node has been cut off for 5 s, it waits like an operation,
+// and then fails with [ErrUnavailable].
 func (n *Node) ClusterTime(ctx context.Context) (time.Time, error) {
-	return n.internal.WaitForClusterTime(ctx)
+	ctx, cancel := n.internal.WithDefaultTimeout(ctx)
+	defer cancel()
+	for {
+		now, err := n.internal.WaitForClusterTime(ctx)
+		if !errors.Is(err, node.ErrIsolated) || !n.internal.WaitForIsolation(ctx, false) {
+			return now, err
+		}
+	}
 }
 
 // NewRequestID returns a timed id for [WithRequestID]. Call it once for each write, just

@@ -8,6 +8,8 @@ State: fixed
 
 **Fix.** The answer needs contact (M20), and a step waits until each expelled node has lost it.
 
+At first `ClusterTime` failed at once on an isolated node, so the MQTT example closed new connections in a short fault of the whole cluster, which `TestFleetBehindHAProxyOutlastsRollAndFaults` caught. It now waits for its timeout.
+
 **Cost.** A node that is cut off for 5 s fails these calls retryably. A step starts up to 5 s later after an expulsion or an election.
 
 **Tests.** `TestStepAwaitsEndOfContactOfFrozenNode`, `TestNodeWithoutContactDoesNotAnswerTime`.
