@@ -2,8 +2,8 @@ package roamkv
 
 import (
 	"context"
-	"errors"
 	"crypto/rand"
+	"errors"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
