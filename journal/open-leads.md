@@ -16,12 +16,9 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## Limits of fixes, which have no expected failure yet
 
-- K353: a write of a record above 32 KiB that begins before its voters' failure is known waits for them.
-- K412: after a power loss during or just after a holder's snapshot, a crafted value can still make that log look corrupt.
 - K341: beside 128 blocked reads, a pipeline takes a round trip for each read.
 
 ## Checks that are weaker than they could be
 
 - The simulator's check of O11 is waived while a node has an unverified handle of unknown size. Only two tests of `ownership` check how such handles count.
 - Its check of R12 covers only the first three coordinators. In clusters of eight, the fourth or fifth sometimes becomes a voter although other nodes suffice, because its selection ignores a placement that is in progress. That costs only speed.
-- On a starved core, a restore loaded 435 records where it wrote 400, without a timeout, and 20 stayed in memory. The cause of the second loads is unknown. `TestRestoreExceedingTheMemoryLimit` allows as many records to stay.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // makeImitatingSnapshot returns data of which the second block is a valid batch of generation, under a guessed tag.
@@ -31,4 +33,26 @@ func TestValueThatImitatesBatchIsNoCorruption(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, [][]byte{[]byte("snapshot")}, writes)
 	}
+}
+
+func TestValueThatImitatesBatchIsNoCorruptionAfterPowerLoss(t *testing.T) {
+	fileSystem := newCrashFileSystem(nil)
+	log, _, err := openHolderLog(fileSystem, "/")
+	require.NoError(t, err)
+	require.NoError(t, log.Write(makeImitatingSnapshot(3), true))
+	require.NoError(t, log.Write([]byte("snapshot"), true))
+	previousMarker := log.marker
+	require.NoError(t, log.Write([]byte("snapshot"), true))
+	// A power loss undoes the last write of the end marker, which is not synced.
+	log.marker.recordEnd(previousMarker.tag, previousMarker.end)
+
+	_, writes, err := openHolderLog(fileSystem, "/")
+
+	if err != nil {
+		require.ErrorIs(t, err, ErrCorrupt)
+	}
+	knownissue.ExpectFailure(t, "K442", func(t knownissue.T) {
+		require.NoError(t, err)
+		require.Equal(t, [][]byte{[]byte("snapshot")}, writes)
+	})
 }

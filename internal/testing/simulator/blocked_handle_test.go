@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 const blockedHandleKey = "key"
@@ -33,6 +35,27 @@ func TestReadInFlightOutlastsFailureOfTwoVoters(t *testing.T) {
 		s.runFor(10 * s.settings.leaseDuration)
 
 		require.EqualValues(t, 1, s.execute(owner.process, &operation{key: blockedHandleKey, token: token, confirmRead: true}).observed.value)
+	})
+}
+
+// L2: the write of a large record goes to the voters before any map shows their failure.
+func TestDirectWriteInFlightOutlastsFailureOfTwoVoters(t *testing.T) {
+	runWithLoggingHolder(t, func(s *script, owner *node, token uint64, voters []*node) {
+		// The request ids take the record beyond MaxRecordBytes.
+		for range 100 {
+			s.execute(owner.process, &operation{key: blockedHandleKey, action: actionIncrement, token: token, hasID: true})
+		}
+		s.await("the flush", func() bool { return owner.process.core.Stats().OwnerLog.DirtyRecords == 0 })
+		s.cutPower(voters...)
+		s.startOperation(owner, &operation{key: blockedHandleKey, action: actionIncrement, token: token, hasID: true})
+		s.runFor(10 * s.settings.leaseDuration)
+		require.True(t, owner.process.core.Stats().OwnerLog.IsLogging)
+
+		err := s.awaitResult(s.startOperation(owner, &operation{key: blockedHandleKey, action: actionIncrement, token: token}))
+		s.startNodes()
+		s.awaitHealth()
+		s.execute(owner.process, &operation{key: blockedHandleKey, action: actionIncrement, token: token})
+		knownissue.ExpectFailure(t, "K441", func(t knownissue.T) { require.NoError(t, err) })
 	})
 }
 
