@@ -9,3 +9,5 @@ Models tried these, and found the behaviour intended.
 - **K200's script still reports memory in use.** Those are idle records of available keys, which the script counts after 15 s although `idle_release` is a minute. Of about 20,000, 325 remained after 155 s, when the script passes, and their number was still falling. No acquire failed.
 - **A node drops a spare's background copies after a step of its clock.** A step looks like a suspend, so the node must drop data frames until its next grant (M20). Each such write is already on a quorum, and the periodic repair (R9) completes the third copy, as after any lost frame.
 - **Repeated short outages keep a request log full.** They do, if under 40 s apart. But each outage starts the promised 30 s of every id again, so a bounded log can only refuse new ids retryably. Old ids are still answered, writes without an id go on, and 40 s after the last outage there is room (`TestRepeatedOutagesFillRequestLogUntilWindowAfterLast`).
+- **An overloaded restore loads records twice, and leaves some in memory.** The node repeats a lookup that is late. The duplicate can load its record again, or still be confirming it when the batch's records are evicted. Such a record then leaves like any idle one, within the memory limit. Four starved runs had 44 to 270 repeats, 0 to 42 second loads and 0 to 5 remaining records, and each counted 400 operations for its 400 records. `TestRestoreExceedingTheMemoryLimit` allows one record for each repeat.
+- **The limits of K361, K365, K411 and K451 break a promise.** By the manual, they do not. K361's can add a departure of the last lease, and omits none. K365's and K451's concern writes without a reply, which may apply, and twice if resent without an id; a close that the node cannot see is K391. K411's needs three invalid copies with valid checksums, and the guarantees assume one bad disk.

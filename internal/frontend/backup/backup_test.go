@@ -211,9 +211,9 @@ func TestRestoreExceedingTheMemoryLimit(t *testing.T) {
 	options := testcluster.Options{Configure: func(config *roamkv.Config) { config.MaxMemoryBytes = maxMemoryBytes }}
 	target := backuptest.StartCluster(t, options, file.Summary.FormatID()).Node(0)
 	restoreBackup(t, file, target)
-	// An overloaded node loads some records a second time, and only those may stay in its memory.
+	// In an overload the node repeats lookups. A duplicate can still be using its record at the eviction, or load it again.
 	stats := node.From(target).Stats().Ownership
-	require.LessOrEqual(t, stats.OwnedRecords, max(0, int(stats.Loads)-recordCount), "%+v", stats)
+	require.LessOrEqual(t, stats.OwnedRecords, int(stats.LookupRetries), "%+v", stats)
 	requireValues(t, target, expected)
 }
 
