@@ -37,6 +37,10 @@ func TestRoundTripLongerThanWindowIsMeasured(t *testing.T) {
 		}
 	}
 	require.Greater(t, slowCount, len(medians)/2)
+
+	// Before the first reply, only the age of the outstanding pings shows the delay.
+	medians = sampleRoundTrips(new(roundTrips), time.Second, 4*time.Second, 6*time.Second)
+	require.Greater(t, medians[len(medians)-1], 2*time.Second)
 }
 
 func TestRoundTripNearWindowIsMeasured(t *testing.T) {

@@ -18,11 +18,15 @@ func (n *testNode) crashAndMeasureExpulsion() time.Duration {
 
 // runWithHeartbeats runs for duration or until the node's expulsion, and returns the elapsed time.
 func (n *testNode) runWithHeartbeats(duration time.Duration) time.Duration {
+	return n.runWithWatcherNotice(&watcherNotice{Incarnation: n.self, IsHeartbeat: true}, duration)
+}
+
+func (n *testNode) runWithWatcherNotice(notice *watcherNotice, duration time.Duration) time.Duration {
 	c, startedAt := n.cluster, n.cluster.now
 	watcher := &testNode{cluster: c, address: "watcher:1"}
 	for c.now < startedAt+duration && c.latestMap.IsMember(n.self) {
 		for _, entry := range n.layer.discovery.registry.Coordinators {
-			watcher.Send(entry.Address, &watcherNotice{Incarnation: n.self, IsHeartbeat: true})
+			watcher.Send(entry.Address, notice)
 		}
 		c.run(60 * time.Millisecond)
 	}
@@ -108,6 +112,15 @@ func TestHeartbeatsExcuseNoSilenceWithoutOverload(t *testing.T) {
 	node := startCluster(t, 8).listPlainMembers()[0]
 	node.pause(time.Minute)
 	require.Less(t, node.runWithHeartbeats(time.Minute), DefaultConfig().LeaseDuration*3/2)
+}
+
+// M14: the expulsion must also stay within the 3 s that the manual states for a node that cannot send.
+func TestReceivedFramesExcuseSilenceForPeerTimeout(t *testing.T) {
+	config, node := DefaultConfig(), startCluster(t, 8).listPlainMembers()[0]
+	node.pause(time.Minute)
+	elapsed := node.runWithWatcherNotice(&watcherNotice{Incarnation: node.self, IsHeartbeat: true, IsReceiving: true}, time.Minute)
+	require.Greater(t, elapsed, config.Health.PeerTimeout)
+	require.Less(t, elapsed, min(config.Health.PeerTimeout+config.LeaseDuration*3/2, 3*time.Second))
 }
 
 func TestOverloadExcusesMemberWithoutWatcherForTenLeases(t *testing.T) {

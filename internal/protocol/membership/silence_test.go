@@ -33,6 +33,10 @@ func TestSlowReadsDemoteOnlyAnOutlier(t *testing.T) {
 		slow.layer.SetHealth(health.Report{ReadDelay: 50 * time.Millisecond})
 		c.run(2 * time.Second)
 		require.Equal(t, expected, c.latestMap.FindMember(slow.self).Demotion.Has(clustermap.SlowDisk), "beside reads of %v", usualDelay)
+
+		slow.layer.SetHealth(health.Report{ReadDelay: usualDelay})
+		c.run(2 * DefaultConfig().DemotionBackoff)
+		require.Empty(t, c.listDemoted(), "after the repair, beside reads of %v", usualDelay)
 	}
 }
 

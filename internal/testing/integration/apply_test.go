@@ -75,6 +75,7 @@ func TestChangesHaveSameEffectInEveryCall(t *testing.T) {
 		case "Node.Apply":
 			_, err = node.Apply(ctx, handle.Key(), changes)
 			if errors.Is(err, roamkv.ErrCursorRequired) { // An Update is the call by key that accepts sequence numbers.
+				require.Contains(t, changes, roamkv.TrimQueue(1), "only a plain sequence number needs a cursor")
 				err = node.Update(ctx, handle.Key(), func(draft *roamkv.Draft) error { draft.Apply(changes...); return nil })
 			}
 		case "Draft.Apply":

@@ -243,6 +243,10 @@ var healthMutations = []mutation{
 		forceFalse("protocol/core/control.go", "c.monitor.IsReceiving()"),
 	},
 	{
+		"M14 received frames excuse beyond PeerTimeout", "membership.TestReceivedFramesExcuseSilenceForPeerTimeout",
+		replaceText("protocol/health/detector.go", "min(now, state.confirmedAt+d.config.PeerTimeout)", "now"),
+	},
+	{
 		"M15 packet loss counts as a queue", "health.TestLinkWithHeavyLossIsRelayed",
 		forceFalse("protocol/health/router.go", "isLosingPackets != nil"),
 	},

@@ -63,6 +63,10 @@ var ownerLogMutations = []mutation{
 		forceFalse("protocol/ownerlog/blocked_writes.go", "copied.CountBytes() <= w.config.MaxLogBytes/largeCopyDivisor"),
 	},
 	{
+		"L2 a large record's patches have no size limit", "ownerlog.TestEntriesOfRecordStayBoundedWithoutVoters",
+		forceTrue("protocol/ownerlog/blocked_writes.go", "record.countBytes() <= copied.CountBytes()+w.config.MaxRecordBytes"),
+	},
+	{
 		"L2 a record's entries have no size limit", "simulator.TestWritesBeyondLimitAreDirect",
 		forceTrue("protocol/ownerlog/writer.go", "record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes"),
 	},
@@ -79,8 +83,20 @@ var ownerLogMutations = []mutation{
 		replaceText("protocol/ownerlog/writer.go", "case w.appender.hasRoom() &&", "case w.IsLogging() &&"),
 	},
 	{
-		"L3 a confirmation outlasts the answer of its batch", "simulator.TestRaceLateBatchAnswersConfirmation",
+		"L3 a confirmation outlasts the answer of its batch", "ownerlog.TestAnswerOfLateBatchEndsDirectConfirmation",
 		skipStatement("protocol/ownerlog/writer.go", "w.client.CancelConfirmation(key)"),
+	},
+	{
+		"L8 a tail omits an invalid batch", "ownerlog.TestInvalidBatchIsNeitherReportedNorObsolete",
+		replaceText("protocol/ownerlog/entry.go", `return nil, fmt.Errorf("decode the batch at position %d: %w", batch.Position, err)`, "continue"),
+	},
+	{
+		"L11 a load ignores a grant that does not decode", "ownerlog.TestInvalidGrantFailsOnlyItsLoad",
+		replaceText("protocol/ownerlog/writer.go", "if err == nil {", "if true {"),
+	},
+	{
+		"L15 blocked partitions fill the window of hints", "ownerlog.TestBlockedPartitionTakesOneHintSlot",
+		forceFalse("protocol/ownerlog/recovery.go", "!r.zoneRule.CanCommit(r.clusterMap.Partitions[partition], r.clusterMap.IsWritable)"),
 	},
 	{
 		"L3 a stall never ends", "simulator.TestStalledLogWritesDirectlyUntilItsHolderAnswers",

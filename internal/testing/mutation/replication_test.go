@@ -22,7 +22,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R1 a sole voter acknowledges from memory", "replication.TestSoleRaftVoterSyncsDespiteMemoryDurability",
-		forceFalse("protocol/replication/voter.go", "len(configuration.Voters) <= 1"),
+		append(forceFalse("protocol/replication/voter.go", "len(configuration.Voters) <= 1"), forceTrue("protocol/replication/memory_durability.go", "len(configuration.Voters) == unsyncedCopyCount")...),
 	},
 	{
 		"R1 any fsync releases every acknowledgement", "replication.TestAcknowledgementWaitsForItsOwnSync",

@@ -101,7 +101,7 @@ var timeMutations = []mutation{
 	},
 	{
 		"T6 time starts at the highest wall clock", "membership.TestRaceFullRestartWithOneWrongClock",
-		replaceText("protocol/membership/time_start.go", "return max(startTime, earliest)", "return max(readings[len(readings)-2], earliest)"),
+		replaceText("protocol/membership/time_start.go", "return max(startTime, earliest)", "return max(slices.Max(readings), earliest)"),
 	},
 	{
 		"T6 the first majority of clocks decides", "membership.TestFullRestartWaitsForClocksThatAgree",

@@ -70,11 +70,11 @@ func TestFailureOfAllDataLinksExpelsNobody(t *testing.T) {
 	}
 }
 
-// Each phase moves the cut within the interval of the renewals.
+// Each phase moves the cut within the interval of the renewals. The highest latency checks a margin above the manual's round trip of 30 ms.
 func TestMemberWithoutLinksToCoordinatorsStays(t *testing.T) {
 	const phaseCount = 18
 	for nodeCount, largeClusterSize := range map[int]int{4: math.MaxInt, 7: math.MaxInt, 12: 5} {
-		for _, latency := range []time.Duration{time.Millisecond, 15 * time.Millisecond} {
+		for _, latency := range []time.Duration{time.Millisecond, 15 * time.Millisecond, 18 * time.Millisecond} {
 			for phase := range phaseCount {
 				t.Run(fmt.Sprintf("%d nodes at %v in phase %d", nodeCount, latency, phase), func(t *testing.T) {
 					chosen := newOrderedSettings(nodeCount, latency)
