@@ -87,8 +87,7 @@ type connection struct {
 	waits                waitScope
 	// batchCount counts the reads of input.
 	batchCount uint64
-	// pauseCount is the node's at the latest acquire.
-	pauseCount uint64
+	pauses     pauseState
 	// authenticationTimer closes the connection. It is nil while the client has a role.
 	authenticationTimer *time.Timer
 

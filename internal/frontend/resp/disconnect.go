@@ -21,6 +21,10 @@ const (
 	// A client may close only its output and still read. So its remaining commands run, unless
 	// they are behind a waiting command, or no call completes for halfCloseTimeout.
 	halfCloseTimeout = time.Second
+	// minCountedPause is the shortest pause that Store.CountPauses counts.
+	minCountedPause = 200 * time.Millisecond
+	// After a pause, a connection whose sender may be blocked reads ahead for at least pauseReadAheadTime.
+	pauseReadAheadTime = 50 * time.Millisecond
 )
 
 var errDisconnected = node.WrapUnavailable(errors.New("the client closed its connection before the acquire started"))
@@ -77,18 +81,49 @@ func (p *pipeline) hasWaitingCommand() bool {
 	return false
 }
 
+// pauseState tracks the pauses of the process behind which a close may be hidden. Only the goroutine that reads uses it.
+type pauseState struct {
+	// checkedCount is the node's count of the pauses that cannot hide a close any more.
+	checkedCount uint64
+	// pendingCount is the latest count that the connection has seen. A close from
+	// before that pause ended lies within the first maxCloseOffset bytes of the input.
+	pendingCount   uint64
+	maxCloseOffset int64
+}
+
+// skipEarlierPauses follows a read before which the connection had no input. No pause has delayed that read, unless one has just ended.
+func (c *connection) skipEarlierPauses() {
+	if pauseCount := c.server.node.CountPauses(); pauseCount != c.pauses.checkedCount && !c.server.node.HasJustResumed(minCountedPause) {
+		c.pauses.checkedCount = pauseCount
+	}
+}
+
 // readAheadBeforeAcquire reveals a close that waits in the client's kernel, behind a full receive buffer.
 // Any delay of this goroutine can cause that. After a pause of the process it waits longer, and
-// reports false, and tries again for the next acquire, if the limits leave input in the kernel.
+// reports false, and tries again for the next acquire, if the limits leave input from that pause in the kernel.
 func (c *connection) readAheadBeforeAcquire() (isComplete bool) {
-	if pauseCount := c.server.node.CountPauses(); pauseCount != c.pauseCount {
-		if !c.readUntilIdle(maxInputIdleTime) {
-			return false
-		}
-		c.pauseCount = pauseCount
-	} else if c.socket.mayHaveBlockedSender() && c.socket.mayReadAhead() {
-		c.readUntilIdle(c.socket.estimateIdleTime())
+	if pauseCount := c.server.node.CountPauses(); pauseCount != c.pauses.checkedCount {
+		return c.readAheadAfterPause(pauseCount)
 	}
+	if c.socket.mayHaveBlockedSender() && c.socket.mayReadAhead() {
+		c.readSenderBacklog(0)
+	}
+	return true
+}
+
+func (c *connection) readAheadAfterPause(pauseCount uint64) (isComplete bool) {
+	pauses, s := &c.pauses, c.socket
+	if pauses.pendingCount != pauseCount {
+		pauses.pendingCount, pauses.maxCloseOffset = pauseCount, s.receivedBytes+int64(s.getReceiveBufferBytes())+maxReadAheadBytes
+	}
+	// Small segments can close the window with less input than mayHaveBlockedSender assumes.
+	if s.readAhead(); s.maxBurstBytes >= readAheadChunkBytes && s.mayReadAhead() {
+		c.readSenderBacklog(pauseReadAheadTime)
+	}
+	if s.receivedBytes < pauses.maxCloseOffset && s.hasBlockedInput() {
+		return false
+	}
+	pauses.checkedCount = pauseCount
 	return true
 }
 
@@ -98,15 +133,15 @@ func (c *connection) endIfClosedInPause() {
 	if c.role == access.RoleNone || !c.server.node.HasJustResumed(halfCloseTimeout) {
 		return
 	}
-	if c.readUntilIdle(maxInputIdleTime); c.socket.isDisconnected() {
+	if c.readAheadBeforeAcquire(); c.socket.isDisconnected() {
 		c.isClosing = true
 	}
 }
 
-// readUntilIdle is that of the socket, without the mutex.
-func (c *connection) readUntilIdle(idleTime time.Duration) (isComplete bool) {
+// readSenderBacklog is that of the socket, without the mutex.
+func (c *connection) readSenderBacklog(minTime time.Duration) {
 	c.flushOutput()
 	c.mutex.Unlock()
 	defer c.mutex.Lock()
-	return c.socket.readUntilIdle(idleTime)
+	c.socket.readSenderBacklog(minTime)
 }

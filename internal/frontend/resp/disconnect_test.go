@@ -129,7 +129,7 @@ func TestCloseBehindStalledWriteStopsLaterCommands(t *testing.T) {
 	observer.requireError("ROAM.FENCED "+token+" GET key", "FENCED")
 }
 
-// pausedStore imitates a pause of the process, which blocks a connection in its first acquire.
+// pausedStore imitates a pause of the process, which blocks a connection before its first command.
 type pausedStore struct {
 	Store
 	resumed      chan struct{}
@@ -140,6 +140,9 @@ func (s *pausedStore) CountPauses() uint64 {
 	<-s.resumed
 	return 1
 }
+
+// HasJustResumed imitates a pause that is too short to drop all commands of a closed connection.
+func (s *pausedStore) HasJustResumed(minPause time.Duration) bool { return minPause < halfCloseTimeout }
 
 func (s *pausedStore) Submit(request *node.Request) {
 	s.acquireCount.Add(1)

@@ -14,8 +14,12 @@ import (
 func (c *connection) readCommands() {
 	input := make([]byte, 0, initialBufferBytes)
 	for isUnfinished := false; ; {
+		emptyReadCount := c.socket.emptyReadCount
 		size, err := c.readInput(input[len(input):cap(input)], isUnfinished)
 		input = input[:len(input)+size]
+		if c.batchCount == 0 || c.socket.emptyReadCount != emptyReadCount {
+			c.skipEarlierPauses()
+		}
 
 		c.mutex.Lock()
 		if errors.Is(err, errSlowClient) {

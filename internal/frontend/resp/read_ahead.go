@@ -16,12 +16,14 @@ const (
 	// maxReadAheadBytes exceeds the largest default buffers of Linux: 4 MiB at the client, and 6 MiB here.
 	maxReadAheadBytes   = 12 << 20
 	readAheadChunkBytes = 16 << 10
-	// readUntilIdle ends once less than minFlightBytes arrive within its idleTime, or after
-	// maxReadAheadTime. A sender that had been blocked sends at least ten segments in a round trip.
-	minFlightBytes   = 4 << 10
-	maxReadAheadTime = time.Second
-	// These bound the idleTime, which must exceed a round trip.
-	minInputIdleTime, maxInputIdleTime = 2 * time.Millisecond, 50 * time.Millisecond
+	// readSenderBacklog reads in rounds of 2 ms and two round trips, within these bounds.
+	minRoundTime, maxRoundTime = 2 * time.Millisecond, 50 * time.Millisecond
+	// A sender with a backlog sends at least minRoundBytes in a round: ten segments in the first round trip,
+	// and twenty in the second. maxRoundCount rounds transfer the 4 MiB of its buffer at 1 Gbit/s.
+	minRoundBytes = 32 << 10
+	maxRoundCount = 20
+	// The receive window closes only once half of SO_RCVBUF is used, which includes the kernel's overhead.
+	fullWindowDivisor = 4
 )
 
 // readAhead takes the input that has arrived, within the limit and the budget, and returns its size.
@@ -31,14 +33,21 @@ func (s *socket) readAhead() (byteCount int) {
 		for s.mayReadAhead() {
 			size, _ := nonblocking.Read(descriptor, chunk[:]) // after an error, Read finds the end of the input
 			if s.isDrained = size <= 0; s.isDrained {
+				s.burstBytes = 0
 				return
 			}
 			s.unread, byteCount = append(s.unread, slices.Clone(chunk[:size])), byteCount+size
 			s.addUnreadBytes(size)
-			s.uncheckedBytes += size
+			s.recordInput(size)
 		}
 	})
 	return byteCount
+}
+
+func (s *socket) recordInput(size int) {
+	s.receivedBytes += int64(size)
+	s.burstBytes += size
+	s.maxBurstBytes = max(s.maxBurstBytes, s.burstBytes)
 }
 
 func (s *socket) mayReadAhead() bool {
@@ -57,43 +66,38 @@ func (s *socket) hasBlockedInput() (isBlocked bool) {
 	return isBlocked
 }
 
-// estimateIdleTime returns the time within which a blocked sender answers a window update.
-func (s *socket) estimateIdleTime() time.Duration {
+// estimateRoundTime returns the time within which a blocked sender answers a window update.
+func (s *socket) estimateRoundTime() time.Duration {
 	var roundTrip time.Duration
 	_ = s.raw.Control(func(descriptor uintptr) { roundTrip = getMinRoundTrip(descriptor) }) // fails only if closed, which isDisconnected reports
-	return min(minInputIdleTime+2*roundTrip, maxInputIdleTime)
+	return min(minRoundTime+2*roundTrip, maxRoundTime)
 }
 
-// mayHaveBlockedSender reads ahead, and reports whether the receive buffer may have been
-// full since it last had been emptied. If not, it restarts uncheckedBytes.
+// getReceiveBufferBytes returns SO_RCVBUF, or 0 after an error.
+func (s *socket) getReceiveBufferBytes() (size int) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		size, _ = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF)
+	})
+	return max(size, 0)
+}
+
+// mayHaveBlockedSender reads ahead, and reports whether the receive window may have closed since the last readSenderBacklog.
 func (s *socket) mayHaveBlockedSender() bool {
-	if s.readAhead(); s.uncheckedBytes >= readAheadChunkBytes {
-		return true
-	}
-	if s.mayReadAhead() {
-		s.uncheckedBytes = 0
-	}
-	return false
+	s.readAhead()
+	return s.maxBurstBytes >= max(readAheadChunkBytes, s.receiveBufferBytes/fullWindowDivisor)
 }
 
-// readUntilIdle also takes the input that a full receive buffer may have held back.
-// It reports false if the limits prevent that.
-func (s *socket) readUntilIdle(idleTime time.Duration) (isComplete bool) {
-	if needsWait := s.mayHaveBlockedSender(); s.hasBlockedInput() {
-		return false
-	} else if !needsWait {
-		return true
-	}
-	for startedAt := time.Now(); !s.isDisconnected() && time.Since(startedAt) < maxReadAheadTime; {
-		if time.Sleep(idleTime); s.readAhead() < minFlightBytes {
+// readSenderBacklog takes the input that a closed receive window may have held back. It reads for at least minTime,
+// and then while input arrives at the rate of a backlog. It must not wait for idle input, which a steady sender never has.
+func (s *socket) readSenderBacklog(minTime time.Duration) {
+	roundTime := s.estimateRoundTime()
+	minRoundCount := int(minTime / roundTime)
+	for roundCount := 1; roundCount <= minRoundCount+maxRoundCount && s.mayReadAhead() && !s.isDisconnected(); roundCount++ {
+		if time.Sleep(roundTime); s.readAhead() < minRoundBytes && roundCount >= minRoundCount {
 			break
 		}
 	}
-	if s.hasBlockedInput() {
-		return false
-	}
-	s.uncheckedBytes = 0
-	return true
+	s.maxBurstBytes, s.receiveBufferBytes = s.burstBytes, s.getReceiveBufferBytes()
 }
 
 // takeUnread moves the oldest input that was read ahead to buffer.

@@ -92,16 +92,22 @@ func TestTimeoutsOfGoRedisPipelineEndBeforeItsReadTimeout(t *testing.T) {
 	}
 }
 
-func TestInputAfterStallStartsNewPipelineEvenIfReadDoesNotWait(t *testing.T) {
+// connectSocket returns both ends of a Unix socket, whose writes are readable at once.
+func connectSocket(t *testing.T) (*testClient, *socket) {
 	listener, err := net.Listen("unix", createSocketPath(t))
 	require.NoError(t, err)
 	defer listener.Close()
 	client := dialAddress(t, "unix", listener.Addr().String())
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
-	defer accepted.Close()
+	t.Cleanup(func() { accepted.Close() })
 	socket, err := newSocket(accepted, DefaultMaxOutputBytes, newBudget(&Config{MaxMemoryBytes: DefaultMaxMemoryBytes}, new(atomic.Int64)))
 	require.NoError(t, err)
+	return client, socket
+}
+
+func TestInputAfterStallStartsNewPipelineEvenIfReadDoesNotWait(t *testing.T) {
+	client, socket := connectSocket(t)
 	readByte := func() (emptyReadCount uint64) {
 		_, err := socket.Read(make([]byte, 1))
 		require.NoError(t, err)

@@ -44,8 +44,13 @@ type socket struct {
 	// unread has the input that the same goroutine has read ahead.
 	unread      [][]byte
 	unreadBytes int
-	// uncheckedBytes is the input since the kernels of both sides were last known to have none.
-	uncheckedBytes int
+	// receivedBytes is all input, burstBytes the input since the kernel last had none,
+	// and maxBurstBytes the maximum of burstBytes since the last readSenderBacklog.
+	receivedBytes             int64
+	burstBytes, maxBurstBytes int
+	// receiveBufferBytes is SO_RCVBUF at the last readSenderBacklog. A current value
+	// could hide a closed window, because the read that opens it also enlarges the buffer.
+	receiveBufferBytes int
 	// emptyReadCount counts the calls of Read whose input arrived after the kernel had none.
 	emptyReadCount uint64
 	// isDrained is set from a readAhead that has taken all input until the next read from the kernel.
@@ -101,7 +106,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	s.reading = readAttempt{buffer: buffer}
 	err := s.raw.Read(s.receiveCallback)
 	if s.reading.hasWaited || s.isDrained {
-		s.emptyReadCount, s.isDrained = s.emptyReadCount+1, false
+		s.emptyReadCount, s.isDrained, s.burstBytes = s.emptyReadCount+1, false, 0
 	}
 	switch {
 	case err != nil:
@@ -113,7 +118,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	case s.reading.size == 0 && len(buffer) > 0:
 		return 0, io.EOF
 	}
-	s.uncheckedBytes += s.reading.size
+	if s.recordInput(s.reading.size); s.reading.size < len(buffer) {
+		s.burstBytes = 0
+	}
 	return s.reading.size, nil
 }
 
