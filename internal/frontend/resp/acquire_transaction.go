@@ -22,7 +22,7 @@ func (c *connection) submitAcquireTransaction(t *transaction) error {
 		return replyError("ERR a transaction cannot have both ROAM.ACQUIRE and ROAM.FENCED")
 	}
 	for index := range t.invocations {
-		if err := t.invocations[index].findLateError(c.server); err != nil {
+		if err := t.invocations[index].findLateError(c); err != nil {
 			return err
 		}
 	}
@@ -44,7 +44,7 @@ func (c *connection) submitAcquireTransaction(t *transaction) error {
 
 // findLateError returns the error that the reply of the command could have although its
 // operation succeeds. That would come too late to abort an acquire.
-func (i *invocation) findLateError(s *Server) error {
+func (i *invocation) findLateError(c *connection) error {
 	switch {
 	case i.err != nil:
 		return i.err
@@ -52,7 +52,7 @@ func (i *invocation) findLateError(s *Server) error {
 		return checkHashScan(i.arguments)
 	case i.command.answer != nil:
 		var w replyWriter
-		if i.command.answer(s, &w, i.arguments); w.buffer[0] == '-' {
+		if i.command.answer(c, &w, i.arguments); w.buffer[0] == '-' {
 			return replyError(w.buffer[1 : len(w.buffer)-len(lineEnd)])
 		}
 	}
@@ -68,6 +68,6 @@ func respondToAcquireTransaction(c *connection, done *call) {
 	}
 	c.output.writeArrayHeader(1 + len(done.invocations))
 	c.output.writeBulk(formatToken(done.request.Handle.Token()))
-	done.writeElements(c.server, &c.output, results)
+	done.writeElements(c, &c.output, results)
 	c.trackHandle(done)
 }

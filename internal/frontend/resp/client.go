@@ -11,7 +11,7 @@ const maxClientNameBytes = 256
 
 var connectionCommands = []*command{
 	{name: "ping", arity: -1, answer: answerPing},
-	{name: "echo", arity: 2, answer: func(_ *Server, w *replyWriter, arguments []string) { w.writeBulk(arguments[0]) }},
+	{name: "echo", arity: 2, answer: func(_ *connection, w *replyWriter, arguments []string) { w.writeBulk(arguments[0]) }},
 	{name: "select", arity: 2, answer: answerSelect},
 	{name: "auth", arity: -2, flags: allowedWithoutAuth, run: (*connection).runAuth},
 	{name: "hello", arity: -1, flags: allowedWithoutAuth, run: (*connection).runHello},
@@ -20,7 +20,7 @@ var connectionCommands = []*command{
 	{name: "reset", arity: 1, flags: allowedWithoutAuth | allowedInMulti, run: (*connection).runReset},
 }
 
-func answerPing(_ *Server, w *replyWriter, arguments []string) {
+func answerPing(_ *connection, w *replyWriter, arguments []string) {
 	switch len(arguments) {
 	case 0:
 		w.writeStatus("PONG")
@@ -31,7 +31,7 @@ func answerPing(_ *Server, w *replyWriter, arguments []string) {
 	}
 }
 
-func answerSelect(_ *Server, w *replyWriter, arguments []string) {
+func answerSelect(_ *connection, w *replyWriter, arguments []string) {
 	switch index, err := parseInteger(arguments[0]); {
 	case err != nil:
 		w.writeError(err)

@@ -26,7 +26,7 @@ type command struct {
 
 	parse  func(arguments []string) (record.Operation, error)
 	reply  func(*replyWriter, *invocation, *record.Result)
-	answer func(s *Server, w *replyWriter, arguments []string)
+	answer func(c *connection, w *replyWriter, arguments []string)
 	run    func(c *connection, arguments []string, options requestOptions) error
 }
 

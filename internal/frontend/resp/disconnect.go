@@ -93,8 +93,8 @@ type pauseState struct {
 
 // skipEarlierPauses follows a read before which the connection had no input. No pause has delayed that read, unless one has just ended.
 func (c *connection) skipEarlierPauses() {
-	if pauseCount := c.server.node.CountPauses(); pauseCount != c.pauses.checkedCount && !c.server.node.HasJustResumed(minCountedPause) {
-		c.pauses.checkedCount = pauseCount
+	if count := c.server.node.CountPauses(); count != c.pauses.checkedCount && !c.server.node.HasJustResumed(minCountedPause) {
+		c.pauses.checkedCount = count
 	}
 }
 

@@ -36,7 +36,7 @@ func (c *connection) dispatchCommand(line []string) {
 	case found.parse != nil:
 		err = c.runRecordCommand(found, arguments, options)
 	case found.answer != nil:
-		found.answer(c.server, c.getWriter(), arguments)
+		found.answer(c, c.getWriter(), arguments)
 	default:
 		err = found.run(c, arguments, options)
 	}
@@ -194,7 +194,7 @@ func (c *connection) answerLocally(found *command, arguments []string, options r
 	}
 	var context record.Context
 	if kind := local.operation.Kind; kind == record.KindGetExpiry || kind == record.KindGetLock {
-		now, err := c.server.node.WaitForClusterTime(c.server.ctx)
+		now, err := c.waitForClusterTime()
 		if err != nil {
 			return err
 		}

@@ -53,7 +53,7 @@ func (c *connection) runInfo(names []string, _ requestOptions) error {
 	return nil
 }
 
-func answerCommand(_ *Server, w *replyWriter, arguments []string) {
+func answerCommand(_ *connection, w *replyWriter, arguments []string) {
 	subcommand, names := "INFO", arguments
 	if len(arguments) > 0 {
 		subcommand, names = strings.ToUpper(arguments[0]), arguments[1:]
@@ -110,7 +110,7 @@ func writeCommandInfo(w *replyWriter, described *command) {
 }
 
 // answerConfig answers CONFIG GET, which tools send at start, with no parameters.
-func answerConfig(_ *Server, w *replyWriter, arguments []string) {
+func answerConfig(_ *connection, w *replyWriter, arguments []string) {
 	if strings.EqualFold(arguments[0], "GET") && len(arguments) > 1 {
 		w.writeMapHeader(0)
 	} else {
@@ -118,8 +118,8 @@ func answerConfig(_ *Server, w *replyWriter, arguments []string) {
 	}
 }
 
-func answerTime(s *Server, w *replyWriter, _ []string) {
-	now, err := s.node.WaitForClusterTime(s.ctx)
+func answerTime(c *connection, w *replyWriter, _ []string) {
+	now, err := c.waitForClusterTime()
 	if err != nil {
 		w.writeError(err)
 		return

@@ -17,11 +17,12 @@ func (c *connection) readCommands() {
 		emptyReadCount := c.socket.emptyReadCount
 		size, err := c.readInput(input[len(input):cap(input)], isUnfinished)
 		input = input[:len(input)+size]
-		if c.batchCount == 0 || c.socket.emptyReadCount != emptyReadCount {
-			c.skipEarlierPauses()
-		}
 
 		c.mutex.Lock()
+		if c.batchCount == 0 || c.socket.emptyReadCount != emptyReadCount {
+			c.skipEarlierPauses()
+			c.pipeline.stalls.restart()
+		}
 		if errors.Is(err, errSlowClient) {
 			c.handleSocketError(err)
 		}

@@ -79,16 +79,16 @@ func (c *connection) runCreateLease(arguments []string, _ requestOptions) error 
 		return newError("ERR lease duration '%s' is not from %d to %d milliseconds",
 			truncateArgument(arguments[0]), minLeaseDuration.Milliseconds(), maxLeaseDuration.Milliseconds())
 	}
-	c.runInBackground(func() (func(*replyWriter), error) {
-		id, err := c.server.createLease(time.Duration(milliseconds) * time.Millisecond)
+	c.runWithReplyContext(func(ctx context.Context) (func(*replyWriter), error) {
+		id, err := c.server.createLease(ctx, time.Duration(milliseconds)*time.Millisecond)
 		return func(w *replyWriter) { w.writeBulk(id) }, err
 	})
 	return nil
 }
 
 // createLease refuses a client that fails over to a node without contact to its cluster (N9).
-func (s *Server) createLease(duration time.Duration) (id string, err error) {
-	if err := s.node.WaitForContact(s.ctx); err != nil {
+func (s *Server) createLease(ctx context.Context, duration time.Duration) (id string, err error) {
+	if err := s.node.WaitForContact(ctx); err != nil {
 		return "", err
 	}
 	id = rand.Text()

@@ -1,9 +1,11 @@
 package resp
 
+import "context"
+
 // runListNodes runs: ROAM.NODES
 func (c *connection) runListNodes([]string, requestOptions) error {
-	c.runInBackground(func() (func(*replyWriter), error) {
-		endpoints, err := c.server.node.ListClientEndpoints(c.server.ctx)
+	c.runWithReplyContext(func(ctx context.Context) (func(*replyWriter), error) {
+		endpoints, err := c.server.node.ListClientEndpoints(ctx)
 		return func(w *replyWriter) {
 			w.writeArrayHeader(len(endpoints))
 			for _, endpoint := range endpoints {

@@ -37,6 +37,8 @@ type call struct {
 	acquisition *acquisition
 	// queryErr is the result of FindAppliedChanges, which replaces request.Err.
 	queryErr error
+	// startedAt is set only if the connection has a stallBudget.
+	startedAt time.Time
 
 	next *call
 	// following holds the replies between this call and the next.
@@ -110,6 +112,9 @@ func (p *pipeline) pushCall(pending *call) {
 		p.tail.next = pending
 		p.tail.size += len(p.tail.following.buffer)
 		p.size += len(p.tail.following.buffer)
+	}
+	if p.stalls.readTimeout != 0 {
+		pending.startedAt = time.Now()
 	}
 	p.tail = pending
 	p.count++
@@ -196,8 +201,10 @@ func (c *connection) submitCall(pending *call) {
 // The query can take a timeout, so it runs without the mutex.
 func (c *connection) startAppliedChangesQuery(first *call) {
 	first.isDone.Store(false)
+	ctx, cancel := c.newReplyContext()
 	go func() {
-		_, first.queryErr = c.server.node.FindAppliedChanges(c.server.ctx, &first.request, first.request.Err)
+		defer cancel()
+		_, first.queryErr = c.server.node.FindAppliedChanges(ctx, &first.request, first.request.Err)
 		first.isDone.Store(true)
 		c.inbox.wake.Raise()
 	}()

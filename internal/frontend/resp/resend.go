@@ -1,6 +1,9 @@
 package resp
 
-import "strings"
+import (
+	"strings"
+	"time"
+)
 
 // go-redis sends a whole pipeline again if its first reply starts with "TRYAGAIN ", although the
 // other commands were applied. It also repeats a refused transaction without its WATCH. The
@@ -9,13 +12,17 @@ import "strings"
 const retryPrefix = "TRYAGAIN"
 
 // adaptToLibrary follows a change of libraryVersion or of libraryName, which go-redis sets to "go-redis(SUFFIX,GO_VERSION)".
+// A later name does not change how the client resends, and neither change restarts the budget of the current pipeline.
 func (c *connection) adaptToLibrary() {
 	c.waitUntilIdle()
-	c.output.reportRetryReason, c.pipeline.stalls = nil, stallBudget{}
-	if strings.HasPrefix(c.libraryName, "go-redis") {
-		c.pipeline.stalls.readTimeout = getGoRedisReadTimeout(c.libraryVersion)
-		c.output.reportRetryReason = c.server.logRetryReason
+	stalls := &c.pipeline.stalls
+	if stalls.readTimeout == 0 {
+		if !strings.HasPrefix(c.libraryName, "go-redis") {
+			return
+		}
+		stalls.startedAt, c.output.reportRetryReason = time.Now(), c.server.logRetryReason
 	}
+	stalls.readTimeout = getGoRedisReadTimeout(c.libraryVersion)
 }
 
 func (s *Server) logRetryReason(reason string) {

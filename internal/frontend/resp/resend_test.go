@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
@@ -36,7 +38,7 @@ type timeoutRecorder struct {
 	totalTimeout atomic.Int64
 }
 
-const blockedKey = "blocked"
+const blockedKey, fencedKey = "blocked", "fenced"
 
 func (s *timeoutRecorder) waitForTimeout(timeout time.Duration) error {
 	s.totalTimeout.Add(int64(timeout))
@@ -45,6 +47,11 @@ func (s *timeoutRecorder) waitForTimeout(timeout time.Duration) error {
 }
 
 func (s *timeoutRecorder) Submit(request *node.Request) {
+	if request.Key == fencedKey {
+		request.Err = clientapi.ErrFenced
+		request.Done(request)
+		return
+	}
 	if request.Key != blockedKey {
 		s.Store.Submit(request)
 		return
@@ -55,14 +62,38 @@ func (s *timeoutRecorder) Submit(request *node.Request) {
 	}()
 }
 
-func (s *timeoutRecorder) Count(ctx context.Context) (int, error) {
+func (s *timeoutRecorder) waitForDeadline(ctx context.Context) error {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		return 0, s.waitForTimeout(time.Until(deadline))
+		return s.waitForTimeout(max(time.Until(deadline), 0))
 	}
-	return 0, s.waitForTimeout(defaultNodeTimeout)
+	return s.waitForTimeout(defaultNodeTimeout)
+}
+
+func (s *timeoutRecorder) Count(ctx context.Context) (int, error) { return 0, s.waitForDeadline(ctx) }
+
+func (s *timeoutRecorder) WaitForContact(ctx context.Context) error { return s.waitForDeadline(ctx) }
+
+func (s *timeoutRecorder) WaitForClusterTime(ctx context.Context) (time.Time, error) {
+	return time.Time{}, s.waitForDeadline(ctx)
+}
+
+func (s *timeoutRecorder) ListClientEndpoints(ctx context.Context) ([]node.ClientEndpoint, error) {
+	return nil, s.waitForDeadline(ctx)
+}
+
+func (s *timeoutRecorder) FindAppliedChanges(ctx context.Context, _ *node.Request, _ error) ([]record.Result, error) {
+	return nil, s.waitForDeadline(ctx)
 }
 
 const defaultNodeTimeout = 5 * time.Second
+
+func connectGoRedis(t *testing.T, version string) (*testClient, *timeoutRecorder) {
+	store := &timeoutRecorder{Store: testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)}
+	client := connectClient(t, serveStore(t, store))
+	client.requireReply("CLIENT SETINFO LIB-NAME go-redis(,go1.26)", okReply)
+	client.requireReply("CLIENT SETINFO LIB-VER "+version, okReply)
+	return client, store
+}
 
 func TestTimeoutsOfGoRedisPipelineEndBeforeItsReadTimeout(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -74,13 +105,13 @@ func TestTimeoutsOfGoRedisPipelineEndBeforeItsReadTimeout(t *testing.T) {
 		"earlier version":    {"9.7.3", "GET blocked", 1, 3 * time.Second},
 		"consecutive rounds": {"9.24.0", "ROAM.LOCATE blocked", 5, 5 * time.Second},
 		"scan":               {"9.24.0", "DBSIZE", 1, 5 * time.Second},
+		"time":               {"9.24.0", "TIME", 3, 5 * time.Second},
+		"lease":              {"9.24.0", "ROAM.LEASE 10000", 1, 5 * time.Second},
+		"nodes":              {"9.24.0", "ROAM.NODES", 1, 5 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			store := &timeoutRecorder{Store: testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)}
-			client := connectClient(t, serveStore(t, store))
-			client.requireReply("CLIENT SETINFO LIB-NAME go-redis(,go1.26)", okReply)
-			client.requireReply("CLIENT SETINFO LIB-VER "+test.version, okReply)
+			client, store := connectGoRedis(t, test.version)
 
 			client.sendCommands(append([]string{"INCR counter"}, slices.Repeat([]string{test.blockedCommand}, test.blockedCount)...)...)
 
@@ -90,6 +121,37 @@ func TestTimeoutsOfGoRedisPipelineEndBeforeItsReadTimeout(t *testing.T) {
 			require.Eventually(t, func() bool { return client.callCommand("SET other value") == okReply }, testcluster.Timeout, testcluster.PollInterval)
 		})
 	}
+}
+
+func TestWaitsOfGoRedisPipelineShareOneBudget(t *testing.T) {
+	for name, commands := range map[string]string{
+		"queries for applied changes": strings.Repeat("MULTI,ROAM.ONCE id ROAM.ACQUIRE fenced,INCR fenced,EXEC,", 3),
+		"new version":                 "GET blocked,CLIENT SETINFO LIB-VER 9.24.0,GET blocked,",
+		"new name":                    "CLIENT SETINFO LIB-NAME application,GET blocked,",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client, store := connectGoRedis(t, "9.24.0")
+			pipeline := strings.Split(strings.TrimSuffix(commands, ","), ",")
+
+			client.sendCommands(pipeline...)
+
+			require.Equal(t, errorReply(retryPrefix), client.receiveElements(int64(len(pipeline)))[len(pipeline)-1])
+			require.Less(t, time.Duration(store.totalTimeout.Load()), goRedisReadTimeout)
+		})
+	}
+}
+
+func TestBudgetCountsTimeBetweenStalls(t *testing.T) {
+	newBudget := func(duration time.Duration) *stallBudget {
+		return &stallBudget{readTimeout: goRedisReadTimeout, startedAt: time.Now().Add(-duration)}
+	}
+	require.GreaterOrEqual(t, newBudget(time.Minute).getMaxTimeout(), 3*time.Second, "a long pipeline without a timeout continues")
+
+	timedOut := newBudget(goRedisReadTimeout)
+	timedOut.recordError(clientapi.ErrUnavailable, time.Now().Add(-minStallTime))
+
+	require.Less(t, timedOut.getMaxTimeout(), minStallTime)
 }
 
 // connectSocket returns both ends of a Unix socket, whose writes are readable at once.

@@ -1,11 +1,13 @@
 package resp
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -21,6 +23,10 @@ const (
 	stallPercent, timeoutPercent = 90, 80
 	// minStallTime separates a stall from the ordinary wait for a commit. It is also the shortest timeout.
 	minStallTime = 100 * time.Millisecond
+	// minProgressTimeout is the least to which the duration of a pipeline without a timeout reduces the timeout of a call.
+	minProgressTimeout = time.Second
+	// After a timeout, refusalTimePerByte of unread input is reserved for refusing its commands and for the client to read those replies.
+	refusalTimePerByte = time.Microsecond
 )
 
 var errPipelineStalled = node.WrapUnavailable(errors.New("earlier commands of the pipeline have stalled for most of the client's default ReadTimeout"))
@@ -38,37 +44,63 @@ func getGoRedisReadTimeout(version string) time.Duration {
 type stallBudget struct {
 	// readTimeout is 0 if the client does not resend.
 	readTimeout time.Duration
-	// emptyReadCount is the socket's at the latest command.
-	emptyReadCount uint64
-	stallTime      time.Duration
-	hasWrite       bool
+	startedAt   time.Time
+	stallTime   time.Duration
+	hasWrite    bool
+	hasTimedOut bool
+}
+
+// restart follows a read before which the socket had no input.
+func (b *stallBudget) restart() {
+	if b.readTimeout != 0 {
+		*b = stallBudget{readTimeout: b.readTimeout, startedAt: time.Now()}
+	}
 }
 
 // recordStall precedes the reset of stalledAt.
 func (c *connection) recordStall(done *call) {
-	if c.pipeline.stalls.readTimeout == 0 || c.stalledAt.IsZero() || done.isWaiting {
+	stalls := &c.pipeline.stalls
+	if stalls.readTimeout == 0 || done.isWaiting {
 		return
 	}
-	if stallTime := time.Since(c.stalledAt); stallTime >= minStallTime {
-		c.pipeline.stalls.stallTime += stallTime
+	if stallTime := time.Since(c.stalledAt); !c.stalledAt.IsZero() && stallTime >= minStallTime {
+		stalls.stallTime += stallTime
+	}
+	stalls.recordError(cmp.Or(done.queryErr, done.request.Err), done.startedAt)
+}
+
+// recordError takes the result of a wait that began at startedAt.
+func (b *stallBudget) recordError(err error, startedAt time.Time) {
+	if (errors.Is(err, clientapi.ErrUnavailable) || errors.Is(err, clientapi.ErrOutcomeUnknown)) && time.Since(startedAt) >= minStallTime {
+		b.hasTimedOut = true
 	}
 }
 
-// getMaxTimeout returns the limit for a call that starts now. Only the goroutine that reads may call it.
-func (c *connection) getMaxTimeout() time.Duration {
-	stalls := &c.pipeline.stalls
-	if stalls.emptyReadCount != c.socket.emptyReadCount {
-		*stalls = stallBudget{readTimeout: stalls.readTimeout, emptyReadCount: c.socket.emptyReadCount}
+// getMaxTimeout returns the limit for a call that starts now. After a timeout, all of the pipeline's duration counts.
+// Before, that duration refuses no call, because the client may have a ReadTimeout above the default.
+func (b *stallBudget) getMaxTimeout() time.Duration {
+	getShare := func(usedTime time.Duration) time.Duration {
+		return (b.readTimeout*stallPercent/100 - usedTime) * timeoutPercent / 100
 	}
-	return (stalls.readTimeout*stallPercent/100 - stalls.stallTime) * timeoutPercent / 100
+	switch duration := time.Since(b.startedAt); {
+	case b.hasTimedOut:
+		return getShare(duration)
+	case duration < b.readTimeout:
+		return min(getShare(b.stallTime), max(getShare(duration), minProgressTimeout))
+	}
+	return getShare(b.stallTime)
 }
 
 // limitRequestTimeout sets the Timeout of a call's request, or returns the error with which it must not start.
+// Only the goroutine that reads may call it.
 func (c *connection) limitRequestTimeout(pending *call) error {
 	if c.pipeline.stalls.readTimeout == 0 {
 		return nil
 	}
-	maxTimeout := c.getMaxTimeout()
+	maxTimeout := c.pipeline.stalls.getMaxTimeout()
+	if c.pipeline.stalls.hasTimedOut {
+		maxTimeout -= time.Duration(c.socket.unreadBytes) * refusalTimePerByte
+	}
 	if maxTimeout < minStallTime {
 		return errPipelineStalled
 	}
@@ -77,10 +109,37 @@ func (c *connection) limitRequestTimeout(pending *call) error {
 	return nil
 }
 
+// newReplyContext returns the context of a wait that delays a reply, other than that for a submitted request.
+func (c *connection) newReplyContext() (context.Context, context.CancelFunc) {
+	if c.pipeline.stalls.readTimeout == 0 {
+		return c.server.ctx, func() {}
+	}
+	return context.WithTimeout(c.server.ctx, min(c.pipeline.stalls.getMaxTimeout(), c.server.node.GetTimeout()))
+}
+
+// runWithReplyContext is runInBackground for a function that waits for the cluster.
+func (c *connection) runWithReplyContext(run func(context.Context) (func(*replyWriter), error)) {
+	ctx, cancel := c.newReplyContext()
+	c.runInBackground(func() (func(*replyWriter), error) {
+		defer cancel()
+		return run(ctx)
+	})
+}
+
+// waitForClusterTime is that of the node, within the budget of the pipeline.
+func (c *connection) waitForClusterTime() (time.Time, error) {
+	ctx, cancel := c.newReplyContext()
+	defer cancel()
+	startedAt := time.Now()
+	now, err := c.server.node.WaitForClusterTime(ctx)
+	c.pipeline.stalls.recordError(err, startedAt)
+	return now, err
+}
+
 // newScanContext has a deadline only if a resend would repeat a write, since a scan can be long without a fault.
 func (c *connection) newScanContext() (context.Context, context.CancelFunc) {
-	if maxTimeout := c.getMaxTimeout(); c.pipeline.stalls.hasWrite {
-		return context.WithTimeout(c.server.ctx, maxTimeout)
+	if stalls := &c.pipeline.stalls; stalls.hasWrite {
+		return context.WithTimeout(c.server.ctx, stalls.getMaxTimeout())
 	}
 	return context.WithCancel(c.server.ctx)
 }

@@ -17,7 +17,7 @@ const (
 	smallScanBytes    = 256 << 10
 )
 
-var errScanAbandoned = node.WrapUnavailable(errors.New("the client closed its connection before the scan started"))
+var errScanAbandoned = node.WrapUnavailable(errors.New("the client closed its connection, or its pipeline timed out, before the scan started"))
 
 // scanMemory is what one scan has charged. chargeKeys is safe for concurrent use.
 type scanMemory struct {
@@ -33,7 +33,10 @@ type scanMemory struct {
 func (c *connection) runKeyScan(maxBytes int, scan func(context.Context, *scanMemory) (func(*replyWriter), error)) {
 	memory := &scanMemory{usage: c.usage, maxBytes: maxBytes}
 	c.runClusterWide(func(ctx context.Context) (func(*replyWriter), error) {
-		if !acquireSlot(c.ctx, c.usage.scans) {
+		slotCtx, cancel := context.WithCancel(c.ctx)
+		defer cancel()
+		defer context.AfterFunc(ctx, cancel)()
+		if !acquireSlot(slotCtx, c.usage.scans) {
 			return nil, errScanAbandoned
 		}
 		defer memory.releaseSlots()

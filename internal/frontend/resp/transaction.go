@@ -24,7 +24,7 @@ var (
 	}
 
 	// queuedUnwatch is UNWATCH inside a transaction, where it has no effect.
-	queuedUnwatch = &command{name: "unwatch", answer: func(_ *Server, w *replyWriter, _ []string) { w.writeOK() }}
+	queuedUnwatch = &command{name: "unwatch", answer: func(_ *connection, w *replyWriter, _ []string) { w.writeOK() }}
 )
 
 // transaction is the state of WATCH and MULTI, which share one key. EXEC runs
@@ -231,7 +231,7 @@ func (c *connection) runExec(_ []string, options requestOptions) error {
 		return c.submitTransaction(&t)
 	default:
 		// Only the output applies back-pressure within a reply, so this one is built in its turn.
-		pending := c.newCall(func(c *connection, done *call) { done.writeResults(c.server, &c.output, nil) })
+		pending := c.newCall(func(c *connection, done *call) { done.writeResults(c, &c.output, nil) })
 		pending.invocations, pending.size = t.invocations, t.size
 		c.pipeline.pushCall(pending)
 		pending.markDone()
@@ -277,24 +277,24 @@ func respondToTransaction(c *connection, done *call) {
 	if results := done.request.Results; results[0].Failure == record.FailureRevisionMismatch {
 		c.output.writeNull('*')
 	} else {
-		done.writeResults(c.server, &c.output, results[1:])
+		done.writeResults(c, &c.output, results[1:])
 	}
 }
 
 // writeResults writes the reply of EXEC. results has one element for each
 // invocation that became an operation.
-func (pending *call) writeResults(s *Server, w *replyWriter, results []record.Result) {
+func (pending *call) writeResults(c *connection, w *replyWriter, results []record.Result) {
 	w.writeArrayHeader(len(pending.invocations))
-	pending.writeElements(s, w, results)
+	pending.writeElements(c, w, results)
 }
 
-func (pending *call) writeElements(s *Server, w *replyWriter, results []record.Result) {
+func (pending *call) writeElements(c *connection, w *replyWriter, results []record.Result) {
 	for index := range pending.invocations {
 		switch queued := &pending.invocations[index]; {
 		case queued.err != nil:
 			w.writeError(queued.err)
 		case queued.command.answer != nil:
-			queued.command.answer(s, w, queued.arguments)
+			queued.command.answer(c, w, queued.arguments)
 		default:
 			queued.writeResult(w, &results[0])
 			results = results[1:]
