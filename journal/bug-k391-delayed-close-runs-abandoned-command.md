@@ -9,6 +9,7 @@ That also refuses a live client's long pipeline of acquires, but only after a pa
 
 **Why no fix is complete.** A client that still waits, and one whose close the network or a proxy holds, have sent the node the same bytes. The first must be served.
 Other commands behind over 12 MiB of input still run too: TCP delivers a close only after that input, and refusing them would fail every large pipeline that waits.
+A close behind a backlog that a slow link delivers at the rate of a steady client also stays hidden ([K470](bug-k470-read-ahead-stalls-steady-connection.md)).
 An acquire with `GENERATION` or `IFTOKEN`, and a write with `ROAM.FENCED`, are safe.
 
 **Tests.** `TestAcquiresAfterPauseAreRefusedWhileMemoryLimitHidesClose`. `TestAcquireWithDelayedCloseDoesNotFenceRetry` is expected to fail.

@@ -76,7 +76,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H23 a limit hides a close after a pause", "resp.TestAcquiresAfterPauseAreRefusedWhileMemoryLimitHidesClose",
-		forceFalse("frontend/resp/disconnect.go", "pauseCount != c.pauseCount"),
+		forceFalse("frontend/resp/disconnect.go", "pauseCount != c.pauses.checkedCount"),
 	},
 	{
 		"H23 a close stays behind a full receive buffer", "resp.TestCloseBehindFullReceiveBufferStopsAcquiresAfterUndetectedPause",
