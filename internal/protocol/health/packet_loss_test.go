@@ -1,12 +1,15 @@
 package health
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -51,4 +54,56 @@ func TestNodeWhoseLinksLosePacketsDoesNotResign(t *testing.T) {
 	n.run(5 * time.Second)
 	require.Len(t, n.nodes[5].GetStatus().RelayedPeers, 4)
 	require.False(t, n.nodes[5].GetReport().IsInMinority)
+}
+
+// Node 2 relays between 0 and 1, whose direct link delivers but counts as lossy.
+func TestLossyLinkLeavesRelayThatFails(t *testing.T) {
+	faults := map[string]struct {
+		inject  func(*testNetwork)
+		timeout time.Duration
+	}{
+		"killed":            {func(n *testNetwork) { n.breakLinks(2, 0, 1) }, testLease * 3 / 4},
+		"frozen":            {func(n *testNetwork) { n.nodes[2].isPaused = true }, testLease * 3 / 4},
+		"cut from one end":  {func(n *testNetwork) { n.breakLinks(2, 1) }, testLease * 3 / 4},
+		"one direction cut": {func(n *testNetwork) { n.isBroken[[2]int{2, 1}] = true }, testLease * 3 / 4},
+		"slow": {func(n *testNetwork) {
+			n.getDelay = func(sent packet) time.Duration {
+				if sent.from == 2 {
+					return testLease
+				}
+				return 0
+			}
+		}, testLease * 3 / 4},
+		"expelled": {func(n *testNetwork) {
+			n.changeMap(func(next *clustermap.Map) { next.Members = slices.Delete(next.Members, 2, 3) })
+		}, 3 * testLease},
+		"draining": {func(n *testNetwork) {
+			n.changeMap(func(next *clustermap.Map) { next.Members[2].Draining = true })
+		}, 3 * testLease},
+	}
+	for name, fault := range faults {
+		for _, lane := range []wire.Lane{wire.ControlLane, wire.DataLane} {
+			t.Run(fmt.Sprint(name, " on lane ", lane), func(t *testing.T) {
+				n, forward, backward := startTestNetwork(t, 3), flow{0, 1, lane}, flow{1, 0, lane}
+				for _, node := range n.nodes[:2] {
+					node.config.IsLosingPackets = func(address string, _ wire.Lane) bool { return address != "2" }
+				}
+				n.breakLinks(0, 1)
+				n.run(time.Second, forward, backward)
+				clear(n.isBroken)
+				n.run(5*time.Second, forward, backward)
+				require.Equal(t, []int{2, 2}, []int{n.getRelay(forward), n.getRelay(backward)})
+
+				fault.inject(n)
+				n.run(fault.timeout, forward, backward)
+				require.Equal(t, []int{-1, -1}, []int{n.getRelay(forward), n.getRelay(backward)})
+
+				n.nodes[0].FindPeer("1").hasLateReply.Store(true)
+				for range 100 {
+					n.run(tickInterval, forward, backward)
+					require.Equal(t, -1, n.getRelay(forward), "the search for a better path selected the same relay")
+				}
+			})
+		}
+	}
 }

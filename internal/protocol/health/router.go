@@ -46,6 +46,19 @@ type path struct {
 	// These time the tests of the direct link. answeredTestAt is that of the newest with a reply.
 	lastTestAt, nextTestAt, answeredTestAt time.Duration
 	replyCount                             int
+	relayCheck                             relayCheck
+}
+
+// relayCheck times the tests of a relay that is preferred to a lossy direct link. A silence would
+// not show its failure, because the peer's frames may arrive on another path.
+type relayCheck struct {
+	isEnabled bool
+	// pendingTestAt is the time of the oldest test without a reply, or 0.
+	pendingTestAt, nextTestAt time.Duration
+}
+
+func (c *relayCheck) isOverdue(now, timeout time.Duration) bool {
+	return c.pendingTestAt != 0 && now-c.pendingTestAt >= timeout
 }
 
 const searchedSilence = math.MaxInt32 / 2
@@ -169,6 +182,21 @@ func (r *router) tickPath(peer *Peer, current *path, now time.Duration) {
 	case now >= current.nextTestAt:
 		r.testAlternatives(peer, relay, now)
 	}
+	if relay := current.relay.Load(); relay != nil && current.relayCheck.isEnabled && now >= current.relayCheck.nextTestAt {
+		r.testRelay(peer, relay, now)
+	}
+}
+
+// testRelay also tests the direct link if a reply through relay is overdue, so that the direct reply ends the relayed path.
+func (r *router) testRelay(peer, relay *Peer, now time.Duration) {
+	check, test := &peer.getPath(r.lane).relayCheck, &Ping{Lane: r.lane, TestedAt: now}
+	check.nextTestAt = now + r.monitor.testTimeout.load()
+	peer.sendPing(relay, test)
+	if check.pendingTestAt == 0 {
+		check.pendingTestAt = now
+	} else {
+		peer.sendPing(nil, test)
+	}
 }
 
 // beginRound starts the timeout of the next round. Another connection has a shorter queue,
@@ -280,11 +308,14 @@ func (r *router) selectRelay(target *Peer, seed uint64, isEligible func(*Peer) b
 // handleRelayedReply takes the reply to a test of testedAt.
 func (r *router) handleRelayedReply(peer, relay *Peer, testedAt, now time.Duration) {
 	current := peer.getPath(r.lane)
+	if relay == current.relay.Load() && testedAt >= current.relayCheck.pendingTestAt {
+		current.relayCheck.pendingTestAt = 0
+	}
 	switch s, currentRelay := &current.search, current.relay.Load(); {
 	case relay == currentRelay && testedAt >= s.startedAt, currentRelay != nil && !currentRelay.isReliable() && relay.isReliable():
 		r.setRelay(peer, relay, now)
 	case !current.isSearching() || testedAt < s.startedAt:
-	case s.causes == causePacketLoss && (now-testedAt > r.monitor.testTimeout.load() || r.isLosingPackets(relay)): // It is no better.
+	case s.causes == causePacketLoss && (now-testedAt > r.monitor.testTimeout.load() || !r.isPreferableRelay(relay)): // It is no better.
 	case s.candidate == nil:
 		// The delay lets a peer that has just resumed answer on all of its connections.
 		s.candidate, s.candidateAt, s.candidateRound = relay, now, s.roundCount+1
@@ -303,10 +334,15 @@ func (r *router) handleDirectReply(peer *Peer, testedAt, now time.Duration) {
 	}
 	current.answeredTestAt, current.nextTestAt = testedAt, testedAt+2*timeout
 	current.replyCount++
+	if current.relay.Load() != nil && current.relayCheck.isOverdue(now, timeout) {
+		r.setRelay(peer, nil, now)
+		return
+	}
 	isLate := now-testedAt > timeout
 	if r.avoidsPacketLoss(peer, isLate) {
 		// The link still delivers, so it is no reason to resign (M8).
 		current.replyCount, current.queueingUntil, current.relayedDuration = 0, 0, 0
+		current.relayCheck.isEnabled = current.relay.Load() != nil
 		s := &current.search
 		if s.waited = 0; current.relay.Load() == nil && (s.causes&causePacketLoss == 0 || s.roundCount > maxLossRounds) {
 			r.setRelay(peer, nil, now)
@@ -325,9 +361,14 @@ func (r *router) handleDirectReply(peer *Peer, testedAt, now time.Duration) {
 func (r *router) avoidsPacketLoss(peer *Peer, isLate bool) bool {
 	current := peer.getPath(r.lane)
 	if relay := current.relay.Load(); relay != nil {
-		return r.isLosingPackets(peer) && !r.isLosingPackets(relay)
+		return r.isLosingPackets(peer) && r.isPreferableRelay(relay)
 	}
 	return (isLate || current.search.causes&causePacketLoss != 0) && r.isLosingPackets(peer)
+}
+
+// isPreferableRelay reports whether relay may replace a lossy direct link, as long as it also passes the relayCheck.
+func (r *router) isPreferableRelay(relay *Peer) bool {
+	return relay.isReliable() && !r.isLosingPackets(relay)
 }
 
 func (r *router) isLosingPackets(peer *Peer) bool {
@@ -346,6 +387,7 @@ func (r *router) setRelay(peer, relay *Peer, now time.Duration) {
 		m.logger.Info("the direct link works again", "peer", peer.getMember().Name, "lane", r.lane)
 	default:
 		m.logger.Warn("routing around a broken link", "peer", peer.getMember().Name, "lane", r.lane, "relay", relay.getMember().Name)
+		current.relayCheck = relayCheck{isEnabled: previous != nil && current.relayCheck.isEnabled}
 		if current.replyCount = 0; r.lane != wire.ControlLane {
 			peer.lastMarkerAt.store(0) // The outstanding marker is lost, so its repetition need not wait.
 			peer.markerRepeatCount.Store(0)
