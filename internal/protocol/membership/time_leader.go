@@ -256,7 +256,11 @@ func (d *leader) proposeTime() {
 	current := d.time.current
 	isDue := current.Cluster-d.coordinator.state.CommittedTime >= timeCommitInterval || !d.isStepCommitted()
 	if isDue && current.IsSynchronized() && d.getMap().GetFormatVersion() >= timeFormatVersion {
-		d.propose(&command{Kind: timeCommand, Time: current.Cluster, ClockLead: max(0, d.time.survey.MedianOffset)})
+		lead := max(0, d.time.survey.MedianOffset)
+		if !d.time.survey.HasAgreement { // Too few clocks cannot show that the lead has ended.
+			lead = max(lead, d.coordinator.state.ClockLead)
+		}
+		d.propose(&command{Kind: timeCommand, Time: current.Cluster, ClockLead: lead})
 	}
 }
 

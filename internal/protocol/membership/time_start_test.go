@@ -188,6 +188,37 @@ func TestFullRestartAfterJumpOfAllClocksKeepsTime(t *testing.T) {
 	}
 }
 
+// T6: a leader can commit the time before it has any member's clock.
+func TestCommitWithoutSurveyKeepsLeadOfClocks(t *testing.T) {
+	c := startSynchronizedCluster(t, 1)
+	setWallErrors(c.nodes, 2*time.Hour)
+	c.run(3 * time.Second)
+	coordinator := c.findLeader().layer.coordinator
+	committedTime := coordinator.state.CommittedTime
+
+	coordinator.leader.time.survey, coordinator.leader.time.requiredCommit = clockSurvey{}, committedTime+1
+	coordinator.leader.proposeTime()
+	c.run(timeCommitInterval / 2)
+
+	require.Greater(t, coordinator.state.CommittedTime, committedTime)
+	c.crashAll()
+	c.startAll()
+	require.Less(t, c.waitForFirstTime().getTimeError().Abs(), 3*time.Second)
+}
+
+// T6: this restart has the same disks and clocks as one after a shorter outage, with clocks that are still ahead.
+func TestFullRestartWithCorrectedClocksAdoptsThem(t *testing.T) {
+	c := startSynchronizedCluster(t, 3)
+	setWallErrors(c.nodes, time.Minute)
+	c.run(3 * time.Second)
+	c.crashAllForOutage(10 * time.Minute)
+	setWallErrors(c.nodes, 0)
+	c.startAll()
+	timeError := c.waitForFirstTime().getTimeError()
+	require.Less(t, timeError, time.Second, "no deadline may pass early")
+	knownissue.ExpectFailure(t, "K494", func(t knownissue.T) { require.Greater(t, timeError, -3*time.Second) })
+}
+
 // T6: this restart has the same disks and clocks as one after an outage of two hours.
 func TestFullRestartWithAllClocksAheadKeepsTime(t *testing.T) {
 	c := startSynchronizedCluster(t, 3)

@@ -1,0 +1,13 @@
+# K494. A full restart starts behind clocks that were corrected during the outage
+
+State: open
+
+**Found by** a model, as a tester: all clocks were 20 s ahead, and right again after an outage of 25 s. Cluster time started 20 s behind, so a record outlasted its expiry and timed ids were refused. The fix of K256 caused it.
+
+**Cause.** A restart subtracts the lead that the clocks had before it.
+
+**Fix.** None is possible beside that of K256. An outage of 25 s with corrected clocks, and one of 5 s with clocks that are still 20 s ahead, give the same disks and readings. Trusting the clocks deletes records early in the second case, which nothing can undo, so the late deadline was chosen. The slew or `step-time` ends it.
+
+**Cost.** None.
+
+**Test.** `TestFullRestartWithCorrectedClocksAdoptsThem`, an expected failure.
