@@ -142,6 +142,18 @@ func TestWaitsOfGoRedisPipelineShareOneBudget(t *testing.T) {
 	}
 }
 
+func TestScanInLaterPieceOfGoRedisPipelineHasDeadline(t *testing.T) {
+	t.Parallel()
+	client, store := connectGoRedis(t, "9.24.0")
+	client.sendRaw(encodeCommand("INCR", "counter"))
+	client.receiveReply()
+	time.Sleep(minStallTime) // lets the server find the socket empty
+
+	client.requireReply("DBSIZE", errorReply(retryPrefix))
+
+	require.Less(t, time.Duration(store.totalTimeout.Load()), goRedisReadTimeout)
+}
+
 func TestBudgetCountsTimeBetweenStalls(t *testing.T) {
 	newBudget := func(duration time.Duration) *stallBudget {
 		return &stallBudget{readTimeout: goRedisReadTimeout, startedAt: time.Now().Add(-duration)}

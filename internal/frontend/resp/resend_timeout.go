@@ -46,14 +46,15 @@ type stallBudget struct {
 	readTimeout time.Duration
 	startedAt   time.Time
 	stallTime   time.Duration
-	hasWrite    bool
 	hasTimedOut bool
+	// wroteAt is the start of the latest write. It outlasts restart, because a long pipeline arrives in pieces.
+	wroteAt time.Time
 }
 
 // restart follows a read before which the socket had no input.
 func (b *stallBudget) restart() {
 	if b.readTimeout != 0 {
-		*b = stallBudget{readTimeout: b.readTimeout, startedAt: time.Now()}
+		*b = stallBudget{readTimeout: b.readTimeout, startedAt: time.Now(), wroteAt: b.wroteAt}
 	}
 }
 
@@ -105,7 +106,9 @@ func (c *connection) limitRequestTimeout(pending *call) error {
 		return errPipelineStalled
 	}
 	pending.request.Timeout = min(maxTimeout, c.server.node.GetTimeout())
-	c.pipeline.stalls.hasWrite = c.pipeline.stalls.hasWrite || !pending.isPureRead()
+	if !pending.isPureRead() {
+		c.pipeline.stalls.wroteAt = pending.startedAt
+	}
 	return nil
 }
 
@@ -136,9 +139,10 @@ func (c *connection) waitForClusterTime() (time.Time, error) {
 	return now, err
 }
 
-// newScanContext has a deadline only if a resend would repeat a write, since a scan can be long without a fault.
+// newScanContext has a deadline only if a resend could repeat a write, since a scan can be long without a fault.
+// go-redis sends all pieces of a pipeline within its WriteTimeout, whose default is its ReadTimeout.
 func (c *connection) newScanContext() (context.Context, context.CancelFunc) {
-	if stalls := &c.pipeline.stalls; stalls.hasWrite {
+	if stalls := &c.pipeline.stalls; stalls.startedAt.Sub(stalls.wroteAt) < stalls.readTimeout && !stalls.wroteAt.IsZero() {
 		return context.WithTimeout(c.server.ctx, stalls.getMaxTimeout())
 	}
 	return context.WithCancel(c.server.ctx)
