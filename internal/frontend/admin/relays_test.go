@@ -55,3 +55,28 @@ func TestDrainKeepsRelayForEachBrokenLink(t *testing.T) {
 	require.ErrorContains(t, checkStateAfterDrain(survey, "c"), "no node could relay")
 	require.NoError(t, checkStateAfterDrain(survey, "a"))
 }
+
+func TestStopLeavesNoMemberInMinority(t *testing.T) {
+	for _, test := range []struct {
+		names, brokenLinks, stopping, leaving string
+		isSafe                                bool
+	}{
+		{"abcdef", "ab ad af", "c", "", false},
+		{"abcdef", "ba da fa", "c", "", false},
+		{"abcdef", "ab ad af", "b", "", true},
+		{"abcdef", "ab ad af", "a", "", true},
+		{"abcdef", "ab ba ad da", "c", "", true},
+		{"abcdefg", "ab ad af", "c", "", true},
+		{"abcdefg", "ab ad af", "cg", "", false},
+		{"abcdefg", "ab ad af", "c", "g", false},
+	} {
+		survey := newLinkSurvey(test.names, test.brokenLinks)
+		survey.leavingNames = strings.Split(test.leaving, "")
+		if err := survey.checkRelays(strings.Split(test.stopping, "")); test.isSafe {
+			require.NoError(t, err, "%+v", test)
+		} else {
+			require.ErrorContains(t, err, `"a" would resign`, "%+v", test)
+		}
+	}
+	require.ErrorContains(t, checkStateAfterDrain(newLinkSurvey("abcdef", "ab ad af"), "c"), `"a" would resign`)
+}

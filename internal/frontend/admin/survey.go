@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
@@ -70,9 +71,10 @@ func (s *Server) hasLeaseAfterRenewal() bool {
 
 // checkRelays returns an error if two members that stay have a broken link, and none of
 // the others that stay has a direct link to both. A relay forwards only directly (M15).
+// It also returns one if a member that stays would reach too few of the others to remain a member (M8).
 func (m memberSurvey) checkRelays(stoppingNames []string) error {
 	var remainingNames []string
-	isRemaining, isBroken := map[string]bool{}, map[[2]string]bool{}
+	isRemaining, isBroken, brokenCounts := map[string]bool{}, map[[2]string]bool{}, map[string]int{}
 	for _, member := range m.corrected.Members {
 		if !slices.Contains(stoppingNames, member.Name) && !slices.Contains(m.leavingNames, member.Name) {
 			remainingNames, isRemaining[member.Name] = append(remainingNames, member.Name), true
@@ -80,7 +82,11 @@ func (m memberSurvey) checkRelays(stoppingNames []string) error {
 	}
 	for _, name := range remainingNames {
 		for _, peer := range m.reports[name].BrokenLinks {
-			isBroken[[2]string{name, peer}], isBroken[[2]string{peer, name}] = true, true
+			if isRemaining[peer] && !isBroken[[2]string{name, peer}] {
+				isBroken[[2]string{name, peer}], isBroken[[2]string{peer, name}] = true, true
+				brokenCounts[name]++
+				brokenCounts[peer]++
+			}
 		}
 	}
 	for _, name := range remainingNames {
@@ -91,6 +97,13 @@ func (m memberSurvey) checkRelays(stoppingNames []string) error {
 			if isRemaining[peer] && !slices.ContainsFunc(remainingNames, canRelay) {
 				return fmt.Errorf("the link between %q and %q is broken, and without %q no node could relay between them; repair the network first", name, peer, stoppingNames)
 			}
+		}
+	}
+	for _, name := range remainingNames {
+		// Each broken link has a relay, so no peer is unreachable.
+		if health.RequiresResignation(brokenCounts[name], len(remainingNames), false) {
+			return fmt.Errorf("without %q, %q would resign, because its links to %d of the %d other members are broken; repair the network first",
+				stoppingNames, name, brokenCounts[name], len(remainingNames)-1)
 		}
 	}
 	return nil
