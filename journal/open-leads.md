@@ -9,6 +9,9 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## From the code
 
+- A link that is relayed only because it loses packets counts in `FailingLinkCount`. A member with many of those does not resign, and may block the resignation of another (M8).
+- `IsLosingPackets` sees only the first hop of a relayed path. Loss on the second makes the relay's tests late, so the path may alternate between it and the direct link (K500).
+- A running node that is removed and then rejoins may stay in `Status.Removed`.
 - After a backward `step-time`, the MQTT example still refuses a known client's connection that is over 100 ms old, as many are in a reconnect storm (K382).
 - The gateway does not remember a message id that it acknowledges because an earlier version counted it, so a further resend after 70 s counts twice (K381).
 - About 8 MiB of unflushed records in a blocked partition may fill the owner's log and stop its handles. While one log is blocked, no request id expires in any partition.
