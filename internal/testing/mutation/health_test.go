@@ -251,6 +251,10 @@ var healthMutations = []mutation{
 		forceFalse("protocol/health/router.go", "isLosingPackets != nil"),
 	},
 	{
+		"M15 a lossy link stays on a failed relay", "health.TestLossyLinkLeavesRelayThatFails",
+		forceFalse("protocol/health/router.go", "current.relayCheck.isOverdue(now, timeout)"),
+	},
+	{
 		"N9 late replies do not count", "node.TestLateRepliesOfMostMembersEndIsolation",
 		skipStatement("runtime/monitor/monitor.go", "source.Queries.ObserveReplies(livenessTopic, liveness.recordReply)"),
 	},
