@@ -244,7 +244,9 @@ func TestNodeOfThreeRestartsWhileAnotherIsStopped(t *testing.T) {
 	handles := createSessions(t, cluster)
 	cluster.Stop(2)
 	require.Eventually(t, func() bool {
-		return cluster.Node(0).Status().Settled && slices.ContainsFunc(cluster.Internal(0).Status().Coordinators, func(coordinator clustermap.Coordinator) bool {
+		// An overload delays the expulsion, and until then the stopped node is a voter that a restart awaits (R8).
+		isExpelled := cluster.Internal(0).Map().FindMemberByName(cluster.Config(2).Name) == nil
+		return isExpelled && cluster.Node(0).Status().Settled && slices.ContainsFunc(cluster.Internal(0).Status().Coordinators, func(coordinator clustermap.Coordinator) bool {
 			return coordinator.FencedCounter != 0
 		})
 	}, testcluster.Timeout, testcluster.PollInterval)
