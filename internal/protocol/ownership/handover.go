@@ -95,10 +95,11 @@ func (l *Layer) giveUpRecord(e *entry) {
 		l.answerTransfer(message, transferReleased)
 	case isIdle:
 		l.stats.MovesOut++
+		// Only a handle proves a delivery. The withdrawal of one that has ended may still be queued (H23).
 		unverified := l.unverified.byKey[e.key]
 		l.host.Send(message.Attempt.Origin, &handover{
 			Key: e.key, Attempt: message.Attempt.addHop(), Sequence: message.NewSequence,
-			Copy: committed, RecentMoves: e.countMove(message.Purpose), IsUndelivered: unverified != nil && unverified.isUndelivered.Load(),
+			Copy: committed, RecentMoves: e.countMove(message.Purpose), IsUndelivered: unverified == nil || unverified.isUndelivered.Load(),
 		})
 		l.answerTransfer(message, transferHandedOver)
 	default:

@@ -30,6 +30,29 @@ func TestUndeliveredTokensOfTwoNodesAreWithdrawnInEitherOrder(t *testing.T) {
 	}
 }
 
+func TestWithdrawalThatRacesWithHandoverKeepsEventOfHolder(t *testing.T) {
+	for name, queued := range map[string]detachment{"withdrawal": {IsUndelivered: true}, "detachment": {KeepsReplaced: true}} {
+		t.Run(name, func(t *testing.T) {
+			c := newEventCluster(t)
+			first, layer := c.acquireUndeliveredAtNodeB(), c.nodes[nodeB]
+			// The handle ends, and the record leaves before the detach queue runs.
+			layer.revokeHandle(layer.findEntry(testKey), clientapi.Released)
+			second := c.requireSuccess(c.call(nodeC, Request{Action: clientapi.Acquire, AwaitsDelivery: true})).Handle
+			queued.Token = first.Token()
+			layer.process.queueDetachment(testKey, queued)
+			c.runFor(time.Second)
+
+			layer.WithdrawHandle(testKey, first.Token())
+			c.runUntilIdle()
+			c.nodes[nodeC].WithdrawHandle(testKey, second.Token())
+			c.runFor(gracePeriod + time.Second)
+			c.hint(nodeC)
+
+			require.Len(t, c.takeDelivered(), 1)
+		})
+	}
+}
+
 // The end of a connection or of a client lease detaches its handles.
 func TestUndeliveredTokenIsWithdrawnAfterItsHandleHasEnded(t *testing.T) {
 	for name, endHandle := range map[string]func(*eventCluster, *Handle){

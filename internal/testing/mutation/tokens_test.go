@@ -103,6 +103,10 @@ var tokenMutations = []mutation{
 		forceFalse("protocol/ownership/origin.go", "message.IsUndelivered"),
 	},
 	{
+		"H23 a handover overtakes a queued withdrawal", "ownership.TestWithdrawalThatRacesWithHandoverKeepsEventOfHolder",
+		replaceText("protocol/ownership/handover.go", "unverified == nil ||", "unverified != nil &&"),
+	},
+	{
 		"H23 a withdrawal needs a membership", "core.TestWithdrawalOutsideMembershipReachesRecord",
 		replaceText("protocol/core/withdrawal.go", "owner.process.WithdrawHandle(key, token)", "owner.process.EndUnverified(key, token, 1)"),
 	},
