@@ -63,11 +63,11 @@ func (w *Writer) replaceEntries(record *dirtyRecord, copied *versioned.Copy) (en
 func (w *Writer) logBlockedRequests() {
 	now := w.host.Now()
 	w.nextBlockedCheckAt = now.Monotonic + w.config.MaxTimeout
-	if !w.appender.hasRoom() || len(w.records)+len(w.confirmations) == 0 ||
-		w.host.HasLease(now) && !slices.ContainsFunc(w.clusterMap.Partitions, w.isBlocked) {
+	if !w.appender.hasRoom() || w.host.HasLease(now) && !slices.ContainsFunc(w.clusterMap.Partitions, w.isBlocked) {
 		return
 	}
 	w.logBlockedWrites()
+	w.logBlockedCleanWrites()
 	w.logBlockedConfirmations()
 }
 
@@ -94,5 +94,22 @@ func (w *Writer) logBlockedWrites() {
 		if record := w.records[key]; w.shouldReplaceEntries(record, &record.sent) {
 			w.replaceEntries(record, &record.sent)
 		}
+	}
+}
+
+// logBlockedCleanWrites is logBlockedWrites for clean records. Their writes were direct because
+// they were lone or large, or because the log was full.
+func (w *Writer) logBlockedCleanWrites() {
+	copies := w.client.ListWrites()
+	for _, key := range slices.Sorted(maps.Keys(copies)) {
+		copied := copies[key]
+		if w.records[key] != nil || !w.mayLogBeyondLimit(key, &copied) {
+			continue
+		}
+		record := newDirtyRecord(key, copied)
+		record.partition, record.state, w.records[key] = w.clusterMap.HashKey(key), sendingUrgently, record
+		// The direct write becomes the flush, which needs a sync because it makes the entry obsolete (L4).
+		w.client.RequireSync(key)
+		w.appendWrite(record, nil, &copied, false)
 	}
 }

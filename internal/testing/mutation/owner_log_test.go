@@ -51,6 +51,10 @@ var ownerLogMutations = []mutation{
 		replaceText("protocol/ownerlog/blocked_writes.go", "\tw.logBlockedWrites()\n", ""),
 	},
 	{
+		"L2 a direct write of a clean record waits for failed voters", "simulator.TestWriteThatMeetsFullLogOutlastsFailureOfVoters",
+		skipStatement("protocol/ownerlog/blocked_writes.go", "w.logBlockedCleanWrites()"),
+	},
+	{
 		"L2 a confirmation in flight waits for failed voters", "simulator.TestReadInFlightOutlastsFailureOfTwoVoters",
 		skipStatement("protocol/ownerlog/blocked_writes.go", "w.logBlockedConfirmations()"),
 	},

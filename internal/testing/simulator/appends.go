@@ -22,6 +22,8 @@ type appendIndex struct {
 	purged map[string]versioned.Version
 	// writeBacks has the first write after each grant with entries (L12).
 	writeBacks map[replication.KeyVersion]bool
+	// earlyRequests has the writes that were sent without NeedsSync before they had an entry (L2).
+	earlyRequests map[replication.KeyVersion]bool
 }
 
 type logPosition struct {
@@ -49,6 +51,7 @@ func newAppendIndex() appendIndex {
 	return appendIndex{
 		byPosition: map[logPosition]*sentAppend{}, byKey: map[string][]sentEntry{},
 		flushed: map[string]versioned.Version{}, purged: map[string]versioned.Version{}, writeBacks: map[replication.KeyVersion]bool{},
+		earlyRequests: map[replication.KeyVersion]bool{},
 	}
 }
 

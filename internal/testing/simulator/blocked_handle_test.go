@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 const blockedHandleKey = "key"
@@ -55,7 +53,7 @@ func TestDirectWriteInFlightOutlastsFailureOfTwoVoters(t *testing.T) {
 		s.startNodes()
 		s.awaitHealth()
 		s.execute(owner.process, &operation{key: blockedHandleKey, action: actionIncrement, token: token})
-		knownissue.ExpectFailure(t, "K441", func(t knownissue.T) { require.NoError(t, err) })
+		require.NoError(t, err)
 	})
 }
 

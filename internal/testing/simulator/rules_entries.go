@@ -55,6 +55,12 @@ func (r *entryRules) checkStep(s *step) {
 	}
 	for _, write := range listSent[*replication.WriteRequest](s) {
 		r.checkLoadNumber(s, write)
+		if sent := (replication.KeyVersion{Key: write.Key, Version: write.Copy.Version}); r.cluster.settings.memoryDurability && !write.IsSpare && !write.Options.NeedsSync {
+			if r.cluster.appends.isLogged(sent) {
+				r.failRule("L4", "sent the logged write %+v without NeedsSync", sent)
+			}
+			r.cluster.appends.earlyRequests[sent] = true
+		}
 		if id := (keySequence{write.Key, write.Copy.Version.Sequence}); r.isLoaded[id] {
 			r.isLoaded[id], r.cluster.appends.writeBacks[replication.KeyVersion{Key: write.Key, Version: write.Copy.Version}] = false, r.hasEntries[id]
 		}

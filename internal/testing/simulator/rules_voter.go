@@ -127,7 +127,8 @@ func (r *voterRules) checkAcknowledgement(s *step, acknowledgement replication.A
 	c := r.cluster
 	configuration := c.invariants.configurations[configurationID{s.after.installed.HashKey(acknowledgement.Key), acknowledgement.ConfigNumber}]
 	needsSync := !c.settings.memoryDurability || len(configuration.Voters) == 1 || acknowledgement.IsSynced ||
-		c.appends.isLogged(acknowledgement.KeyVersion) || c.appends.writeBacks[acknowledgement.KeyVersion]
+		c.appends.isLogged(acknowledgement.KeyVersion) && !c.appends.earlyRequests[acknowledgement.KeyVersion] ||
+		c.appends.writeBacks[acknowledgement.KeyVersion]
 	if needsSync && r.isUnsynced(acknowledgement.KeyVersion) {
 		r.failRule("R1", "sent %+v before its sync", acknowledgement)
 	}

@@ -1,0 +1,74 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
+)
+
+// requireDirectWriteCommitsInLog increments the clean record s.key, whose value is 1 and whose
+// voters have failed. It calls afterStart once that write is direct.
+func (s *logScript) requireDirectWriteCommitsInLog(token uint64, afterStart func()) {
+	write := s.startOperation(s.owner, &operation{key: s.key, action: actionIncrement, token: token})
+	s.runFor(2 * tickInterval)
+	require.False(s.t, s.isDirty(), "the write is direct")
+	afterStart()
+
+	require.NoError(s.t, s.awaitResult(write))
+
+	s.cutPower(s.owner)
+	s.startNodes()
+	s.requireValue(2)
+}
+
+// L2: the write begins before the owner knows of the failure.
+func TestLoneWriteInFlightOutlastsFailureOfVoters(t *testing.T) {
+	chosen := newLogSettings()
+	chosen.config.OwnerLog.OverlapTimeout = chosen.leaseDuration
+	runLogScript(t, chosen, func(s *logScript) {
+		token := s.acquireAndIncrement(s.owner, s.key)
+		s.cutPower(slices.Concat(s.voters, s.successors)...)
+
+		s.requireDirectWriteCommitsInLog(token, func() {})
+	})
+}
+
+// L2: the log is full until its holders report that they have discarded its entry.
+func TestWriteThatMeetsFullLogOutlastsFailureOfVoters(t *testing.T) {
+	chosen := newLogSettings()
+	chosen.config.OwnerLog.MaxLogBytes = 1
+	runLogScript(t, chosen, func(s *logScript) {
+		resumeReplies := s.dropMessagesTo(ownerlog.KindAppendReply, s.owner)
+		token := s.acquireAndIncrement(s.owner, s.key)
+		s.await("the flush", func() bool { return !s.isDirty() })
+		s.cutPower(slices.Concat(s.voters, s.successors)...)
+		overflowCount := s.owner.process.core.Stats().OwnerLog.Overflows
+
+		s.requireDirectWriteCommitsInLog(token, func() {
+			require.Greater(t, s.owner.process.core.Stats().OwnerLog.Overflows, overflowCount)
+			s.await("the end of the lease", func() bool { return !s.owner.process.core.HasLease() })
+			resumeReplies()
+		})
+	})
+}
+
+// L2: the record exceeds both MaxRecordBytes and its share of MaxLogBytes.
+func TestOversizedRecordOutlastsFailureOfVoters(t *testing.T) {
+	chosen := newLogSettings()
+	chosen.config.OwnerLog.MaxRecordBytes, chosen.config.OwnerLog.MaxLogBytes = 64, 1<<10
+	runLogScript(t, chosen, func(s *logScript) {
+		token := s.acquirePadded(s.owner)
+		s.await("the flush", func() bool { return !s.isDirty() })
+		s.cutPower(slices.Concat(s.voters, s.successors)...)
+
+		err := s.awaitResult(s.startOperation(s.owner, &operation{key: s.key, action: actionIncrement, token: token}))
+
+		s.startNodes()
+		s.awaitHealth()
+		knownissue.ExpectFailure(t, "K415", func(t knownissue.T) { require.NoError(t, err) })
+	})
+}
