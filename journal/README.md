@@ -106,6 +106,7 @@ Each file `bug-kN-TITLE.md` has one bug that was known at 54dce99 or found later
 
 - [What those fixes cost in speed](cost-of-fixes.md)
 - [Leads that were not run, and limits of fixes](open-leads.md)
+- [Leads that were no bugs](settled-leads.md)
 - [Contradictions in the manual](contradictions.md)
 
 ## Testing and measuring

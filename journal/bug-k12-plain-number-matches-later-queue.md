@@ -30,6 +30,8 @@ These exceptions for plain numbers were weighed, and not built:
 **Cost.** A program without a token breaks if it takes the default reply for integers, computes or stores numbers, or calls `Node.TrimQueue`. One that passes the reply back keeps working,
 except that it can take a number from an old node to an upgraded one. No default reply can be both the entry's number and safe, because the two queues above would return the same one.
 
+A tester's history checker that reads the default reply by key as an integer needed a small patch, with which two seeds had no violation.
+
 **What remains.** A number that a program carries into another session, a draft or `QueueAfter`: [K395](bug-k395-number-carried-between-sessions.md). Old nodes and format 3: [K40](bug-k40-fixes-need-raised-format.md).
 
 **Tests.** `TestPlainNumberSkipsNoEntryOfRecreatedQueue`, `TestTrimByKeyRequiresCursor`, `TestSessionUsesPlainNumbers`, `TestUpdateByKeyTrimsNumberOfItsDraft`, `TestPlainNumberIsAcceptedOnlyInFormatWithoutCursors`, `TestRepeatWithRecomputedCursorReturnsFirstPage`.

@@ -21,5 +21,7 @@ After a read, no node can tell a recomputed argument from a mistaken id, so such
 
 **Cost.** A client that reads the watched key on another connection gets `request id reused` for a recomputed repeat. That error says that the first run stands (K15).
 
+Since the fix of K12, both scripts of this bug need cursors in place of plain numbers. So adapted, they pass.
+
 **Tests.** `TestRepeatReturnsFirstReplyOrIsRejected` (all pairs of 27 commands), `TestRepeatWithRecomputedCursorReturnsFirstPage`, `TestWatchWithoutReadAllowsNoOtherArguments`,
 `TestDerivedArgumentsDoNotCoverResultFormat`, `TestFingerprintOfFormat4IsUnchanged`. `TestRepeatOfWatchedTransactionMayComputeOtherValues` now reads the key, as a client that computes values does.
