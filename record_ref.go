@@ -2,6 +2,7 @@ package roamkv
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -75,8 +76,9 @@ func (r recordRef) runStep(ctx context.Context, option Option, turn clientapi.Tu
 // executeStep applies operations as one atomic step. It returns the first
 // failure, or else the call, which the caller recycles.
 func (r recordRef) executeStep(ctx context.Context, option Option, turn clientapi.Turn, operations []record.Operation) (*call, error) {
-	if err := r.checkQueueCursors(operations); err != nil {
-		return nil, err
+	cursorErr := r.checkQueueCursors(operations)
+	if cursorErr != nil && (option.requestID == "" || !errors.Is(cursorErr, ErrCursorRequired)) {
+		return nil, cursorErr
 	}
 	c := calls.Get().(*call)
 	request := &c.request
@@ -86,6 +88,9 @@ func (r recordRef) executeStep(ctx context.Context, option Option, turn clientap
 	request.HasNoPredecessor = true
 	if r.handle != nil {
 		request.Token = r.handle.Token()
+	} else if cursorErr != nil {
+		// The step must not run, but its id may have results from a run with a token.
+		request.Token = clientapi.InvalidToken
 	}
 	for required := option.locks; required != nil; required = required.next {
 		request.Operations = append(request.Operations, record.RequireLock(required.lock.Name, required.lock.Token))
@@ -93,6 +98,9 @@ func (r recordRef) executeStep(ctx context.Context, option Option, turn clientap
 	request.Operations = append(request.Operations, operations...)
 	if err := r.node.internal.Execute(ctx, request); err != nil {
 		// c is not reused: an abandoned batch may still refer to its operations.
+		if cursorErr != nil && errors.Is(err, ErrFenced) {
+			return nil, cursorErr
+		}
 		return nil, err
 	}
 	if err := findFailure(request.Results); err != nil {

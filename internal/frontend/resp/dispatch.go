@@ -173,6 +173,9 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 func (c *connection) submitOperations(pending *call, key string, options requestOptions) {
 	pending.request.Key, pending.request.Token, pending.request.RequestID = key, options.token, options.requestID
 	pending.request.ConfirmRead = options.confirmRead
+	if pending.isRepeatOnly() {
+		pending.request.Token = clientapi.InvalidToken
+	}
 	c.submitCall(pending)
 }
 

@@ -89,6 +89,13 @@ func parseQueueCursor(argument string) (record.Cursor, error) {
 	return cursor, nil
 }
 
+var errCursorRequired = newError("ERR %v: pass a cursor from ROAM.READQUEUE key 0 WITHCURSORS, or use ROAM.FENCED", record.ErrCursorRequired)
+
+// isRepeatOnly reports whether the call must not run, although its request id may have results from a run with a token.
+func (pending *call) isRepeatOnly() bool {
+	return slices.ContainsFunc(pending.invocations, func(parsed invocation) bool { return parsed.isRepeatOnly })
+}
+
 // requireQueueCursors makes a command without a token accept and return only cursors (Q3).
 // It must not be called for a transaction that acquires a token.
 func (c *connection) requireQueueCursors(parsed *invocation, options requestOptions) error {
@@ -97,10 +104,14 @@ func (c *connection) requireQueueCursors(parsed *invocation, options requestOpti
 		return nil
 	}
 	clusterMap := c.server.node.Map()
-	if err := node.CheckCursorWithoutToken(&parsed.operation, clusterMap); errors.Is(err, record.ErrCursorRequired) {
-		return newError("ERR %v: pass a cursor from ROAM.READQUEUE key 0 WITHCURSORS, or use ROAM.FENCED", err)
-	} else if err != nil {
+	switch err := node.CheckCursorWithoutToken(&parsed.operation, clusterMap); {
+	case err == nil:
+	case !errors.Is(err, record.ErrCursorRequired):
 		return err
+	case options.requestID == "":
+		return errCursorRequired
+	default:
+		parsed.isRepeatOnly = true
 	}
 	parsed.prefersCursors = kind == record.KindReadQueue
 	// A repeat must match a first run through a node of format 4 (O16). From format 5, every result has the id.

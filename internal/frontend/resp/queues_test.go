@@ -147,6 +147,25 @@ func TestSessionUsesPlainNumbers(t *testing.T) {
 	client.requireReply(fenced+" ROAM.TRIMQUEUE key 3", int64(1))
 }
 
+func TestRepeatByKeyOfAppliedTrimReturnsFirstReply(t *testing.T) {
+	client := connectClient(t, startSingleNode(t, Config{}))
+	client.runTransaction("ROAM.ENQUEUE key a", "ROAM.ENQUEUE key b", "ROAM.ENQUEUE key c", "ROAM.ENQUEUE key d")
+	fenced := "ROAM.FENCED " + client.callForString("ROAM.ACQUIRE key")
+	client.requireError("ROAM.ONCE single ROAM.TRIMQUEUE key 1", "ERR a queue cursor is required")
+	client.requireReply(fenced+" ROAM.ONCE single ROAM.TRIMQUEUE key 1", int64(1))
+	firstReply := client.runTransaction(fenced+" ROAM.TRIMQUEUE key 3", "ROAM.ONCE transaction HINCRBY key count 2")
+	require.Equal(t, []any{int64(2), int64(2)}, firstReply)
+	fenced = "ROAM.FENCED " + client.callForString("ROAM.ACQUIRE key")
+
+	client.requireReply("ROAM.ONCE single ROAM.TRIMQUEUE key 1", int64(1))
+	require.Equal(t, firstReply, client.runTransaction("ROAM.TRIMQUEUE key 3", "ROAM.ONCE transaction HINCRBY key count 2"))
+
+	requireErrorReply(t, client.runTransaction("ROAM.TRIMQUEUE key 4", "ROAM.ONCE unused HINCRBY key count 2"), "ERR a queue cursor is required")
+	client.requireError("ROAM.ONCE read ROAM.READQUEUE key 3", "ERR a queue cursor is required")
+	client.requireReply("HGET key count", "2")
+	client.requireReply(fenced+" ROAM.TRIMQUEUE key 4", int64(1))
+}
+
 // storeWithFormat imitates a node whose map has formatVersion.
 type storeWithFormat struct {
 	Store

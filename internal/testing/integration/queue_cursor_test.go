@@ -42,6 +42,20 @@ func TestTrimByKeyRequiresCursor(t *testing.T) {
 	}
 }
 
+func TestRepeatByKeyOfAppliedTrimReturnsFirstResult(t *testing.T) {
+	node, ctx := startNodeWithRecreatedQueue(t), t.Context()
+	_, err := acquireHandle(t, node, "key").TrimQueue(ctx, 1, roamkv.WithRequestID("id"))
+	require.NoError(t, err)
+
+	removedCount, err := node.TrimQueue(ctx, "key", 1, roamkv.WithRequestID("id"))
+
+	require.NoError(t, err)
+	require.Equal(t, 1, removedCount)
+	_, err = node.TrimQueue(ctx, "key", 2, roamkv.WithRequestID("unused"))
+	require.ErrorIs(t, err, roamkv.ErrCursorRequired)
+	require.Equal(t, map[uint64]string{2: "second"}, maps.Collect(getRecord(t, node, "key").QueueAfter(0)))
+}
+
 func TestUpdateByKeyTrimsNumberOfItsDraft(t *testing.T) {
 	node := startNodeWithRecreatedQueue(t)
 	require.NoError(t, node.Update(t.Context(), "key", func(draft *roamkv.Draft) error {
