@@ -21,8 +21,11 @@ func (c *connection) readCommands() {
 		c.mutex.Lock()
 		if c.batchCount == 0 || c.socket.emptyReadCount != emptyReadCount {
 			c.skipEarlierPauses()
-			c.pipeline.stalls.restart()
+			if !c.mayContinuePipeline(len(input) > size) {
+				c.pipeline.stalls.restart()
+			}
 		}
+		c.pipeline.stalls.inputBytes += size
 		if errors.Is(err, errSlowClient) {
 			c.handleSocketError(err)
 		}

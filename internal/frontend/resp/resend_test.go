@@ -16,6 +16,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -164,6 +165,58 @@ func TestBudgetCountsTimeBetweenStalls(t *testing.T) {
 	timedOut.recordError(clientapi.ErrUnavailable, time.Now().Add(-minStallTime))
 
 	require.Less(t, timedOut.getMaxTimeout(), minStallTime)
+}
+
+// newSlowPipeline returns a connection whose pipeline has taken roundCount rounds of successful calls with the given latency.
+func newSlowPipeline(roundCount int, latency time.Duration) *connection {
+	c := new(connection)
+	c.pipeline.stalls = stallBudget{readTimeout: goRedisReadTimeout, startedAt: time.Now().Add(-time.Duration(roundCount) * latency)}
+	for range roundCount {
+		c.stalledAt = time.Now().Add(-latency)
+		c.recordStall(&call{startedAt: c.stalledAt})
+	}
+	return c
+}
+
+func TestTimeoutExceedsLatencyOfPipelineThatMakesProgress(t *testing.T) {
+	for _, latency := range []time.Duration{200 * time.Millisecond, 1500 * time.Millisecond} {
+		for roundCount := range 30 {
+			require.Greater(t, newSlowPipeline(roundCount, latency).pipeline.stalls.getMaxTimeout(), 2*latency, "after %d rounds", roundCount)
+		}
+	}
+}
+
+func TestBlockedCallAfterSlowCallEndsBeforeReadTimeout(t *testing.T) {
+	const latency = 2 * time.Second
+	timeout := newSlowPipeline(1, latency).pipeline.stalls.getMaxTimeout()
+
+	knownissue.ExpectFailure(t, "K455", func(t knownissue.T) { require.Less(t, latency+timeout, goRedisReadTimeout) })
+}
+
+func TestLaterPieceOfGoRedisPipelineKeepsBudget(t *testing.T) {
+	t.Parallel()
+	client, store := connectGoRedis(t, "9.24.0")
+	blocked := encodeCommand("GET", blockedKey)
+	client.sendRaw(blocked + blocked[:5])
+	require.Equal(t, errorReply(retryPrefix), client.receiveReply())
+	time.Sleep(minStallTime) // lets the server find the socket empty
+
+	client.sendRaw(blocked[5:])
+
+	require.Equal(t, errorReply(retryPrefix), client.receiveReply())
+	require.Less(t, time.Duration(store.totalTimeout.Load()), goRedisReadTimeout)
+}
+
+func TestOnlyLargePipelineWithTimeoutContinuesAfterItsReplies(t *testing.T) {
+	mayContinue := func(inputBytes int, hasTimedOut bool, duration time.Duration) bool {
+		c := new(connection)
+		c.pipeline.stalls = stallBudget{readTimeout: time.Hour, startedAt: time.Now().Add(-duration), inputBytes: inputBytes, hasTimedOut: hasTimedOut}
+		return c.mayContinuePipeline(false)
+	}
+	require.True(t, mayContinue(minSplitBytes, true, 0))
+	require.False(t, mayContinue(minSplitBytes-1, true, 0))
+	require.False(t, mayContinue(minSplitBytes, false, 0))
+	require.False(t, mayContinue(minSplitBytes, true, time.Hour))
 }
 
 // connectSocket returns both ends of a Unix socket, whose writes are readable at once.

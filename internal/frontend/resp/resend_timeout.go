@@ -18,13 +18,17 @@ const (
 	// goRedisReadTimeout is the default from go-redis 9.22, and earlyGoRedisReadTimeout that of earlier versions.
 	goRedisReadTimeout      = 5 * time.Second
 	earlyGoRedisReadTimeout = 3 * time.Second
-	// The calls of a pipeline may stall for stallPercent of ReadTimeout. One call gets timeoutPercent
+	// The calls of a pipeline may take stallPercent of ReadTimeout. One call gets timeoutPercent
 	// of the remainder, so that those that start after its timeout can still run.
 	stallPercent, timeoutPercent = 90, 80
 	// minStallTime separates a stall from the ordinary wait for a commit. It is also the shortest timeout.
 	minStallTime = 100 * time.Millisecond
 	// minProgressTimeout is the least to which the duration of a pipeline without a timeout reduces the timeout of a call.
 	minProgressTimeout = time.Second
+	// Before a timeout, a call also gets latencyFactor times the latency of the pipeline's slowest call.
+	latencyFactor = 4
+	// go-redis sends a pipeline of less than minSplitBytes, its smallest default write buffer, in one write.
+	minSplitBytes = 4096
 	// After a timeout, refusalTimePerByte of unread input is reserved for refusing its commands and for the client to read those replies.
 	refusalTimePerByte = time.Microsecond
 )
@@ -39,34 +43,43 @@ func getGoRedisReadTimeout(version string) time.Duration {
 	return earlyGoRedisReadTimeout
 }
 
-// stallBudget limits the timeouts of the commands that have arrived since the socket last had no input.
+// stallBudget limits the timeouts of the commands of one pipeline.
 // The connection's mutex guards it.
 type stallBudget struct {
 	// readTimeout is 0 if the client does not resend.
 	readTimeout time.Duration
 	startedAt   time.Time
-	stallTime   time.Duration
+	// maxLatency is the longest time from the start of a call to its reply.
+	maxLatency  time.Duration
+	inputBytes  int
 	hasTimedOut bool
 	// wroteAt is the start of the latest write. It outlasts restart, because a long pipeline arrives in pieces.
 	wroteAt time.Time
 }
 
-// restart follows a read before which the socket had no input.
+// mayContinuePipeline reports whether input that follows an empty socket can belong to the current pipeline.
+// go-redis starts no pipeline before it has all replies. A piece can also end exactly after an answered command,
+// so a pipeline of several writes that has timed out lasts for the whole readTimeout.
+func (c *connection) mayContinuePipeline(hasPartialCommand bool) bool {
+	stalls := &c.pipeline.stalls
+	return hasPartialCommand || c.pipeline.count > 0 ||
+		stalls.hasTimedOut && stalls.inputBytes >= minSplitBytes && time.Since(stalls.startedAt) < stalls.readTimeout
+}
+
+// restart begins the budget of a new pipeline.
 func (b *stallBudget) restart() {
 	if b.readTimeout != 0 {
 		*b = stallBudget{readTimeout: b.readTimeout, startedAt: time.Now(), wroteAt: b.wroteAt}
 	}
 }
 
-// recordStall precedes the reset of stalledAt.
+// recordStall takes the latency and the error of a call that has its reply.
 func (c *connection) recordStall(done *call) {
 	stalls := &c.pipeline.stalls
 	if stalls.readTimeout == 0 || done.isWaiting {
 		return
 	}
-	if stallTime := time.Since(c.stalledAt); !c.stalledAt.IsZero() && stallTime >= minStallTime {
-		stalls.stallTime += stallTime
-	}
+	stalls.maxLatency = max(stalls.maxLatency, time.Since(done.startedAt))
 	stalls.recordError(cmp.Or(done.queryErr, done.request.Err), done.startedAt)
 }
 
@@ -77,8 +90,8 @@ func (b *stallBudget) recordError(err error, startedAt time.Time) {
 	}
 }
 
-// getMaxTimeout returns the limit for a call that starts now. After a timeout, all of the pipeline's duration counts.
-// Before, that duration refuses no call, because the client may have a ReadTimeout above the default.
+// getMaxTimeout returns the limit for a call that starts now, which is its share of the pipeline's remaining time.
+// Before a timeout, it stays above the latency of the pipeline's calls, because the client may have a ReadTimeout above the default.
 func (b *stallBudget) getMaxTimeout() time.Duration {
 	getShare := func(usedTime time.Duration) time.Duration {
 		return (b.readTimeout*stallPercent/100 - usedTime) * timeoutPercent / 100
@@ -87,9 +100,9 @@ func (b *stallBudget) getMaxTimeout() time.Duration {
 	case b.hasTimedOut:
 		return getShare(duration)
 	case duration < b.readTimeout:
-		return min(getShare(b.stallTime), max(getShare(duration), minProgressTimeout))
+		return min(getShare(0), max(getShare(duration), minProgressTimeout, latencyFactor*b.maxLatency))
 	}
-	return getShare(b.stallTime)
+	return getShare(0)
 }
 
 // limitRequestTimeout sets the Timeout of a call's request, or returns the error with which it must not start.
