@@ -9,6 +9,8 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## From the code
 
+- K455 trades a rare resend for the availability of long pipelines (K510). Counting every go-redis pipeline's whole duration would be the safe rule.
+- With 15% loss and a crashed relay zone, paths switched between relay and direct link several times a second. With 30% loss and a frozen relay, three nodes reported `unavailable` while writes went on slowly.
 - A link that is relayed only because it loses packets counts in `FailingLinkCount`. A member with many of those does not resign, and may block the resignation of another (M8).
 - `IsLosingPackets` sees only the first hop of a relayed path. Loss on the second makes the relay's tests late, so the path may alternate between it and the direct link (K500).
 - A running node that is removed and then rejoins may stay in `Status.Removed`.
@@ -23,5 +25,6 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## Checks that are weaker than they could be
 
+- No test fails without the call of `RequireSync` in `logBlockedCleanWrites` (K520). `TestLoggedDirectWriteIsFlushedWithMemoryDurability` reaches it, but the client probably asks for syncs by itself once voters are late.
 - The simulator's check of O11 is waived while a node has an unverified handle of unknown size. Only two tests of `ownership` check how such handles count.
 - Its check of R12 covers only the first three coordinators. In clusters of eight, the fourth or fifth sometimes becomes a voter although other nodes suffice, because its selection ignores a placement that is in progress. That costs only speed.

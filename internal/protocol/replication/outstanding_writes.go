@@ -15,5 +15,11 @@ func (c *Client) ListWrites() map[string]versioned.Copy {
 }
 
 // RequireSync sets NeedsSync on the outstanding write of key. It sends nothing before the next
-// retransmission (B4). Earlier acknowledgements still count, since they precede the caller's entry.
-func (c *Client) RequireSync(key string) { c.writesAndLoads[key].options.NeedsSync = true }
+// retransmission (B4). Acknowledgements that may have preceded their syncs no longer count (R3).
+func (c *Client) RequireSync(key string) {
+	write := c.writesAndLoads[key]
+	if c.needsEveryReplica(write) {
+		write.replied = tally{}
+	}
+	write.options.NeedsSync = true
+}

@@ -55,6 +55,10 @@ var ownerLogMutations = []mutation{
 		skipStatement("protocol/ownerlog/blocked_writes.go", "w.logBlockedCleanWrites()"),
 	},
 	{
+		"R3 unsynced acknowledgements count once a write needs a sync", "replication.TestRequireSyncDiscardsUnsyncedAcknowledgements",
+		forceFalse("protocol/replication/outstanding_writes.go", "c.needsEveryReplica(write)"),
+	},
+	{
 		"L2 a confirmation in flight waits for failed voters", "simulator.TestReadInFlightOutlastsFailureOfTwoVoters",
 		skipStatement("protocol/ownerlog/blocked_writes.go", "w.logBlockedConfirmations()"),
 	},

@@ -3,6 +3,7 @@ package simulator
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,6 +35,25 @@ func TestLoneWriteInFlightOutlastsFailureOfVoters(t *testing.T) {
 		s.cutPower(slices.Concat(s.voters, s.successors)...)
 
 		s.requireDirectWriteCommitsInLog(token, func() {})
+	})
+}
+
+// L2, L4: the direct write is logged, and then becomes a flush that completes.
+func TestLoggedDirectWriteIsFlushedWithMemoryDurability(t *testing.T) {
+	chosen := newLogSettings()
+	chosen.config.OwnerLog.OverlapTimeout, chosen.memoryDurability = chosen.leaseDuration, true
+	runLogScript(t, chosen, func(s *logScript) {
+		token := s.acquireAndIncrement(s.owner, s.key)
+		s.runFor(time.Second) // the background sync
+		s.cutPower(slices.Concat(s.voters, s.successors)...)
+		write := s.startOperation(s.owner, &operation{key: s.key, action: actionIncrement, token: token})
+		s.runFor(2 * tickInterval)
+		require.False(s.t, s.isDirty(), "the write is direct")
+		require.NoError(s.t, s.awaitResult(write))
+
+		s.startNodes()
+		s.await("the flush", func() bool { return !s.isDirty() })
+		s.requireValue(2)
 	})
 }
 
