@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
@@ -101,7 +100,7 @@ func (m memberSurvey) checkRelays(stoppingNames []string) error {
 	}
 	for _, name := range remainingNames {
 		// Each broken link has a relay, so no peer is unreachable.
-		if health.RequiresResignation(brokenCounts[name], len(remainingNames), false) {
+		if clustermap.RequiresResignation(brokenCounts[name], len(remainingNames), false) {
 			return fmt.Errorf("without %q, %q would resign, because its links to %d of the %d other members are broken; repair the network first",
 				stoppingNames, name, brokenCounts[name], len(remainingNames)-1)
 		}

@@ -221,6 +221,12 @@ func WriteQuorumSize(voterCount int) int { return voterCount/2 + 1 }
 // ReadQuorumSize returns the fewest of voterCount replicas that intersect every majority.
 func ReadQuorumSize(voterCount int) int { return voterCount - WriteQuorumSize(voterCount) + 1 }
 
+// RequiresResignation reports whether one of memberCount members must resign if brokenCount of its
+// direct links are broken (M8). One that reaches exactly half stays while its relays work.
+func RequiresResignation(brokenCount, memberCount int, hasUnreachablePeer bool) bool {
+	return 2*brokenCount > memberCount || 2*brokenCount == memberCount && hasUnreachablePeer
+}
+
 // membersPerSizeFactor is the largest member count whose size factor is 1.
 const membersPerSizeFactor = 125
 

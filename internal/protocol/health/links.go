@@ -187,13 +187,7 @@ func (c *linkCounts) add(link *path, isUnreachable, isLastinglyRelayed bool) {
 }
 
 func (c *linkCounts) requiresResignation() bool {
-	return RequiresResignation(c.broken, c.total+1, c.hasUnreachablePeer)
-}
-
-// RequiresResignation reports whether one of memberCount members must resign if brokenCount of its
-// direct links are broken (M8). One that reaches exactly half stays while its relays work.
-func RequiresResignation(brokenCount, memberCount int, hasUnreachablePeer bool) bool {
-	return 2*brokenCount > memberCount || 2*brokenCount == memberCount && hasUnreachablePeer
+	return clustermap.RequiresResignation(c.broken, c.total+1, c.hasUnreachablePeer)
 }
 
 func (c *linkCounts) permitsJoin() bool { return 2*(c.working+1) > c.total+1 }
