@@ -117,7 +117,7 @@ func TestConnectionClosedByCrashOfBalancerHasGracePeriod(t *testing.T) {
 	c.subscribeDevice(monitor, 2)
 	closed := c.connectRawClient("closed", 0)
 	c.connectRawClient("half-open", 0)
-	c.sendProbe(0)
+	c.sendProbe()
 	require.NoError(t, closed.Close())
 	time.Sleep(3 * minOutage) // the balancer's restart
 
@@ -131,7 +131,7 @@ func TestPromptFailoverFromCrashedBalancerCausesNoWill(t *testing.T) {
 	c, monitor := startCluster(t), &device{id: willTopic}
 	c.subscribeDevice(monitor, 2)
 	closed := c.connectRawClient("closed", 0)
-	c.sendProbe(0)
+	c.sendProbe()
 	require.NoError(t, closed.Close())
 	time.Sleep(minOutage / 4)
 
@@ -145,11 +145,11 @@ func TestConnectionClosedAfterMissedProbesHasGracePeriod(t *testing.T) {
 	c.subscribeDevice(monitor, 2)
 	closedDuringGap, closedAfterGap := c.connectRawClient("during", 0), c.connectRawClient("after", 0)
 	c.connectRawClient("half-open", 0)
-	c.sendProbe(0)
+	c.sendProbe()
 	time.Sleep(minOutage * 3 / 2)
 	require.NoError(t, closedDuringGap.Close())
 	time.Sleep(minOutage / 2)
-	c.sendProbe(0)
+	c.sendProbe()
 	require.NoError(t, closedAfterGap.Close())
 	time.Sleep(minOutage / 2) // the devices' backoff
 
@@ -159,8 +159,9 @@ func TestConnectionClosedAfterMissedProbesHasGracePeriod(t *testing.T) {
 	c.requireNoWills(monitor)
 }
 
-func (c *cluster) sendProbe(index int) {
-	response, err := c.httpClient.Get("https://" + c.httpAddresses[index] + "/probe?accepting=3")
+// sendProbe probes the first broker.
+func (c *cluster) sendProbe() {
+	response, err := c.httpClient.Get("https://" + c.httpAddresses[0] + "/probe?accepting=3")
 	require.NoError(c.t, err)
 	require.NoError(c.t, response.Body.Close())
 }

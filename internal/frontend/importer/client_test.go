@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"context"
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -51,5 +53,7 @@ func TestImportTimesOutIfSourceStopsAnswering(t *testing.T) {
 	source, err := NewSource(config)
 	require.NoError(t, err)
 	_, err = importWithEvent(t, source, func() { runCommands(t, server, []any{"CLIENT", "PAUSE", time.Hour.Milliseconds()}) })
-	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	// The client limits a read by the socket's deadline, and the handshake of a new connection by a context.
+	require.True(t, errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded), "the error is %v", err)
+	require.ErrorContains(t, err, "the source")
 }
