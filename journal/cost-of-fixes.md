@@ -13,3 +13,29 @@ Commit 4f7521d, which has about 100 fixes, against 54dce99: three alternating ru
 
 The fixes were not measured one by one. An earlier measurement of `ConfirmReads` alone on 54dce99 lost 16% of the operations per CPU-second, so [confirmed reads](bug-k4-stale-read-after-stopped-clocks.md) probably explain all of the 13% here.
 The peak rate, `lease_reads` and `memory` durability were not measured. [Performance](../docs/performance.md#cost-of-confirmed-reads) has the commands.
+
+## The later fixes
+
+Two more series on such a guest, whose host was busy. An asterisk marks a run in which the hypervisor withheld over one core.
+
+| | 54dce99 | c9cf3d0, about 230 fixes |
+|---|---|---|
+| 50,000 operations/s: cores | 9.3, 8.7, 9.8 | 11.7*, 11.0, 10.2* |
+| p99, ms | 11.1, 11.0, 11.6 | 44.6*, 11.9, 121.6* |
+| 400,000 operations/s: cores | 25.0, 24.2, 22.6* | 25.8, 26.4, 26.3 |
+| p99, ms | 28, 25, 177* | 195, 124, 203 |
+| 50,000 operations/s through the Redis protocol: cores | 14.1, 14.1, 14.5 | 16.1, 15.4, 14.4 |
+| p99, ms | 16.1, 16.3, 16.6 | 22.3, 21.9, 21.5 |
+| Resume after a voter's crash, s | 0.35, 0.28, 0.28 | 0.31, 0.73*, 0.33 |
+
+The second series compares the last 80 or so fixes with the commit before them. It shows no cost, and no run had a violation or a false expulsion.
+
+| | 0b7dd65 | 10bc424 |
+|---|---|---|
+| 50,000 operations/s: cores | 11.6, 11.6, 10.5, 10.8 | 11.8, 10.4, 10.8, 11.2 |
+| p99, ms | 16.6, 12.1, 11.7, 11.7 | 12.3, 11.6, 11.4, 11.9 |
+| 400,000 operations/s: p99, ms | 4,899, 88, 110, 62 | 73, 66, 48, 50 |
+| Redis protocol: cores | 15.6, 16.0, 15.3, 14.5 | 16.2, 14.7, 15.8, 14.9 |
+| Resume after a voter's crash, s | 0.32, 0.29, 0.28, 0.30 | 0.30, 0.28, 0.26, 0.26 |
+
+With confirmed reads, 400,000 operations/s is near this guest's limit, so its p99 varies from 41 to 203 ms between series, and one run collapsed.
