@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
 )
 
 // eventRetryInterval is the documented time between the deliveries of an unacknowledged event.
