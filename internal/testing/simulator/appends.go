@@ -86,6 +86,13 @@ func (x *appendIndex) recordAppends(p *process) {
 	}
 }
 
+// hasFirstEntry reports whether s has logged write, and no earlier step has.
+func (s *step) hasFirstEntry(write replication.KeyVersion) bool {
+	return slices.ContainsFunc(s.logged, func(entry sentEntry) bool {
+		return !entry.isRepeat && entry.Key == write.Key && entry.Copy.Version == write.Version
+	})
+}
+
 // recordEntry makes a logged version known to the checks of its commit, which precedes its flush.
 func (v *invariants) recordEntry(entry *ownerlog.Entry) {
 	if entry.Patch.IsZero() {

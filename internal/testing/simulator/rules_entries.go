@@ -56,7 +56,9 @@ func (r *entryRules) checkStep(s *step) {
 	for _, write := range listSent[*replication.WriteRequest](s) {
 		r.checkLoadNumber(s, write)
 		if sent := (replication.KeyVersion{Key: write.Key, Version: write.Copy.Version}); r.cluster.settings.memoryDurability && !write.IsSpare && !write.Options.NeedsSync {
-			if r.cluster.appends.isLogged(sent) {
+			// A tick retransmits before it logs the blocked writes.
+			precedesEntry := r.cluster.appends.earlyRequests[sent] && s.hasFirstEntry(sent)
+			if r.cluster.appends.isLogged(sent) && !precedesEntry {
 				r.failRule("L4", "sent the logged write %+v without NeedsSync", sent)
 			}
 			r.cluster.appends.earlyRequests[sent] = true
