@@ -5,7 +5,6 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 ## Seen once
 
 - After random faults had ended, one node's acquires timed out for over 15 s, on overloaded cores.
-- Without a fault, 3 of 220,000 commands got `TRYAGAIN` because the latest acquire was not known yet.
 
 ## From the code
 

@@ -98,6 +98,10 @@ func buildBinaries(outputDirectory string, patches ...mutation.Patch) error {
 	return build.Run()
 }
 
+func isCurrentBuild(directory string) bool {
+	return directory == binaryDirectory || directory == loggingBinaryDirectory
+}
+
 // buildPatchedBinaries returns a value for clusterOptions.binaryDirectory.
 func buildPatchedBinaries(t *testing.T, patches ...mutation.Patch) (outputDirectory string) {
 	if testing.Short() {

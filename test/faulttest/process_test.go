@@ -114,7 +114,7 @@ func (n *node) start() {
 		"--drain-period", "300ms", "--idle-release", "2s", "--no-password")
 	directory := cmp.Or(n.binaryDirectory, c.options.binaryDirectory)
 	// Half of this build's processes trust their leases, so that every scenario covers both kinds of read (O7).
-	if (directory == binaryDirectory || directory == loggingBinaryDirectory) && pickOne([]bool{false, true}) {
+	if isCurrentBuild(directory) && pickOne([]bool{false, true}) {
 		arguments = append(arguments, "--lease-reads")
 	}
 	p.command = exec.Command(filepath.Join(directory, "roamkv"), append([]string{"serve"}, arguments...)...)

@@ -1,10 +1,12 @@
 package faulttest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -201,9 +203,17 @@ func (c *cluster) drainWithoutErrors(drained *node) {
 	c.requireUnlessStalled(isKept, newIntervalSince(startedAt), "a handle on another node outlasts the drain", drained)
 	for _, key := range c.load.sharedKeys {
 		c.requireNoFailureUnlessStalled(key, func(o *operation) bool {
-			return o.Node != drained.name && o.CalledAt.After(startedAt) && o.Reply.IsRetryable()
+			return o.Node != drained.name && o.CalledAt.After(startedAt) && o.Reply.IsRetryable() && !c.isErrorOfPreviousRelease(o)
 		}, "a drain causes no error on other nodes", drained)
 	}
+}
+
+// isErrorOfPreviousRelease reports whether o met a provisional token on a node that still runs the
+// previous release. That fails the acquire at once, even without a fault (H22).
+func (c *cluster) isErrorOfPreviousRelease(o *operation) bool {
+	return strings.Contains(o.Reply.Error, "latest acquire is not known yet") && slices.ContainsFunc(c.nodes, func(n *node) bool {
+		return n.name == o.Node && !isCurrentBuild(cmp.Or(n.binaryDirectory, c.options.binaryDirectory))
+	})
 }
 
 // The lookups of one node arrive after a drain has reconfigured their partitions.

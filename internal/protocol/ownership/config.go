@@ -187,6 +187,9 @@ func (c *Config) GetTimeout(request *Request) time.Duration {
 	return min(cmp.Or(request.Timeout, c.RequestTimeout), clientapi.MaxDuration)
 }
 
+// getRetryPause returns the back-off before an origin repeats an attempt that was turned away.
+func (c *Config) getRetryPause() time.Duration { return c.RetryInterval / 4 }
+
 // getMaxAbsence returns a monotonic duration that lasts at least GracePeriod.
 func (c *Config) getMaxAbsence() time.Duration {
 	return c.GracePeriod + time.Duration(float64(c.GracePeriod)*c.MaxClockDrift)

@@ -1,6 +1,8 @@
 package ownership
 
 import (
+	"errors"
+
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 )
@@ -20,7 +22,9 @@ func (l *Layer) executeJob(e *entry, j job) {
 			return
 		}
 	case j.task != nil:
-		j.err = l.executeTask(p, j.task)
+		if j.err = l.executeTask(p, j.task); errors.Is(j.err, errProvisionalToken) && l.postponeAcquire(p, j.task) {
+			return
+		}
 	}
 	l.awaitCommit(e, j)
 	if j.isAcquire() && j.task == p.acquirer && j.task.request.resumed != nil {

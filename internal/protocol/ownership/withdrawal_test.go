@@ -116,14 +116,15 @@ func TestRaceConditionMeetsProvisionalTokenOfPresentProcess(t *testing.T) {
 	c := newEventCluster(t)
 	c.handle = c.startSession(time.Hour)
 	c.failAcquire(nodeB, makeAcquire(0))
-	c.expel(nodeB)
-	c.rejoin(nodeB)
-	c.packets = nil
+	c.nodes[nodeB].config.MaxHints = 0 // delays the withdrawal
+	rejoined := c.rejoin(nodeB)
 
-	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(c.handle)).Err, clientapi.ErrUnavailable)
+	require.ErrorIs(t, c.callWithTicks(nodeC, makeConditionalAcquire(c.handle)).Err, errProvisionalToken)
 	stale := makeConditionalAcquire(c.handle)
 	stale.Generation = 1
-	require.ErrorIs(t, c.call(nodeC, stale).Err, clientapi.ErrUnavailable, "ErrFenced would say that the token has ended")
+	require.ErrorIs(t, c.callWithTicks(nodeC, stale).Err, errProvisionalToken, "ErrFenced would say that the token has ended")
+	c.nodes[rejoined].config.MaxHints = 1
+	c.rejoin(rejoined)
 	c.runFor(3 * time.Second)
 	c.requireSuccess(c.call(nodeC, makeConditionalAcquire(c.handle)))
 }
@@ -169,8 +170,7 @@ func TestRaceConditionMeetsReturnedTokenBeforeItsResume(t *testing.T) {
 	c.tick(0)
 	c.rejoin(nodeB)
 
-	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(replaced)).Err, clientapi.ErrUnavailable)
-	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(replaced)).Err, clientapi.ErrFenced)
+	require.ErrorIs(t, c.callWithTicks(nodeC, makeConditionalAcquire(replaced)).Err, clientapi.ErrFenced)
 	require.False(t, isLost(current))
 }
 
@@ -288,7 +288,7 @@ func TestRaceFailedAcquiresFillChainOfReplacedTokens(t *testing.T) {
 		failing[index%2] = c.rejoin(failing[index%2])
 	}
 
-	require.ErrorIs(t, c.call(failing[0], makeAcquire(0)).Err, errProvisionalToken)
+	require.ErrorIs(t, c.callWithTicks(failing[0], makeAcquire(0)).Err, errProvisionalToken)
 
 	for _, id := range failing {
 		c.nodes[id].config.MaxHints = 1

@@ -135,6 +135,14 @@ var tokenMutations = []mutation{
 		skipStatement("protocol/ownership/withdrawal.go", "return errProvisionalToken"),
 	},
 	{
+		"H22 an acquire fails before a present process has decided", "ownership.TestStaleAcquireIsFencedAfterAbortedAcquireHasMovedRecord",
+		forceFalse("protocol/ownership/execute.go", "l.postponeAcquire(p, j.task)"),
+	},
+	{
+		"H22 later requests overtake a postponed acquire", "ownership.TestPostponedAcquireKeepsOrderOfLaterRequests",
+		replaceText("protocol/ownership/postponed_acquire.go", "j.task != nil &&", "false &&"),
+	},
+	{
 		"H22 a resume overrules an absent process", "ownership.TestRaceResumeMeetsProvisionalTokenOfAbsentProcess",
 		forceFalse("protocol/ownership/withdrawal.go", "l.mayHolderBePaused(p)"),
 	},

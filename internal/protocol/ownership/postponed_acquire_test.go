@@ -1,0 +1,67 @@
+package ownership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+// callWithTicks is call for a request that completes only as time passes.
+func (c *testCluster) callWithTicks(id clustermap.Incarnation, request Request) *testRequest {
+	r := c.submit(id, request)
+	for c.runUntilIdle(); !r.isDone; {
+		c.runFor(10 * time.Millisecond)
+	}
+	return r
+}
+
+func TestStaleAcquireIsFencedAfterAbortedAcquireHasMovedRecord(t *testing.T) {
+	c := newTestCluster(t)
+	c.execute(nodeA, record.Set("text", 0))
+	replaced := c.acquire(nodeA)
+	holder := c.acquire(nodeB)
+	failing := record.Increment(1)
+	failing.Flags |= record.MustSucceed
+	aborted := c.submit(nodeC, makeAcquire(0, failing))
+	c.runUntilIdleExcept(KindTokenReport)
+	require.True(t, aborted.isDone)
+	require.Nil(t, aborted.Handle)
+
+	stale := c.submit(nodeA, makeConditionalAcquire(replaced))
+	c.runUntilIdleExcept(KindTokenReport)
+	c.runFor(time.Second)
+
+	require.ErrorIs(t, stale.Err, clientapi.ErrFenced)
+	c.requireSuccess(c.call(nodeB, makeFencedRequest(holder, record.Get())))
+}
+
+func TestPostponedAcquireKeepsOrderOfLaterRequests(t *testing.T) {
+	for name, isLoaded := range map[string]bool{"handover": false, "load": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, func(config *Config) { config.MaxHints = 0 }) // delays the withdrawal
+			continuation := makeConditionalAcquire(c.acquire(nodeA))
+			continuation.Operations = []record.Operation{record.Set("1", 0)}
+			c.failAcquire(nodeB, makeAcquire(0))
+			rejoined := c.rejoin(nodeB)
+			if !isLoaded {
+				c.execute(nodeA, record.Get())
+			}
+
+			acquire, increment := c.submit(nodeC, continuation), c.submit(nodeC, makeRequest(record.Increment(1)))
+			c.runUntilIdle()
+			require.False(t, acquire.isDone || increment.isDone)
+			c.nodes[rejoined].config.MaxHints = 1
+			c.rejoin(rejoined)
+			c.runFor(time.Second)
+
+			c.requireSuccess(acquire)
+			c.requireSuccess(increment)
+			require.Equal(t, "2", c.execute(nodeC, record.Get()).Value)
+		})
+	}
+}
