@@ -10,4 +10,4 @@ State: fixed
 
 **Cost.** None.
 
-**Tests.** `TestRequireSyncDiscardsUnsyncedAcknowledgements`, `TestRequireSyncCompletesWithoutThirdVoter`.
+**Tests.** `TestRequireSyncDiscardsUnsyncedAcknowledgements`, `TestRequireSyncCompletesWithoutThirdVoter`. `TestLoggedDirectWriteIsRetransmittedWithNeedsSync` shows that the owner's call is needed: if the writes are lost while no map shows a failure, the client asks for no sync by itself.

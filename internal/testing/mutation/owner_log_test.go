@@ -55,6 +55,10 @@ var ownerLogMutations = []mutation{
 		skipStatement("protocol/ownerlog/blocked_writes.go", "w.logBlockedCleanWrites()"),
 	},
 	{
+		"L4 a direct write that becomes a flush needs no sync", "simulator.TestLoggedDirectWriteIsRetransmittedWithNeedsSync",
+		skipStatement("protocol/ownerlog/blocked_writes.go", "w.client.RequireSync(key)"),
+	},
+	{
 		"R3 unsynced acknowledgements count once a write needs a sync", "replication.TestRequireSyncDiscardsUnsyncedAcknowledgements",
 		forceFalse("protocol/replication/outstanding_writes.go", "c.needsEveryReplica(write)"),
 	},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
@@ -53,6 +54,34 @@ func TestLoggedDirectWriteIsFlushedWithMemoryDurability(t *testing.T) {
 
 		s.startNodes()
 		s.await("the flush", func() bool { return !s.isDirty() })
+		s.requireValue(2)
+	})
+}
+
+// L4: the owner has no lease and no map shows a failure, so the client asks for no sync by itself.
+// Every voter then gets a retransmission, whose acknowledgements make the entry obsolete.
+func TestLoggedDirectWriteIsRetransmittedWithNeedsSync(t *testing.T) {
+	chosen := newLogSettings()
+	chosen.config.OwnerLog.OverlapTimeout, chosen.memoryDurability = chosen.leaseDuration, true
+	runLogScript(t, chosen, func(s *logScript) {
+		token := s.acquireAndIncrement(s.owner, s.key)
+		// This awaits the background sync. The further tick keeps the retransmissions out of the tick that logs the write.
+		s.runFor(time.Second + tickInterval)
+		resumeWrites := s.dropWrites(s.key)
+		write := s.startOperation(s.owner, &operation{key: s.key, action: actionIncrement, token: token})
+		s.runFor(2 * tickInterval)
+		require.False(s.t, s.isDirty(), "the write is direct")
+		resumeRaft := s.dropMessagesTo(new(membership.CoordinatorMessage).Kind(), s.nodes...)
+		require.NoError(s.t, s.awaitResult(write))
+		require.True(s.t, s.isDirty(), "the write is logged")
+
+		resumeWrites()
+		s.await("the flush", func() bool { return !s.isDirty() })
+
+		s.cutPower(s.voters...)
+		resumeRaft()
+		s.startNodes()
+		s.awaitHealth()
 		s.requireValue(2)
 	})
 }
