@@ -1,12 +1,13 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // makeImitatingSnapshot returns data of which the second block is a valid batch of generation, under a guessed tag.
@@ -35,24 +36,51 @@ func TestValueThatImitatesBatchIsNoCorruption(t *testing.T) {
 	}
 }
 
+// Each round loses power before a random change of the file system, or after the last.
 func TestValueThatImitatesBatchIsNoCorruptionAfterPowerLoss(t *testing.T) {
-	fileSystem := newCrashFileSystem(nil)
-	log, _, err := openHolderLog(fileSystem, "/")
-	require.NoError(t, err)
-	require.NoError(t, log.Write(makeImitatingSnapshot(3), true))
-	require.NoError(t, log.Write([]byte("snapshot"), true))
-	previousMarker := log.marker
-	require.NoError(t, log.Write([]byte("snapshot"), true))
-	// A power loss undoes the last write of the end marker, which is not synced.
-	log.marker.recordEnd(previousMarker.tag, previousMarker.end)
-
-	_, writes, err := openHolderLog(fileSystem, "/")
-
-	if err != nil {
-		require.ErrorIs(t, err, ErrCorrupt)
-	}
-	knownissue.ExpectFailure(t, "K442", func(t knownissue.T) {
+	const seedCount, roundCount, maxChangeCount = 100, 3, 8
+	for seed := range uint64(seedCount) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		fileSystem := newCrashFileSystem(random)
+		log, _, err := openHolderLog(fileSystem, "/")
 		require.NoError(t, err)
-		require.Equal(t, [][]byte{[]byte("snapshot")}, writes)
-	})
+		require.NoError(t, log.Write(makeImitatingSnapshot(3), true))
+		// allowed has the last acknowledged snapshot and the later attempts, since one can complete another.
+		allowed := [][]byte{makeImitatingSnapshot(4)}
+		require.NoError(t, log.Write(allowed[0], true))
+		for round := range roundCount {
+			// A short snapshot leaves the imitation in the file's former contents.
+			generation := log.end.getSegment() + 1
+			attempted := [][]byte{{0}, makeImitatingSnapshot(generation), makeImitatingSnapshot(generation + 2)}[random.IntN(3)]
+			attempted[0] = byte(round + 1)
+			fileSystem.failAfter(random.IntN(maxChangeCount), errCrashed)
+			if log.Write(attempted, true) == nil {
+				allowed = nil
+			}
+			allowed = append(allowed, attempted)
+			fileSystem.root.losePower()
+			fileSystem.beforeChange = func() error { return nil }
+
+			var writes [][]byte
+			log, writes, err = openHolderLog(fileSystem, "/")
+
+			require.NoError(t, err, "seed %d, round %d", seed, round)
+			require.Len(t, writes, 1)
+			require.True(t, slices.ContainsFunc(allowed, func(data []byte) bool { return bytes.Equal(data, writes[0]) }), "seed %d, round %d", seed, round)
+		}
+	}
+}
+
+// The marker has only what was synced before the snapshot.
+func TestDamagedSnapshotIsCorruptionAfterPowerLoss(t *testing.T) {
+	for description, applyDamage := range listDamages(0) {
+		fileSystem := newCrashFileSystem(nil)
+		taggedLogs["holder log"].write(t, fileSystem, [][]byte{[]byte("snapshot"), []byte("first")})
+		marker, file := fileSystem.root.children[endMarkerFileName], fileSystem.root.children["odd"]
+		marker.data, file.data = marker.durableData, applyDamage(file.data)
+
+		_, _, err := openHolderLog(fileSystem, "/")
+
+		require.ErrorIs(t, err, ErrCorrupt, description)
+	}
 }

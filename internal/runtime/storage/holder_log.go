@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -68,7 +69,7 @@ func (h *HolderLog) recoverWrites() (writes [][]byte, _ error) {
 		case err != nil:
 			return nil, err // Without this file, damage to the other could not be told from a torn snapshot.
 		case end > h.end:
-			h.end, writes = end, fileWrites
+			h.end, h.tag, writes = end, tags[index], fileWrites
 		}
 	}
 	for index, err := range failures {
@@ -80,16 +81,16 @@ func (h *HolderLog) recoverWrites() (writes [][]byte, _ error) {
 	if h.end < h.marker.end {
 		return nil, fmt.Errorf("%w: the log ends before offset %d of generation %d", ErrCorrupt, h.marker.end.getOffset(), h.marker.end.getSegment())
 	}
-	// If the marker lags, damage to a snapshot or its tag shows only in the batches that follow it. A value in
-	// a file's former contents can imitate one, so they are searched only if nothing vouches for the snapshot.
+	// If the marker lags, damage to a snapshot or its tag shows only in the batches that follow it.
+	// A value can imitate one, so the search accepts any tag only if the marker lacks the right one.
 	generation := h.end.getSegment()
-	if hasMarkedTag := h.marker.tag != 0 && h.marker.tag == tags[generation%2]; writeCounts[generation%2] <= 1 && !hasMarkedTag {
-		if err := h.checkNoBatchFrom(h.end); err != nil {
+	if hasMarkedTag := h.tag != 0 && h.tag == h.marker.getTag(generation); writeCounts[generation%2] <= 1 && !hasMarkedTag {
+		if err := h.checkNoBatchFrom(h.end, 0); err != nil {
 			return nil, err
 		}
 	}
 	if writeCounts[(generation+1)%2] == 0 {
-		if err := h.checkNoBatchFrom(makeLocation(generation+1, blockBytes)); err != nil {
+		if err := h.checkNoBatchFrom(makeLocation(generation+1, blockBytes), h.marker.getTag(generation+1)); err != nil {
 			return nil, err
 		}
 	}
@@ -97,7 +98,8 @@ func (h *HolderLog) recoverWrites() (writes [][]byte, _ error) {
 }
 
 // checkNoBatchFrom returns ErrCorrupt if the generation of start has a batch at or after start.
-func (h *HolderLog) checkNoBatchFrom(start location) error {
+// Unless expectedTag is 0, it ignores batches under other tags.
+func (h *HolderLog) checkNoBatchFrom(start location, expectedTag uint64) error {
 	file, err := h.fileSystem.Open(filepath.Join(h.directory, holderFileNames[start.getSegment()%2]))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -108,7 +110,11 @@ func (h *HolderLog) checkNoBatchFrom(start location) error {
 	size, err := file.Size()
 	for offset := start.getOffset(); err == nil && offset < min(size, maxFileBytes); offset += blockBytes {
 		var isFound bool
-		if isFound, err = hasBatchAt(file, size, makeLocation(start.getSegment(), offset)); isFound {
+		if isFound, err = hasBatchAt(file, size, makeLocation(start.getSegment(), offset)); !isFound {
+			continue
+		}
+		var tag uint64
+		if tag, err = readTag(io.NewSectionReader(file, offset, size-offset)); err == nil && (expectedTag == 0 || tag == expectedTag) {
 			return fmt.Errorf("%w: the snapshot of generation %d is damaged", ErrCorrupt, start.getSegment())
 		}
 	}
@@ -152,9 +158,12 @@ func readHolderFile(fileSystem FileSystem, path string, tag *uint64) (end locati
 // Write stores data durably. A crash keeps all of it or none. The first write of a
 // process, and the one after a failure, must be a snapshot.
 func (h *HolderLog) Write(data []byte, isSnapshot bool) error {
-	start := h.end
+	start, tag := h.end, h.tag
 	if isSnapshot {
-		start, h.tag = makeLocation(start.getSegment()+1, 0), generateTag()
+		start, tag = makeLocation(start.getSegment()+1, 0), generateTag()
+		if err := h.marker.recordNextTag(h.tag, h.end, tag); err != nil {
+			return err
+		}
 	}
 	index := start.getSegment() % 2
 	if err := h.openFile(index); err != nil {
@@ -167,11 +176,12 @@ func (h *HolderLog) Write(data []byte, isSnapshot bool) error {
 	}
 	buffer := h.getBuffer(writeBytes)
 	clear(buffer[len(appendField(buffer[:batchHeaderBytes], data)):])
-	sealBatch(buffer[:batchBytes], h.tag, start)
+	sealBatch(buffer[:batchBytes], tag, start)
 	if err := writeAndSync(h.files[index], buffer, start.getOffset()); err != nil {
 		return err
 	}
 	h.end, h.sizes[index] = start+location(batchBytes), max(h.sizes[index], start.getOffset()+int64(writeBytes))
+	h.tag = tag
 	h.marker.recordEnd(h.tag, h.end)
 	return nil
 }

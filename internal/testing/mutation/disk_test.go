@@ -47,6 +47,10 @@ var diskMutations = []mutation{
 		replaceText("runtime/storage/control.go", "scanner.rewriteLastBatch(c.file, c.end)", "error(nil)"),
 	},
 	{
+		"L8 a value imitates a batch after a power loss", "storage.TestValueThatImitatesBatchIsNoCorruptionAfterPowerLoss",
+		replaceText("runtime/storage/holder_log.go", "h.marker.recordNextTag(h.tag, h.end, tag)", "error(nil)"),
+	},
+	{
 		"R1 the log trusts a manifest whose sync failed", "storage.TestRestartAfterFailedSyncMakesWhatItFindsDurable",
 		replaceText("runtime/storage/recovery.go", "writeAndSync(l.manifestFile, l.manifest.encode(), 0)", "l.manifestFile.Sync()"),
 	},
