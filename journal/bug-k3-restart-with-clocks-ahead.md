@@ -11,7 +11,7 @@ At first it forgot a late coordinator as soon as it had replaced it, so it now k
 
 **Rejected.** A limit on the step: after an outage of a day, the slew would need 20 days.
 
-**Cost.** One coordinator's clock that is behind by less than the outage makes deadlines late by its error, until the slew or `step-time` corrects it.
+**Cost.** One coordinator's clock that is behind by less than the outage makes deadlines late by its error, until the slew or `step-time` corrects it (K610).
 A restart without one coordinator waits for 5% of the outage, up to 10 s. K256 remains.
 
 **Tests.** `TestOneRightClockPreventsStepAtFullRestart`, `TestMembersPreventStepAtFullRestart`, `TestLongOutageEndsAtWallClocks`, and the simulator's experiment "full restart with wrong clocks".
