@@ -151,13 +151,15 @@ func countMessage(ctx context.Context, session *roamkv.Handle, line string) (int
 			return messageCount - int64(record.LastSequence()-sequence), nil
 		}
 	}
-	changes := []roamkv.Change{roamkv.Increment("messages", 1), roamkv.Enqueue(messageID)}
+	idChanges := []roamkv.Change{roamkv.Enqueue(messageID)}
 	if record.QueueLength() >= maxRememberedIDs {
-		changes = append(changes, roamkv.TrimQueue(record.LastSequence()+1-maxRememberedIDs))
+		idChanges = append(idChanges, roamkv.TrimQueue(record.LastSequence()+1-maxRememberedIDs))
 	}
+	changes := append([]roamkv.Change{roamkv.Increment("messages", 1)}, idChanges...)
 	results, err := session.Apply(ctx, changes, roamkv.WithRequestID(messageID))
-	if errors.Is(err, roamkv.ErrRequestIDReused) { // A gateway of another version has counted it with other changes.
-		return messageCount, nil
+	if errors.Is(err, roamkv.ErrRequestIDReused) { // A gateway of another version has counted it, without storing its id.
+		_, err = session.Apply(ctx, idChanges)
+		return messageCount, err
 	}
 	if err != nil {
 		return 0, err

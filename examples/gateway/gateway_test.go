@@ -107,6 +107,8 @@ func TestMessageThatEarlierVersionCountedIsAcknowledged(t *testing.T) {
 	require.Equal(t, "WELCOME 1", connected.sendCommand("HELLO phone 1"))
 	require.Equal(t, "ACK 1", connected.sendCommand("SEND a"))
 	require.Equal(t, "ACK 2", connected.sendCommand("SEND b"))
+	// Only the stored id gives the first count, and outlasts the request id.
+	require.Equal(t, "ACK 1", connected.sendCommand("SEND a"))
 }
 
 func TestGatewayRejectsMalformedCommands(t *testing.T) {

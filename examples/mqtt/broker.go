@@ -65,9 +65,11 @@ func runBroker(ctx context.Context, node *roamkv.Node, address string, httpConfi
 	detectorCtx, stopDetector := context.WithCancel(context.Background())
 	defer stopDetector()
 	go outages.watchBroker(detectorCtx)
+	epochs := &epochTracker{node: node}
+	go epochs.trackSteps(ctx)
 	go runSweeper(ctx, node)
 	go acceptConnections(listener.(*net.TCPListener), startedAt, node.WaitForCapacity, func(socket *net.TCPConn, queueEmptyAt time.Time) {
-		serveConnection(broker, newSession(node, socket, queueEmptyAt), outages)
+		serveConnection(broker, newSession(node, epochs, socket, queueEmptyAt), outages)
 	})
 	slog.Info("accepting MQTT clients", "address", address)
 	_ = node.HandleEvents(ctx, func(ctx context.Context, will roamkv.Event) error { return publishWill(ctx, node, will.Data) })

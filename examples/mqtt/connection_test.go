@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/eclipse/paho.mqtt.golang/packets"
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
@@ -45,4 +46,34 @@ func TestClientConnectsAlthoughItsGenerationIsInFuture(t *testing.T) {
 		}
 		return err == nil
 	}, waitTimeout, clockTolerance)
+}
+
+func TestDelayedConnectionsKeepTheirOrderAfterBackwardStep(t *testing.T) {
+	b, beforeStep := startLocalBroker(t), time.Now().Add(time.Hour).UnixMilli()
+	_, err := b.node.Acquire(t.Context(), sessionPrefix+"returning", roamkv.WithGeneration(uint64(beforeStep)))
+	require.NoError(t, err)
+	require.NoError(t, b.epochs.refreshEpoch(t.Context()))
+	_, err = b.node.Increment(t.Context(), epochKey, epochKey, time.Hour.Milliseconds())
+	require.NoError(t, err)
+	dialAndWait := func() rawClient {
+		defer time.Sleep(5 * clockTolerance)
+		return dialBroker(t, b.address)
+	}
+	isAccepted := func(client rawClient) bool {
+		client.writePackets(buildConnect("returning"))
+		reply, err := packets.ReadPacket(client)
+		return err == nil && reply.(*packets.ConnackPacket).ReturnCode == 0
+	}
+	acrossStep := dialAndWait()
+
+	require.NoError(t, b.epochs.refreshEpoch(t.Context()))
+	time.Sleep(clockTolerance)
+	earlier, later := dialAndWait(), dialAndWait()
+
+	require.False(t, isAccepted(acrossStep))
+	require.True(t, isAccepted(later))
+	require.False(t, isAccepted(earlier))
+	otherBroker := &epochTracker{node: b.node}
+	require.NoError(t, otherBroker.refreshEpoch(t.Context()))
+	require.EqualValues(t, 1, otherBroker.getEpoch(0))
 }

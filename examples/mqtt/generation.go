@@ -11,7 +11,7 @@ const clockTolerance = 100 * time.Millisecond
 // computeGeneration orders a client's connections, which MQTT does not number. The kernel
 // of a paused broker still accepts them, so a CONNECT can be read long after its client has
 // connected elsewhere. The generation of such a delayed connection precedes its TCP
-// handshake, and that of any other is the current cluster time.
+// handshake, and that of any other is the current cluster time. The epoch precedes that time.
 func (s *session) computeGeneration() (generation uint64, isDelayed bool, err error) {
 	// The time is read first, so that a pause before readSocketAge lowers the generation.
 	connectedAt, err := s.node.ClusterTime(context.Background())
@@ -22,5 +22,5 @@ func (s *session) computeGeneration() (generation uint64, isDelayed bool, err er
 	if isDelayed = age > clockTolerance || !isEstablished; isDelayed {
 		connectedAt = connectedAt.Add(-age - clockTolerance)
 	}
-	return uint64(connectedAt.UnixMilli()), isDelayed, err
+	return joinGeneration(s.epochs.getEpoch(age), connectedAt), isDelayed, err
 }

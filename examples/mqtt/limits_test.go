@@ -55,6 +55,7 @@ type localBroker struct {
 	t       *testing.T
 	node    *roamkv.Node
 	address string
+	epochs  *epochTracker
 }
 
 const localRecordBytes = 8 << 10
@@ -66,11 +67,11 @@ func startLocalBroker(t *testing.T) localBroker {
 	}).Node(0)
 	broker, err := newBroker()
 	require.NoError(t, err)
-	listener, outages := listenOnLoopback(t), &outageDetector{node: node}
+	listener, outages, epochs := listenOnLoopback(t), &outageDetector{node: node}, &epochTracker{node: node}
 	go acceptConnections(listener, time.Now(), node.WaitForCapacity, func(socket *net.TCPConn, queueEmptyAt time.Time) {
-		serveConnection(broker, newSession(node, socket, queueEmptyAt), outages)
+		serveConnection(broker, newSession(node, epochs, socket, queueEmptyAt), outages)
 	})
-	return localBroker{broker, t, node, listener.Addr().String()}
+	return localBroker{broker, t, node, listener.Addr().String(), epochs}
 }
 
 func (b localBroker) connectClient(clientID string, isClean bool) rawClient {

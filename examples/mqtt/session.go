@@ -21,6 +21,7 @@ type session struct {
 	bufferedConnection
 	sender
 	node         *roamkv.Node
+	epochs       *epochTracker
 	queueEmptyAt time.Time
 	// ctx ends with the connection. Its cause is context.Canceled unless the broker has closed that.
 	ctx    context.Context
@@ -34,8 +35,8 @@ type session struct {
 	stalledAt time.Time
 }
 
-func newSession(node *roamkv.Node, socket *net.TCPConn, queueEmptyAt time.Time) *session {
-	s := &session{node: node, queueEmptyAt: queueEmptyAt}
+func newSession(node *roamkv.Node, epochs *epochTracker, socket *net.TCPConn, queueEmptyAt time.Time) *session {
+	s := &session{node: node, epochs: epochs, queueEmptyAt: queueEmptyAt}
 	s.TCPConn, s.wakeUps = socket, make(chan struct{}, 1)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	return s
@@ -80,7 +81,7 @@ func (s *session) acquireWithGeneration(changes []roamkv.Change, options []roamk
 			return nil, roamkv.Record{}, err
 		}
 		// No connection is later than one that has just begun. So the record's generation is in the
-		// future: the previous broker's cluster time was ahead, or an operator has set that back.
+		// future: the previous broker's cluster time was ahead, or this broker has yet to see a new epoch.
 		if wasRefused && !isDelayed {
 			generation = 0
 		}
