@@ -7,10 +7,10 @@ State: fixed
 **Cause.** The budget counted only stalls of at least 100 ms. That left 0.5 s for all progress and shorter waits.
 
 **Fix.** Once a call has timed out, the pipeline's whole duration counts. That alone left 30,000 acquires at 5.0 s, because refusals take time too, so 1 µs is also reserved for each unread byte. They now end after 4.5 s.
-Before a timeout, the duration only shortens timeouts, to no less than 1 s, because a client with a longer `ReadTimeout` may send long pipelines.
+Since [K455](bug-k455-go-redis-resends-after-slow-call.md), the duration also counts before a timeout.
 
 **Limit.** That of [K365](bug-k365-go-redis-resends-at-timeout.md) stays: a pipeline whose replies alone take most of `ReadTimeout` is resent.
 
 **Cost.** After a timeout, more commands of a long pipeline get `TRYAGAIN`.
 
-**Test.** `TestBudgetCountsTimeBetweenStalls`.
+**Test.** `TestBudgetCountsWholeDurationOfPipeline`.

@@ -6,10 +6,10 @@ State: fixed
 
 **Cause.** Every wait of 100 ms for a call counted as a stall, even if the call succeeded. Timeouts shrank below the ordinary latency of a busy node, and the first timeout refused the rest.
 
-**Fix.** The sum of stalls is gone, and only the pipeline's duration counts. Until a call has timed out, each gets at least four times the latency of the slowest so far, up to the usual 3.6 s.
+**Fix.** The sum of stalls is gone, and only the pipeline's duration counts. A client declares a longer `ReadTimeout` in its `IdentitySuffix`, and then no pipeline of that case fails.
 
-**Cost.** Slow successful calls no longer end a pipeline before the default `ReadTimeout`: [K455](bug-k455-go-redis-resends-after-slow-call.md).
+**Failed.** Giving each call four times the latency of the slowest so far needed no declaration, but let go-redis resend at its defaults: [K455](bug-k455-go-redis-resends-after-slow-call.md).
 
-**Limit.** A healthy call still times out after 3.6 s, or after as little as 1 s if the latency suddenly grows fourfold within the first 5 s.
+**Limit.** Without the declaration, a pipeline ends within the default `ReadTimeout`.
 
-**Test.** `TestTimeoutExceedsLatencyOfPipelineThatMakesProgress`.
+**Test.** `TestDeclaredReadTimeoutLengthensBudget`.

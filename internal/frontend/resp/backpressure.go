@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -76,16 +77,16 @@ func (c *connection) flushLargeOutput() {
 	}
 }
 
-// waitForRoom waits until the budget permits an allocation of size bytes. It
+// waitForRoom waits until the budget permits an allocation of size bytes, or ctx ends. It
 // releases the mutex meanwhile, so that the connection's own calls can finish.
-func (c *connection) waitForRoom(size int) {
+func (c *connection) waitForRoom(ctx context.Context, size int) {
 	if c.usage.hasRoom(size) {
 		return
 	}
 	c.flushOutput()
 	c.mutex.Unlock()
 	defer c.mutex.Lock()
-	c.usage.waitForRoom(c.ctx)
+	c.usage.waitForRoom(ctx)
 }
 
 // estimateResultBytes returns the memory to reserve for the results of a call,

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -156,11 +157,9 @@ func (c *connection) runClient(arguments []string, _ requestOptions) (err error)
 	case subcommand == "SETNAME" && count == 1:
 		err = setClientAttribute(&c.name, "Client names", arguments[1])
 	case subcommand == "SETINFO" && count == 2 && strings.EqualFold(arguments[1], "lib-name"):
-		err = setClientAttribute(&c.libraryName, "lib-name", arguments[2])
-		c.adaptToLibrary()
+		err = cmp.Or(setClientAttribute(&c.libraryName, "lib-name", arguments[2]), c.adaptToLibrary())
 	case subcommand == "SETINFO" && count == 2 && strings.EqualFold(arguments[1], "lib-ver"):
-		err = setClientAttribute(&c.libraryVersion, "lib-ver", arguments[2])
-		c.adaptToLibrary()
+		err = cmp.Or(setClientAttribute(&c.libraryVersion, "lib-ver", arguments[2]), c.adaptToLibrary())
 	case (subcommand == "NO-EVICT" || subcommand == "NO-TOUCH") && count == 1: // nothing is ever evicted
 	default:
 		return newSubcommandError("CLIENT", arguments[0])

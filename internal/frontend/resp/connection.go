@@ -202,7 +202,12 @@ func (c *connection) runWindow(commands [][]string) {
 		clear(keys)
 	}
 	for _, arguments := range commands {
-		if c.waitForRoom(c.recentResultBytes + c.transaction.size); c.isClosing || c.ctx.Err() != nil {
+		if c.transaction.size > smallBytes {
+			c.waitForRoom(c.ctx, c.recentResultBytes+c.transaction.size)
+		} else {
+			_ = c.waitForReplyRoom(c.recentResultBytes + c.transaction.size) // after an error, the command's call is refused
+		}
+		if c.isClosing || c.ctx.Err() != nil {
 			return
 		}
 		c.dispatchCommand(arguments)

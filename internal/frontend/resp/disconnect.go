@@ -50,6 +50,9 @@ func (c *connection) waitForCalls() {
 	if stallTime >= interval {
 		c.socket.readAhead()
 	}
+	if stallTime >= minStallTime {
+		c.recordBlockedInput()
+	}
 	if stallTime >= acquireCheckInterval || hasAcquires {
 		c.checkDisconnection(stallTime)
 	}

@@ -151,9 +151,14 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 	c.transaction.noteAccess(key)
 	if !found.hasFlag(isWrite) && options.requestID == "" && !options.confirmRead && !c.pipeline.hasKey(key) {
 		if current, isLocal := c.readLocal(key, options.token); isLocal {
-			c.waitForRoom(len(current) * len(arguments)) // each argument can repeat the contents
+			if err := c.waitForReplyRoom(len(current) * len(arguments)); err != nil { // each argument can repeat the contents
+				return err
+			}
 			return c.answerLocally(found, arguments, options, current)
 		}
+	}
+	if err := c.checkPipelineTime(); err != nil {
+		return err
 	}
 	pending := c.newCall(respondToCommand)
 	parsed := parseInvocation(found, key, pending.arguments.copyArguments(arguments[1:]))

@@ -40,6 +40,9 @@ type acquisition struct {
 // runAcquire runs: ROAM.ACQUIRE key [GENERATION n] [IFTOKEN token [ATTEMPT client-id n]]
 // [LEASE id [CHANGES] | [AUTORELEASE] [PUSH] [QUEUE name]] [GRACE ms] [ONLOSS data] [ONEXPIRY]
 func (c *connection) runAcquire(arguments []string, _ requestOptions) error {
+	if err := c.checkPipelineTime(); err != nil {
+		return err
+	}
 	pending, err := c.newAcquireCall(arguments)
 	if err == nil {
 		c.submitCall(pending)

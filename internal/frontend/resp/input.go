@@ -32,6 +32,7 @@ func (c *connection) readCommands() {
 		if c.isReset = errors.Is(err, syscall.ECONNRESET); size > 0 {
 			c.confirmDeliveries()
 		}
+		c.readAheadInSlowPipeline()
 		consumed := c.runBatch(input)
 		if err != nil || c.isClosing {
 			c.mutex.Unlock()
@@ -75,7 +76,7 @@ func (c *connection) retainInput(input []byte, consumed int) []byte {
 	switch {
 	case len(remainder) == capacity, len(input) == capacity && capacity < maxIdleBufferBytes:
 		capacity *= 2
-		c.waitForRoom(capacity)
+		c.waitForRoom(c.ctx, capacity)
 	case consumed == 0:
 		return input
 	case capacity > max(maxIdleBufferBytes, 2*len(remainder)) && (len(remainder) == 0 || maxIdleBufferBytes < maxRetainedBytes):

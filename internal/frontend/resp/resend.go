@@ -13,16 +13,17 @@ const retryPrefix = "TRYAGAIN"
 
 // adaptToLibrary follows a change of libraryVersion or of libraryName, which go-redis sets to "go-redis(SUFFIX,GO_VERSION)".
 // A later name does not change how the client resends, and neither change restarts the budget of the current pipeline.
-func (c *connection) adaptToLibrary() {
+func (c *connection) adaptToLibrary() (err error) {
 	c.waitUntilIdle()
 	stalls := &c.pipeline.stalls
 	if stalls.readTimeout == 0 {
 		if !strings.HasPrefix(c.libraryName, "go-redis") {
-			return
+			return nil
 		}
 		stalls.startedAt, c.output.reportRetryReason = time.Now(), c.server.logRetryReason
 	}
-	stalls.readTimeout = getGoRedisReadTimeout(c.libraryVersion)
+	stalls.readTimeout, err = getGoRedisReadTimeout(c.libraryName, c.libraryVersion)
+	return err
 }
 
 func (s *Server) logRetryReason(reason string) {

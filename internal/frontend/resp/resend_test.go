@@ -16,7 +16,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/runtime/node"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -33,13 +32,16 @@ func TestOnlyGoRedisGetsTryAgainWithoutReason(t *testing.T) {
 	}
 }
 
-// timeoutRecorder fails each request for blockedKey once its timeout has passed.
+// timeoutRecorder fails each request for blockedKey once its timeout has passed, and starts one for slowKey after slowLatency.
 type timeoutRecorder struct {
 	Store
-	totalTimeout atomic.Int64
+	totalTimeout, latestTimeout atomic.Int64
 }
 
-const blockedKey, fencedKey = "blocked", "fenced"
+const (
+	blockedKey, fencedKey, slowKey = "blocked", "fenced", "slow"
+	slowLatency                    = 2 * time.Second
+)
 
 func (s *timeoutRecorder) waitForTimeout(timeout time.Duration) error {
 	s.totalTimeout.Add(int64(timeout))
@@ -48,9 +50,15 @@ func (s *timeoutRecorder) waitForTimeout(timeout time.Duration) error {
 }
 
 func (s *timeoutRecorder) Submit(request *node.Request) {
+	s.latestTimeout.Store(int64(request.Timeout))
 	if request.Key == fencedKey {
 		request.Err = clientapi.ErrFenced
 		request.Done(request)
+		return
+	}
+	if request.Key == slowKey {
+		s.totalTimeout.Add(int64(slowLatency))
+		time.AfterFunc(slowLatency, func() { s.Store.Submit(request); s.Flush() })
 		return
 	}
 	if request.Key != blockedKey {
@@ -127,6 +135,7 @@ func TestTimeoutsOfGoRedisPipelineEndBeforeItsReadTimeout(t *testing.T) {
 func TestWaitsOfGoRedisPipelineShareOneBudget(t *testing.T) {
 	for name, commands := range map[string]string{
 		"queries for applied changes": strings.Repeat("MULTI,ROAM.ONCE id ROAM.ACQUIRE fenced,INCR fenced,EXEC,", 3),
+		"slow successful call":        "WATCH slow,GET blocked,",
 		"new version":                 "GET blocked,CLIENT SETINFO LIB-VER 9.24.0,GET blocked,",
 		"new name":                    "CLIENT SETINFO LIB-NAME application,GET blocked,",
 	} {
@@ -155,42 +164,63 @@ func TestScanInLaterPieceOfGoRedisPipelineHasDeadline(t *testing.T) {
 	require.Less(t, time.Duration(store.totalTimeout.Load()), goRedisReadTimeout)
 }
 
-func TestBudgetCountsTimeBetweenStalls(t *testing.T) {
-	newBudget := func(duration time.Duration) *stallBudget {
-		return &stallBudget{readTimeout: goRedisReadTimeout, startedAt: time.Now().Add(-duration)}
-	}
-	require.GreaterOrEqual(t, newBudget(time.Minute).getMaxTimeout(), 3*time.Second, "a long pipeline without a timeout continues")
-
-	timedOut := newBudget(goRedisReadTimeout)
-	timedOut.recordError(clientapi.ErrUnavailable, time.Now().Add(-minStallTime))
-
-	require.Less(t, timedOut.getMaxTimeout(), minStallTime)
-}
-
-// newSlowPipeline returns a connection whose pipeline has taken roundCount rounds of successful calls with the given latency.
-func newSlowPipeline(roundCount int, latency time.Duration) *connection {
-	c := new(connection)
-	c.pipeline.stalls = stallBudget{readTimeout: goRedisReadTimeout, startedAt: time.Now().Add(-time.Duration(roundCount) * latency)}
-	for range roundCount {
-		c.stalledAt = time.Now().Add(-latency)
-		c.recordStall(&call{startedAt: c.stalledAt})
-	}
-	return c
-}
-
-func TestTimeoutExceedsLatencyOfPipelineThatMakesProgress(t *testing.T) {
-	for _, latency := range []time.Duration{200 * time.Millisecond, 1500 * time.Millisecond} {
-		for roundCount := range 30 {
-			require.Greater(t, newSlowPipeline(roundCount, latency).pipeline.stalls.getMaxTimeout(), 2*latency, "after %d rounds", roundCount)
+func TestBudgetCountsWholeDurationOfPipeline(t *testing.T) {
+	for duration := time.Duration(0); duration < 2*goRedisReadTimeout; duration += minStallTime {
+		budget := stallBudget{readTimeout: goRedisReadTimeout, startedAt: time.Now().Add(-duration)}
+		if timeout := budget.getMaxTimeout(); timeout >= minStallTime {
+			require.Less(t, duration+timeout, goRedisReadTimeout)
 		}
 	}
 }
 
-func TestBlockedCallAfterSlowCallEndsBeforeReadTimeout(t *testing.T) {
-	const latency = 2 * time.Second
-	timeout := newSlowPipeline(1, latency).pipeline.stalls.getMaxTimeout()
+func TestUnreadInputEndsNoPipelineAtItsStart(t *testing.T) {
+	budget := stallBudget{readTimeout: goRedisReadTimeout}
+	require.Equal(t, time.Second, budget.getRefusalTime(maxReadAheadBytes))
+	budget.recordTimeout()
+	require.Greater(t, budget.getRefusalTime(maxReadAheadBytes), goRedisReadTimeout)
+}
 
-	knownissue.ExpectFailure(t, "K455", func(t knownissue.T) { require.Less(t, latency+timeout, goRedisReadTimeout) })
+func TestDeclaredReadTimeoutLengthensBudget(t *testing.T) {
+	t.Parallel()
+	client, store := connectGoRedis(t, "9.24.0")
+	client.requireReply("CLIENT SETINFO LIB-NAME go-redis(read_timeout=10m,go1.26)", okReply)
+
+	client.requireReply("SET key value", okReply)
+
+	require.Greater(t, store.GetTimeout(), goRedisReadTimeout)
+	require.Equal(t, store.GetTimeout(), time.Duration(store.latestTimeout.Load()))
+}
+
+func TestInvalidDeclaredReadTimeoutKeepsDefault(t *testing.T) {
+	for _, value := range []string{"", "60", "-1s", "10ms", "25h", "long"} {
+		readTimeout, err := getGoRedisReadTimeout("go-redis(read_timeout="+value+",go1.26)", "9.24.0")
+		require.ErrorContains(t, err, "read_timeout '"+value+"'")
+		require.Equal(t, goRedisReadTimeout, readTimeout)
+	}
+}
+
+func TestWaitForMemoryEndsWithBudgetOfGoRedisPipeline(t *testing.T) {
+	t.Parallel()
+	server := startSingleNode(t, Config{})
+	client := connectClient(t, server)
+	client.sendRaw(encodeCommand("SET", "large", strings.Repeat("x", 2*smallBytes)))
+	require.Equal(t, okReply, client.receiveReply())
+	require.IsType(t, "", client.callCommand("GET large"))
+	client.requireReply("CLIENT SETINFO LIB-NAME go-redis(read_timeout=1s,go1.26)", okReply)
+	server.budget.queue <- struct{}{} // as while another connection waits for memory
+	defer func() { <-server.budget.queue }()
+
+	client.requireReply("GET large", errorReply(retryPrefix))
+}
+
+func TestCommandsAfterBudgetAreRefusedWithoutCalls(t *testing.T) {
+	c := &connection{socket: new(socket)}
+	c.pipeline.stalls = stallBudget{readTimeout: goRedisReadTimeout, startedAt: time.Now().Add(-goRedisReadTimeout)}
+	require.Equal(t, errPipelineStalled, c.limitRequestTimeout(new(call)))
+
+	require.Equal(t, errPipelineStalled, c.runAcquire([]string{"key"}, requestOptions{}))
+	require.Equal(t, errPipelineStalled, c.runRecordCommand(findCommand("INCR"), []string{"key"}, requestOptions{}))
+	require.Zero(t, c.pipeline.count)
 }
 
 func TestLaterPieceOfGoRedisPipelineKeepsBudget(t *testing.T) {
@@ -210,7 +240,10 @@ func TestLaterPieceOfGoRedisPipelineKeepsBudget(t *testing.T) {
 func TestOnlyLargePipelineWithTimeoutContinuesAfterItsReplies(t *testing.T) {
 	mayContinue := func(inputBytes int, hasTimedOut bool, duration time.Duration) bool {
 		c := new(connection)
-		c.pipeline.stalls = stallBudget{readTimeout: time.Hour, startedAt: time.Now().Add(-duration), inputBytes: inputBytes, hasTimedOut: hasTimedOut}
+		c.pipeline.stalls = stallBudget{readTimeout: time.Hour, startedAt: time.Now().Add(-duration), inputBytes: inputBytes}
+		if hasTimedOut {
+			c.pipeline.stalls.recordTimeout()
+		}
 		return c.mayContinuePipeline(false)
 	}
 	require.True(t, mayContinue(minSplitBytes, true, 0))

@@ -5,42 +5,56 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
-// go-redis also sends a whole pipeline again if its replies take longer than ReadTimeout in total.
-// This file makes the timeouts of a pipeline end before the default of that option.
+// go-redis also sends a whole pipeline again if writing it takes longer than WriteTimeout, or reading all its replies
+// longer than ReadTimeout. This file ends every wait of a pipeline within ReadTimeout of its first byte, which satisfies both.
 
 const (
 	// goRedisReadTimeout is the default from go-redis 9.22, and earlyGoRedisReadTimeout that of earlier versions.
 	goRedisReadTimeout      = 5 * time.Second
 	earlyGoRedisReadTimeout = 3 * time.Second
+	// A client may declare a ReadTimeout within these bounds.
+	minDeclaredReadTimeout, maxDeclaredReadTimeout = time.Second, 24 * time.Hour
 	// The calls of a pipeline may take stallPercent of ReadTimeout. One call gets timeoutPercent
 	// of the remainder, so that those that start after its timeout can still run.
 	stallPercent, timeoutPercent = 90, 80
 	// minStallTime separates a stall from the ordinary wait for a commit. It is also the shortest timeout.
 	minStallTime = 100 * time.Millisecond
-	// minProgressTimeout is the least to which the duration of a pipeline without a timeout reduces the timeout of a call.
-	minProgressTimeout = time.Second
-	// Before a timeout, a call also gets latencyFactor times the latency of the pipeline's slowest call.
-	latencyFactor = 4
 	// go-redis sends a pipeline of less than minSplitBytes, its smallest default write buffer, in one write.
 	minSplitBytes = 4096
-	// After a timeout, refusalTimePerByte of unread input is reserved for refusing its commands and for the client to read those replies.
-	refusalTimePerByte = time.Microsecond
+	// refusalTimePerByte of unread input is reserved for refusing its commands and for the client to read those replies.
+	// Before a timeout, that is limited to maxEarlyReservePercent of ReadTimeout, so that one slow call does not end a large pipeline.
+	refusalTimePerByte     = time.Microsecond
+	maxEarlyReservePercent = 20
 )
 
-var errPipelineStalled = node.WrapUnavailable(errors.New("earlier commands of the pipeline have stalled for most of the client's default ReadTimeout"))
+// errPipelineStalled is a finished reply, because the rest of a pipeline must be refused quickly.
+var errPipelineStalled error = replyError(retryPrefix + " unavailable: the pipeline has taken most of the client's ReadTimeout: " +
+	"shorten it, or raise ReadTimeout and declare that with an IdentitySuffix such as read_timeout=60s")
 
-func getGoRedisReadTimeout(version string) time.Duration {
+var declaredReadTimeoutPattern = regexp.MustCompile(`read_timeout=([^,;)]*)`)
+
+// getGoRedisReadTimeout returns the ReadTimeout that libraryName declares. Otherwise, and with an error, it returns the default of version.
+func getGoRedisReadTimeout(libraryName, version string) (time.Duration, error) {
+	defaultTimeout := earlyGoRedisReadTimeout
 	var major, minor int
 	if _, err := fmt.Sscanf(version, "%d.%d", &major, &minor); err == nil && (major > 9 || major == 9 && minor >= 22) {
-		return goRedisReadTimeout
+		defaultTimeout = goRedisReadTimeout
 	}
-	return earlyGoRedisReadTimeout
+	match := declaredReadTimeoutPattern.FindStringSubmatch(libraryName)
+	if match == nil {
+		return defaultTimeout, nil
+	}
+	declared, err := time.ParseDuration(match[1])
+	if err != nil || declared < minDeclaredReadTimeout || declared > maxDeclaredReadTimeout {
+		return defaultTimeout, newError("ERR read_timeout '%s' in lib-name is not a duration from %v to %v", match[1], minDeclaredReadTimeout, maxDeclaredReadTimeout)
+	}
+	return declared, nil
 }
 
 // stallBudget limits the timeouts of the commands of one pipeline.
@@ -49,21 +63,22 @@ type stallBudget struct {
 	// readTimeout is 0 if the client does not resend.
 	readTimeout time.Duration
 	startedAt   time.Time
-	// maxLatency is the longest time from the start of a call to its reply.
-	maxLatency  time.Duration
 	inputBytes  int
+	// hasTimedOut is also set by a refusal for lack of time.
 	hasTimedOut bool
+	// delayedAt is the latest time of a timeout, of such a refusal, or of a stall that blocked the client's write.
+	delayedAt time.Time
 	// wroteAt is the start of the latest write. It outlasts restart, because a long pipeline arrives in pieces.
 	wroteAt time.Time
 }
 
 // mayContinuePipeline reports whether input that follows an empty socket can belong to the current pipeline.
 // go-redis starts no pipeline before it has all replies. A piece can also end exactly after an answered command,
-// so a pipeline of several writes that has timed out lasts for the whole readTimeout.
+// so a pipeline of several writes that the node has delayed lasts for the whole readTimeout, or until its last piece must have arrived.
 func (c *connection) mayContinuePipeline(hasPartialCommand bool) bool {
 	stalls := &c.pipeline.stalls
 	return hasPartialCommand || c.pipeline.count > 0 ||
-		stalls.hasTimedOut && stalls.inputBytes >= minSplitBytes && time.Since(stalls.startedAt) < stalls.readTimeout
+		stalls.inputBytes >= minSplitBytes && time.Since(stalls.delayedAt) < goRedisReadTimeout && time.Since(stalls.startedAt) < stalls.readTimeout
 }
 
 // restart begins the budget of a new pipeline.
@@ -73,56 +88,107 @@ func (b *stallBudget) restart() {
 	}
 }
 
-// recordStall takes the latency and the error of a call that has its reply.
+// recordStall takes the error of a call that has its reply.
 func (c *connection) recordStall(done *call) {
 	stalls := &c.pipeline.stalls
 	if stalls.readTimeout == 0 || done.isWaiting {
 		return
 	}
-	stalls.maxLatency = max(stalls.maxLatency, time.Since(done.startedAt))
 	stalls.recordError(cmp.Or(done.queryErr, done.request.Err), done.startedAt)
 }
 
 // recordError takes the result of a wait that began at startedAt.
 func (b *stallBudget) recordError(err error, startedAt time.Time) {
 	if (errors.Is(err, clientapi.ErrUnavailable) || errors.Is(err, clientapi.ErrOutcomeUnknown)) && time.Since(startedAt) >= minStallTime {
-		b.hasTimedOut = true
+		b.recordTimeout()
 	}
+}
+
+func (b *stallBudget) recordTimeout() { b.hasTimedOut, b.delayedAt = true, time.Now() }
+
+// recordBlockedInput follows a readAhead during a stall.
+func (c *connection) recordBlockedInput() {
+	if c.pipeline.stalls.readTimeout != 0 && c.socket.hasBlockedInput() {
+		c.pipeline.stalls.delayedAt = time.Now()
+	}
+}
+
+// getDeadline returns the time at which all waits of the pipeline end.
+func (b *stallBudget) getDeadline() time.Time {
+	return b.startedAt.Add(b.readTimeout * stallPercent / 100)
 }
 
 // getMaxTimeout returns the limit for a call that starts now, which is its share of the pipeline's remaining time.
-// Before a timeout, it stays above the latency of the pipeline's calls, because the client may have a ReadTimeout above the default.
+// Successful calls use up that time too, because any later call may be blocked.
 func (b *stallBudget) getMaxTimeout() time.Duration {
-	getShare := func(usedTime time.Duration) time.Duration {
-		return (b.readTimeout*stallPercent/100 - usedTime) * timeoutPercent / 100
+	return time.Until(b.getDeadline()) * timeoutPercent / 100
+}
+
+// getRefusalTime returns the time to reserve for unreadBytes of input.
+func (b *stallBudget) getRefusalTime(unreadBytes int) time.Duration {
+	refusalTime := time.Duration(unreadBytes) * refusalTimePerByte
+	if b.hasTimedOut {
+		return refusalTime
 	}
-	switch duration := time.Since(b.startedAt); {
-	case b.hasTimedOut:
-		return getShare(duration)
-	case duration < b.readTimeout:
-		return min(getShare(0), max(getShare(duration), minProgressTimeout, latencyFactor*b.maxLatency))
+	return min(refusalTime, b.readTimeout*maxEarlyReservePercent/100)
+}
+
+// readAheadInSlowPipeline lets getRefusalTime count the rest of a pipeline that has used half of its time without a stall.
+func (c *connection) readAheadInSlowPipeline() {
+	if stalls := &c.pipeline.stalls; stalls.readTimeout != 0 && time.Since(stalls.startedAt) >= stalls.readTimeout/2 {
+		c.socket.readAhead()
 	}
-	return getShare(0)
+}
+
+// getCallTimeout returns the limit for a request that starts now, or the error with which it must not start.
+// Only the goroutine that reads may call it, and only if the connection has a budget.
+func (c *connection) getCallTimeout() (time.Duration, error) {
+	stalls := &c.pipeline.stalls
+	maxTimeout := stalls.getMaxTimeout() - stalls.getRefusalTime(c.socket.unreadBytes)
+	if maxTimeout < minStallTime {
+		stalls.recordTimeout()
+		return 0, errPipelineStalled
+	}
+	return maxTimeout, nil
+}
+
+// checkPipelineTime refuses a command before its call is built. That is faster, and needs no space in the pipeline.
+func (c *connection) checkPipelineTime() (err error) {
+	if c.pipeline.stalls.hasTimedOut {
+		_, err = c.getCallTimeout()
+	}
+	return err
 }
 
 // limitRequestTimeout sets the Timeout of a call's request, or returns the error with which it must not start.
-// Only the goroutine that reads may call it.
 func (c *connection) limitRequestTimeout(pending *call) error {
 	if c.pipeline.stalls.readTimeout == 0 {
 		return nil
 	}
-	maxTimeout := c.pipeline.stalls.getMaxTimeout()
-	if c.pipeline.stalls.hasTimedOut {
-		maxTimeout -= time.Duration(c.socket.unreadBytes) * refusalTimePerByte
-	}
-	if maxTimeout < minStallTime {
-		return errPipelineStalled
+	maxTimeout, err := c.getCallTimeout()
+	if err != nil {
+		return err
 	}
 	pending.request.Timeout = min(maxTimeout, c.server.node.GetTimeout())
 	if !pending.isPureRead() {
 		c.pipeline.stalls.wroteAt = pending.startedAt
 	}
 	return nil
+}
+
+// waitForReplyRoom is waitForRoom for the memory of a reply. It fails at the deadline of the pipeline, after which no call starts.
+func (c *connection) waitForReplyRoom(size int) error {
+	if c.pipeline.stalls.readTimeout == 0 || c.usage.hasRoom(size) {
+		c.waitForRoom(c.ctx, size)
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(c.ctx, c.pipeline.stalls.getDeadline())
+	defer cancel()
+	if c.waitForRoom(ctx, size); ctx.Err() == nil {
+		return nil
+	}
+	c.pipeline.stalls.recordTimeout()
+	return errPipelineStalled
 }
 
 // newReplyContext returns the context of a wait that delays a reply, other than that for a submitted request.
