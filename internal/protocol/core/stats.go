@@ -120,3 +120,10 @@ func (c *Core) ListOwned() []ownership.OwnedRecord {
 	}
 	return c.owner.layer.ListOwned()
 }
+
+// ListUnverified returns the records of the unverified handles, for checks of invariants.
+func (c *Core) ListUnverified() []ownership.UnverifiedRecord {
+	c.owner.mutex.Lock()
+	defer c.owner.mutex.Unlock()
+	return c.owner.process.ListUnverified()
+}

@@ -112,3 +112,20 @@ func (l *Layer) ListOwned() []OwnedRecord {
 	}
 	return owned
 }
+
+// UnverifiedRecord describes the record of an unverified handle, for checks of the protocol's invariants.
+type UnverifiedRecord struct {
+	Key   string
+	Token uint64
+	// MemoryBytes is the record's part of Stats.Memory.
+	MemoryBytes int64
+}
+
+// ListUnverified returns the records that resumes may bring back.
+func (p *Process) ListUnverified() []UnverifiedRecord {
+	records := make([]UnverifiedRecord, len(p.unverified.all))
+	for index, h := range p.unverified.all {
+		records[index] = UnverifiedRecord{Key: h.key, Token: h.token, MemoryBytes: h.recordBytes}
+	}
+	return records
+}

@@ -53,6 +53,7 @@ var experimentPlans = slices.Concat(
 	planExperiments(enableLogs, logExperiments),
 	planExperiments(separateHoldersFromVoters, holderExperiments),
 	planExperiments(func(*settings, *rand.Rand) {}, limitExperiments),
+	planExperiments(makeAllNodesVoters, declarationExperiments),
 )
 
 func planExperiments(adjustSettings func(*settings, *rand.Rand), groups ...[]experimentKind) (plans []experimentPlan) {
@@ -102,10 +103,12 @@ func drawExperimentSettings(random *rand.Rand, kind experimentPlan, coordinatorC
 func runExperiment(c *cluster, kind experimentPlan, coordinatorCount int) {
 	c.configure(drawExperimentSettings(c.random, kind, coordinatorCount))
 	c.startNodes()
+	formed := &formation{coordinatorAddedAt: map[string]time.Duration{}}
+	c.recordFormation(formed)
 	c.awaitHealth()
 	e := &experiment{workload: newWorkload(c), lease: c.settings.leaseDuration}
 	c.invariants.checkExperiment = e.checkMapChange
-	e.checkFirstVoters()
+	e.checkFirstVoters(formed)
 	e.start()
 	c.runFor(c.drawDuration(e.lease, 2*e.lease))
 	c.tracef("experiment: %s", kind.name)

@@ -178,19 +178,44 @@ func (c *cluster) countExpectedVoters() int {
 	return max(c.settings.config.Membership.Placement.MinVoterNodeCount, (len(c.nodes)+nodesPerTriple-1)/nodesPerTriple*fullCopyCount)
 }
 
-// checkFirstVoters asserts that no first coordinator is selected while nodes of other zones suffice (R12).
-// The fourth and fifth are added later, possibly in the same tick as the first placement.
-func (e *experiment) checkFirstVoters() {
+// formation has the times at which the leader of a new cluster first had each role assigned.
+type formation struct {
+	placedAt           time.Duration
+	coordinatorAddedAt map[string]time.Duration
+	isComplete         bool
+}
+
+// recordFormation fills f until it is complete.
+func (c *cluster) recordFormation(f *formation) {
+	if f.isComplete {
+		return
+	}
+	if leader := c.findLeader(); leader != nil && c.invariants.newest != nil {
+		for _, coordinator := range leader.process.core.Status().Coordinators {
+			storeIfAbsent(f.coordinatorAddedAt, coordinator.Name, c.now)
+		}
+		if f.placedAt == 0 && c.countVoters() > 0 {
+			f.placedAt = c.now
+		}
+	}
+	c.schedule(tickInterval/2, func() { c.recordFormation(f) })
+}
+
+// checkFirstVoters asserts that no coordinator is a voter while nodes of other zones suffice (R12). The leader
+// decides from the applied state, so an addition that commits together with the first placement is exempt.
+func (e *experiment) checkFirstVoters(f *formation) {
+	f.isComplete = true
 	coordinators := e.findLeader().process.core.Status().Coordinators
 	if len(e.nodes) > e.settings.zoneCount || e.countExpectedVoters() > len(e.nodes)-len(coordinators) {
 		return
 	}
-	for _, voter := range slices.Concat(e.listVoterSets()...) {
-		n := e.findNode(voter)
-		if slices.ContainsFunc(coordinators, func(entry clustermap.Coordinator) bool {
-			return entry.Name == n.name && entry.ID <= clustermap.BaseCoordinatorCount
-		}) {
-			e.fail("R12: the coordinator %s is a voter, although other nodes suffice", n.name)
+	voters := slices.Concat(e.listVoterSets()...)
+	for _, coordinator := range coordinators {
+		addedAt := storeIfAbsent(f.coordinatorAddedAt, coordinator.Name, e.now)
+		if coordinator.ID > clustermap.BaseCoordinatorCount && (addedAt-f.placedAt).Abs() <= tickInterval {
+			e.counters["coordinators added during the first placement"]++
+		} else if slices.Contains(voters, e.invariants.newest.FindMemberByName(coordinator.Name).Incarnation) {
+			e.fail("R12: %s is a coordinator since %v and a voter since %v, although other nodes suffice", coordinator.Name, addedAt, f.placedAt)
 		}
 	}
 }

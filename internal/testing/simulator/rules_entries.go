@@ -102,13 +102,23 @@ func (r *entryRules) checkLimits(added *sentEntry) {
 			}
 		}
 	}
-	// While its voters may lack a quorum, a whole value replaces the entries of a record, and patches may follow a large one.
 	config := &r.cluster.settings.config.OwnerLog
 	mayLackQuorum := r.hasLackedLease || slices.ContainsFunc(r.batchMaps, func(m *clustermap.Map) bool {
 		return m != nil && !m.GetZoneRule().CanCommit(m.Partitions[m.HashKey(added.Key)], m.IsWritable)
 	})
-	isExempt := mayLackQuorum && (added.Patch.IsZero() || recordBytes <= config.MaxRecordBytes+config.MaxLogBytes/16)
-	if logBytes >= config.MaxLogBytes || recordBytes > config.MaxRecordBytes && !isExempt {
-		r.failRule("L2", "logged %q, which has %d bytes of entries, in a log of %d bytes", added.Key, recordBytes, logBytes)
+	// The size is unknown only for a patch whose base no readable disk has.
+	copyBytes := 0
+	if logged := r.cluster.invariants.findVersion(added.Key, added.Copy.Version); logged != nil {
+		copyBytes = logged.CountBytes()
+	}
+	// While its voters may lack a quorum, a whole value replaces the entries of a record, and patches may follow a large one.
+	isAllowedBeyondLimit := added.Patch.IsZero()
+	if copyBytes > config.MaxRecordBytes {
+		hasRoom := copyBytes <= config.MaxLogBytes/16 && logBytes < config.MaxLogBytes/4
+		isAllowedBeyondLimit = hasRoom && (added.Patch.IsZero() || recordBytes <= copyBytes+config.MaxRecordBytes)
+	}
+	isExempt := mayLackQuorum && isAllowedBeyondLimit
+	if logBytes >= config.MaxLogBytes || recordBytes+copyBytes > config.MaxRecordBytes && !isExempt {
+		r.failRule("L2", "logged %q, which has %d bytes and %d bytes of entries, in a log of %d bytes", added.Key, copyBytes, recordBytes, logBytes)
 	}
 }

@@ -3,7 +3,6 @@ package simulator
 import (
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -20,12 +19,10 @@ type requestRules struct {
 	membershipSeenAt time.Duration
 	// acquireCount counts the lookups of consecutive submissions, between which no slot became free (B2).
 	acquireCount int
-	// handleBytes has the memory of each handle's record at the last expulsion (O11).
-	handleBytes map[keyToken]int64
 }
 
 func newRequestRules(p *process) *requestRules {
-	return &requestRules{process: p, handleBytes: map[keyToken]int64{}}
+	return &requestRules{process: p}
 }
 
 func (r *requestRules) checkStep(s *step) {
@@ -51,7 +48,6 @@ func (r *requestRules) checkStep(s *step) {
 		r.checkCommittedWrites(s)
 	}
 	r.checkHandles(s)
-	r.recordHandleBytes(s)
 }
 
 func (r *requestRules) checkSubmission(s *step, o *operation) {
@@ -95,7 +91,6 @@ func (r *requestRules) checkIDTime(completed *attempt) {
 
 func (r *requestRules) checkFailure(s *step, completed *attempt) {
 	o, err := completed.operation, completed.request.Err
-	before, _ := s.before.findOwned(o.key)
 	after, isOwned := s.after.findOwned(o.key)
 	_, followsLoad := s.getHandled().(*replication.LoadReply)
 	switch {
@@ -110,48 +105,7 @@ func (r *requestRules) checkFailure(s *step, completed *attempt) {
 		if followsLoad && isOwned && after.Committed.Version.Sequence == 0 {
 			r.failRule("H4", "refused %v before the write-back", o)
 		}
-	case s.submitted == completed && len(s.completed) == 1 && strings.Contains(err.Error(), "memory limit"):
-		const admissionPercent = 90
-		retainedBytes := max(sumRetainedBytes(s.before.owned, o.key), sumRetainedBytes(s.after.owned, o.key)) + r.sumUnverifiedBytes(s)
-		if retainedBytes < r.cluster.settings.config.Ownership.MaxMemoryBytes/100*admissionPercent || before.Token != 0 && after.Token != 0 {
-			r.failRule("O11", "refused %v for its memory, although it owns %+v", o, s.after.owned)
-		}
 	}
-}
-
-// recordHandleBytes keeps no size for a record that leaves without an expulsion, since the same step may have changed it.
-func (r *requestRules) recordHandleBytes(s *step) {
-	for _, owned := range s.before.owned {
-		if held := (keyToken{owned.Key, owned.Token}); s.after.self != s.before.self {
-			r.handleBytes[held] = owned.MemoryBytes
-		} else {
-			delete(r.handleBytes, held)
-		}
-	}
-}
-
-// sumUnverifiedBytes returns the memory that the resumes of the unverified handles will need. A handle
-// that process.handles has dropped, or that is not in handleBytes, may need any amount.
-func (r *requestRules) sumUnverifiedBytes(s *step) (total int64) {
-	unknownCount := r.core.Stats().Ownership.UnverifiedHandles
-	for _, handle := range r.handles {
-		owned, _ := s.after.findOwned(handle.Key())
-		byteCount, isKnown := r.handleBytes[keyToken{handle.Key(), handle.Token()}]
-		if isKnown && handle.LossReason() == clientapi.NotLost && owned.Token != handle.Token() {
-			total, unknownCount = total+byteCount, unknownCount-1
-		}
-	}
-	return total + int64(max(0, unknownCount))*r.cluster.settings.config.Ownership.MaxMemoryBytes
-}
-
-// sumRetainedBytes returns the memory of the records that could not be evicted after an acquire of key.
-func sumRetainedBytes(records []ownership.OwnedRecord, key string) (total int64) {
-	for _, owned := range records {
-		if !owned.IsIdle || owned.Token != 0 || owned.Key == key {
-			total += owned.MemoryBytes
-		}
-	}
-	return total
 }
 
 // checkFailedRelease asserts that the handle has ended, and that the outcome is unknown
