@@ -67,6 +67,8 @@ type clusterOptions struct {
 	bypassesProxies bool
 	// binaryDirectory, if set, holds the executables of the nodes.
 	binaryDirectory string
+	// isPreviousRelease is set if those executables are of an earlier release.
+	isPreviousRelease bool
 }
 
 // cluster is a set of real processes, their network and their clients.

@@ -32,7 +32,7 @@ func TestRollFromPreviousRelease(t *testing.T) {
 		"format 4 with logs":    {release.Commit, loggingPreviousDirectory, loggingBinaryDirectory},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, clusterOptions{binaryDirectory: roll.fromDirectory, timeout: retryWindow / 2}, func(c *cluster) {
+			runScenario(t, clusterOptions{binaryDirectory: roll.fromDirectory, isPreviousRelease: true, timeout: retryWindow / 2}, func(c *cluster) {
 				c.rollFromPreviousRelease(roll.commit, roll.toDirectory)
 			})
 		})

@@ -211,7 +211,7 @@ func (c *cluster) drainWithoutErrors(drained *node) {
 // isErrorOfPreviousRelease reports whether o met a provisional token on a node that still runs the
 // previous release. That fails the acquire at once, even without a fault (H22).
 func (c *cluster) isErrorOfPreviousRelease(o *operation) bool {
-	return strings.Contains(o.Reply.Error, "latest acquire is not known yet") && slices.ContainsFunc(c.nodes, func(n *node) bool {
+	return c.options.isPreviousRelease && strings.Contains(o.Reply.Error, "latest acquire is not known yet") && slices.ContainsFunc(c.nodes, func(n *node) bool {
 		return n.name == o.Node && !isCurrentBuild(cmp.Or(n.binaryDirectory, c.options.binaryDirectory))
 	})
 }
