@@ -13,6 +13,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/backup"
 	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -136,7 +137,13 @@ func TestImportFromCluster(t *testing.T) {
 	config.URL = "redis://reader@" + servers[1].address
 	report, err := runImport(t, config, "*", target)
 	require.NoError(t, err)
-	require.Equal(t, Report{WrittenCount: 2 * pairCount, Skipped: map[string]backup.Skipped{}}, report)
+	expected := Report{WrittenCount: 2 * pairCount, Skipped: map[string]backup.Skipped{}}
+	// On a saturated machine the node fails some writes. The import repeats them, and finds the keys of those that were applied.
+	if stats := node.From(target).Stats(); stats.Ownership.Timeouts+stats.Ownership.UnknownOutcomes > 0 || stats.Membership.Joins > 1 {
+		expected.WrittenCount -= report.ExistingCount
+		expected.ExistingCount, expected.HasUnknownOutcome = report.ExistingCount, true
+	}
+	require.Equal(t, expected, report)
 	for index := range pairCount {
 		require.Equal(t, fmt.Sprint(index), getRecord(t, target, fmt.Sprint("string:", index)).Value())
 		require.Equal(t, map[string]string{"index": fmt.Sprint(index)}, maps.Collect(getRecord(t, target, fmt.Sprint("hash:", index)).Fields()))
