@@ -15,8 +15,7 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - A running node that is removed and then rejoins may stay in `Status.Removed`.
 - After a backward `step-time`, the MQTT example still refuses a known client's connection that is over 100 ms old, as many are in a reconnect storm (K382).
 - The gateway does not remember a message id that it acknowledges because an earlier version counted it, so a further resend after 70 s counts twice (K381).
-- About 8 MiB of unflushed records in a blocked partition may fill the owner's log and stop its handles. While one log is blocked, no request id expires in any partition.
-- A holder that restarts on a disk that refuses writes may stay unready.
+- About 8 MiB of unflushed records in a blocked partition may fill the owner's log and stop its handles.
 
 ## Limits of fixes, which have no expected failure yet
 

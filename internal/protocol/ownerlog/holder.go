@@ -173,8 +173,12 @@ func (h *Holder) Tick() {
 }
 
 func (h *Holder) updateStatus() {
-	status := &HolderStatus{StoredIncarnation: h.file.syncedIncarnation, SyncMark: h.file.syncedMark, HasDoubtfulCopy: h.status.HasDoubtfulCopy && h.file.hasUnsyncedSeal()}
+	status := &HolderStatus{StoredIncarnation: h.file.syncedIncarnation, SyncMark: h.file.syncedMark}
 	for _, held := range h.copies {
+		// A seal counts once it is durable, but a disk that refuses it is no risk to a log that has been removed.
+		if held.state == Complete && h.status.HasDoubtfulCopy && h.file.hasUnsyncedSeal() {
+			status.HasDoubtfulCopy = true
+		}
 		switch log := h.clusterMap.FindLog(held.id); {
 		case held.state < Complete:
 			status.HasDoubtfulCopy = true

@@ -2,6 +2,7 @@ package ownerlog
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,4 +80,36 @@ func TestMemoryDurabilityMergesCopiesOfTwoZones(t *testing.T) {
 	current.Members = append(current.Members, clustermap.Member{Incarnation: 6, Process: 3, Name: "b1"})
 	installEverywhere(nodes, current)
 	require.Equal(t, []Tail{{log.ID, []Batch{batch}}}, nodes["a1"].GetStatus().Tails)
+}
+
+// L8: all holders restart and merge their copies, and one cannot store its seal record.
+func TestUnsyncedSealOfRemovedLogIsNotDoubtful(t *testing.T) {
+	log := clustermap.Log{ID: clustermap.LogID{Owner: 1}}
+	current, nodes := &clustermap.Map{Settings: clustermap.Settings{LogEpoch: 1}}, map[string]*holderNode{}
+	for index, name := range []string{"a", "b", "c"} {
+		member := clustermap.Member{Incarnation: clustermap.Incarnation(index + 1), Name: name, Zone: name}
+		log.Holders = append(log.Holders, clustermap.LogHolder{Replica: member.MakeReplica(), Process: member.Incarnation})
+		current.Members, nodes[name] = append(current.Members, member), new(holderNode)
+		nodes[name].start(t, name)
+	}
+	current.Logs = []clustermap.Log{log}
+	installEverywhere(nodes, current)
+	for index, member := range current.Members {
+		n := nodes[member.Name]
+		n.file = append(n.file, slices.Clone(n.TakeWrite().Data))
+		n.start(t, member.Name)
+		current.Members[index].Incarnation += 3
+	}
+	installEverywhere(nodes, current)
+	failing := nodes["a"]
+	failing.TakeWrite()
+	failing.FinishWrite(syscall.EIO)
+	installEverywhere(nodes, current)
+	require.Len(t, failing.GetStatus().Tails, 1)
+	require.True(t, failing.GetStatus().HasDoubtfulCopy, "the seal record is not durable")
+
+	current.Logs = nil
+	installEverywhere(nodes, current)
+
+	require.False(t, failing.GetStatus().HasDoubtfulCopy)
 }

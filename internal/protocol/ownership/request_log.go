@@ -30,6 +30,8 @@ type requestLog struct {
 	lastExpiry int64
 	// droppedExpiry is that of the last entry dropped since the last write, or 0.
 	droppedExpiry int64
+	// ownedSince is a cluster time since which this node has owned the record, or 0.
+	ownedSince int64
 	// offsets maps each id to its entry's offset in the stream. It is nil for a short log.
 	offsets map[idDigest]uint32
 	undo    undoChain

@@ -1,6 +1,8 @@
 package ownership
 
 import (
+	"cmp"
+
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clock"
 )
@@ -16,6 +18,7 @@ func (l *Layer) dropExpiredRequests(p *pipeline) {
 		return
 	}
 	now, uncommittedBytes := l.now.UnixMilli(), requests.end-p.getBase().Log.End
+	requests.ownedSince = cmp.Or(requests.ownedSince, now)
 	for !requests.isEmpty() {
 		oldest, _ := cutLoggedRequest(requests.data)
 		retention := l.getRequestRetention(p.entry, oldest.expiresAt)
@@ -103,7 +106,12 @@ func (l *Layer) getOutageExpiry(e *entry) int64 {
 	timeline, now := l.host.GetTimeline(), l.now.UnixMilli()
 	availableSince := now
 	if !timeline.IsOutdated(now) {
-		availableSince = max(timeline.GetAvailableSince(e.partition), timeline.GetConnectedSince())
+		availableSince = timeline.GetAvailableSince(e.partition)
+		if timeline.HasBlockedLog() && e.requests != nil && e.requests.ownedSince != 0 {
+			// A blocked log delays only grants (L10), so repeats have reached the record since it got this owner.
+			availableSince = max(timeline.GetAcquirableSince(e.partition), e.requests.ownedSince)
+		}
+		availableSince = max(availableSince, timeline.GetConnectedSince())
 	}
 	return min(availableSince, now) + l.config.RetryWindow.Milliseconds()
 }

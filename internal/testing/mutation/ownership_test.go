@@ -297,6 +297,14 @@ var ownershipMutations = []mutation{
 		replaceText("protocol/ownership/request_retention.go", "l.getOutageExpiry(e)", "int64(0)"),
 	},
 	{
+		"O20 no request id expires beside a blocked log", "simulator.TestRequestIDsExpireBesideBlockedLog",
+		forceFalse("protocol/ownership/request_retention.go", "timeline.HasBlockedLog()"),
+	},
+	{
+		"O20 a request id expires while its record waits for a log", "simulator.TestRequestIDOutlastsOneOfTwoBlockedLogs",
+		replaceText("protocol/ownership/request_retention.go", "max(timeline.GetAcquirableSince(e.partition), e.requests.ownedSince)", "0"),
+	},
+	{
 		"O20 a recovery purges request ids", "simulator.TestRequestIDOutlastsOutage",
 		forceTrue("protocol/membership/purge_cutoff.go", "now >= timeline.GetAvailableSince(change.ID)+delay.Milliseconds()"),
 	},
