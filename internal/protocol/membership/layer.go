@@ -55,6 +55,8 @@ type Layer struct {
 	member    member
 	// storedTime outlasts the incarnation and the process (T6).
 	storedTime storedTime
+	// bootOrigin does too. It has the cluster time at which the boot clock was 0.
+	bootOrigin bootTime
 	departure  departure
 	removals   []pendingRemoval
 	timeline   atomic.Pointer[presence.Timeline]
@@ -93,7 +95,7 @@ func New(config Config, host Host, writer LogWriter, storedEntries [][]byte) (*L
 	l.needsZoneCheck = config.HasDefaultZone && len(storedEntries) == 0
 	l.discovery = newDiscovery(&config, stored.registry, l.now.Monotonic)
 	l.timeline.Store(presence.NewTimeline(outageLeases * config.LeaseDuration))
-	l.storedTime = stored.storedTime
+	l.storedTime, l.bootOrigin = stored.storedTime, stored.bootOrigin
 	l.resetMember()
 	if stored.identity.ID != 0 {
 		l.coordinator = newCoordinator(l, stored.identity, stored.raftLog)

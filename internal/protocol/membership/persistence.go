@@ -31,6 +31,8 @@ func (r *logRecord) Code(c *wire.Codec) {
 		r.Body = new(raftLog)
 	case r.Kind == storedTimeRecord && c.Version() >= storedTimeFormatVersion:
 		r.Body = new(storedTime)
+	case r.Kind == bootOriginRecord && c.Version() >= storedTimeFormatVersion:
+		r.Body = new(bootTime)
 	default:
 		c.Fail("kind %d is unknown", r.Kind)
 		return
@@ -46,6 +48,7 @@ const (
 	raftLogRecord                          // a complete raftLog
 	raftUpdateRecord                       // a raftLog with only the hard state and new entries
 	storedTimeRecord                       // a storedTime
+	bootOriginRecord                       // a bootTime
 )
 
 // identity is what a coordinator stores besides its Raft log.
@@ -65,6 +68,7 @@ type storedState struct {
 	identity   identity
 	raftLog    raftLog
 	storedTime storedTime
+	bootOrigin bootTime
 }
 
 func encodeRecord(version uint32, kind recordKind, body wire.Codable) []byte {
@@ -99,6 +103,8 @@ func (s *storedState) loadRecord(encoded []byte, maxVersion uint32) error {
 		s.identity = *body
 	case *storedTime:
 		s.storedTime = *body
+	case *bootTime:
+		s.bootOrigin = *body
 	case *raftLog:
 		if record.Kind == raftUpdateRecord {
 			return s.raftLog.applyUpdate(body)
@@ -110,8 +116,12 @@ func (s *storedState) loadRecord(encoded []byte, maxVersion uint32) error {
 
 func (l *Layer) encodeAllRecords() [][]byte {
 	records := [][]byte{l.encodeRecord(registryRecord, &l.discovery.registry)}
+	timeRecordVersion := max(l.maps.current.GetFormatVersion(), storedTimeFormatVersion)
 	if l.storedTime != (storedTime{}) {
-		records = append(records, encodeRecord(max(l.maps.current.GetFormatVersion(), storedTimeFormatVersion), storedTimeRecord, &l.storedTime))
+		records = append(records, encodeRecord(timeRecordVersion, storedTimeRecord, &l.storedTime))
+	}
+	if l.bootOrigin != (bootTime{}) {
+		records = append(records, encodeRecord(timeRecordVersion, bootOriginRecord, &l.bootOrigin))
 	}
 	if c := l.coordinator; c != nil {
 		records = append(records, l.encodeRecord(identityRecord, &c.identity), l.encodeRecord(raftLogRecord, &c.log))

@@ -26,7 +26,7 @@ type replicatedState struct {
 
 	// CommittedTime is a recent cluster time, or 0 (T6).
 	CommittedTime time.Duration
-	// ClockLead is how far the median of the wall clocks was ahead of CommittedTime, or 0.
+	// ClockLead is how far the median of the Raft voters' wall clocks was ahead of CommittedTime, or 0.
 	ClockLead time.Duration
 	// FormerAddresses is oldest first. It decides nothing, so it may differ between
 	// coordinators before the format that stores it.

@@ -256,12 +256,30 @@ func (d *leader) proposeTime() {
 	current := d.time.current
 	isDue := current.Cluster-d.coordinator.state.CommittedTime >= timeCommitInterval || !d.isStepCommitted()
 	if isDue && current.IsSynchronized() && d.getMap().GetFormatVersion() >= timeFormatVersion {
-		lead := max(0, d.time.survey.MedianOffset)
-		if !d.time.survey.HasAgreement { // Too few clocks cannot show that the lead has ended.
+		lead, hasMajority := d.measureCoordinatorLead()
+		if !hasMajority || !d.time.survey.HasAgreement { // Too few clocks cannot show that the lead has ended.
 			lead = max(lead, d.coordinator.state.ClockLead)
 		}
 		d.propose(&command{Kind: timeCommand, Time: current.Cluster, ClockLead: lead})
 	}
+}
+
+// measureCoordinatorLead returns how far the median of the Raft voters' wall clocks, from which a
+// restart begins, is ahead. hasMajority reports whether most of them have a sample.
+func (d *leader) measureCoordinatorLead() (lead time.Duration, hasMajority bool) {
+	raftVoters := d.coordinator.state.Coordinators.Current.listRaftVoters()
+	var offsets []time.Duration
+	for _, voter := range raftVoters {
+		if member := d.getMap().FindMemberByName(voter.Name); member != nil {
+			if sample := &d.leases.members[member.Incarnation].time; sample.exists() {
+				offsets = append(offsets, d.time.measureOffset(sample))
+			}
+		}
+	}
+	if len(offsets) == 0 {
+		return 0, false
+	}
+	return max(0, findLowerMedian(offsets)), 2*len(offsets) > len(raftVoters)
 }
 
 // buildTimeGrant returns the time of the round that has just finished.

@@ -62,7 +62,7 @@ func (l *Layer) buildTimeReport() timeReport {
 	e := &l.member.time
 	report := timeReport{Estimate: e.extrapolate(l.now), IsSynchronized: l.readClusterTime().IsSynchronized(), NewestGrant: e.newestGrant}
 	if report.Estimate == 0 {
-		report.Stored = l.storedTime
+		report.Stored, report.Boot = l.storedTime, l.estimateTimeFromBoot()
 	}
 	return report
 }
@@ -77,6 +77,7 @@ func (l *Layer) adoptTime(reply *leaseReply) {
 	if grant.IsStepping {
 		e.reference = clock.Instant{}
 		l.storeTime(storedTime{})
+		l.storeBootOrigin(bootTime{})
 	}
 	if grant.Time == 0 && !e.reference.IsSynchronized() && l.coordinator != nil {
 		l.expediteRenewal() // The leader may await this wall clock (T6).
@@ -94,6 +95,7 @@ func (l *Layer) adoptTime(reply *leaseReply) {
 	reference.IsAhead = grant.Survey.IsAhead
 	l.logClockOffset(e.reference, reference)
 	e.reference, e.grantedTime, e.hasJumped, e.survey = reference, reference.Cluster, false, grant.Survey
+	l.updateBootOrigin(reference.Cluster)
 }
 
 // correctDelay returns local if a delay of up to maxDelay explains why it is later

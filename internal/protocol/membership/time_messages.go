@@ -29,8 +29,9 @@ type timeReport struct {
 	Estimate       time.Duration
 	IsSynchronized bool
 	NewestGrant    grantID
-	// Stored is zero while the member has an estimate (T6).
+	// Stored and Boot, the time by its boot clock, are zero while the member has an estimate (T6).
 	Stored storedTime
+	Boot   bootTime
 }
 
 func (r *timeReport) Code(c *wire.Codec) {
@@ -38,6 +39,7 @@ func (r *timeReport) Code(c *wire.Codec) {
 	wire.Bool(c, &r.IsSynchronized)
 	if r.NewestGrant.Code(c); c.Version() >= storedTimeFormatVersion {
 		r.Stored.Code(c)
+		r.Boot.Code(c)
 	}
 }
 

@@ -27,7 +27,7 @@ func (d *leader) listWallClocks(raftVoters coordinatorList) (voterReadings, memb
 	voterReadings, memberReadings = []time.Duration{now.Wall}, []time.Duration{now.Wall}
 	for _, member := range d.getMap().Members {
 		sample := &d.leases.members[member.Incarnation].time
-		if member.Name == d.layer.config.Name || !d.isPollAnswer(sample) || sample.getMaxDelay() >= d.getMaxSampleDelay() {
+		if member.Name == d.layer.config.Name || !d.isAccuratePollAnswer(sample) {
 			continue
 		}
 		reading := correctDelay(sample.sentAt.Wall+now.Monotonic-sample.receivedAt, sample.getMaxDelay(), now.Wall)
@@ -38,6 +38,10 @@ func (d *leader) listWallClocks(raftVoters coordinatorList) (voterReadings, memb
 	}
 	lacksReading = slices.ContainsFunc(slices.Concat(raftVoters, d.time.polledVoters), func(entry clustermap.Coordinator) bool { return !hasReading[entry.Name] })
 	return voterReadings, memberReadings, lacksReading
+}
+
+func (d *leader) isAccuratePollAnswer(sample *timeSample) bool {
+	return d.isPollAnswer(sample) && sample.getMaxDelay() < d.getMaxSampleDelay()
 }
 
 // mayAwaitAbsentClock reports whether the coordinators must stay as they are for now, because
@@ -65,13 +69,17 @@ func (d *leader) startTimeFromWallClocks() {
 	if state.CommittedTime != 0 {
 		latestStored := d.findLatestStoredTime()
 		earliest := d.getEarliestTime() + latestStored - state.CommittedTime
-		candidates := append(slices.Clip(readings), findLowerMedian(memberReadings))
-		// Clocks that were ahead before the outage still are, unless that would put the present before it.
-		if corrected := startTime - state.ClockLead; corrected >= earliest-MaxClockOffset {
-			candidates = append(candidates, corrected)
-		}
-		startTime = chooseStartTime(startTime, earliest, candidates)
+		// Clocks that were ahead before the outage may still be.
+		candidates := append(slices.Clip(readings), findLowerMedian(memberReadings), startTime-state.ClockLead)
+		// No reading counts as lower than the time that the boot clocks have measured.
+		boot := d.collectBootEstimates(raftVoters, earliest)
+		startTime = max(chooseStartTime(startTime, earliest, candidates), min(startTime, boot.lowest))
 		awaitsClock := lacksReading && elapsed < min((startTime-earliest)/maxSlewDivisor, maxAbsentClockWait)
+		// A single host may well have been paused, as on a laptop. This must not shorten the wait for
+		// an absent coordinator, whose host may be the only one that was not.
+		if boot.hasSeveralHosts && boot.highest < startTime-MaxClockOffset {
+			startTime = max(boot.highest, earliest)
+		}
 		if awaitsClock || startTime < latestStored+maxUncommittedTime {
 			return
 		}

@@ -188,6 +188,32 @@ func TestFullRestartAfterJumpOfAllClocksKeepsTime(t *testing.T) {
 	}
 }
 
+// T6: the coordinators' clocks have jumped by less or more than those of the other members.
+func TestFullRestartAfterUnevenJumpKeepsTime(t *testing.T) {
+	for _, difference := range []time.Duration{-20 * time.Second, 20 * time.Second, 3 * time.Hour} {
+		c := startSynchronizedCluster(t, 11)
+		setWallErrors(c.nodes, 2*time.Hour+difference)
+		setWallErrors(append(c.listFollowers(), c.findLeader()), 2*time.Hour)
+		c.run(3 * time.Second)
+		c.crashAll()
+		c.startAll()
+		require.Less(t, c.waitForFirstTime().getTimeError().Abs(), 3*time.Second, "difference is %v", difference)
+	}
+}
+
+// T6: the coordinators that return have a lower median than all had.
+func TestFullRestartWithLowerClocksThanCommittedLeadKeepsTime(t *testing.T) {
+	c := startFiveCoordinators(t)
+	setWallErrors(c.nodes, 2*time.Hour+20*time.Second)
+	setWallErrors(c.nodes[3:], 2*time.Hour)
+	c.run(3 * time.Second)
+	c.crashAll()
+	for _, node := range c.nodes[1:] {
+		node.start()
+	}
+	require.Less(t, c.waitForFirstTime().getTimeError(), time.Second)
+}
+
 // T6: a leader can commit the time before it has any member's clock.
 func TestCommitWithoutSurveyKeepsLeadOfClocks(t *testing.T) {
 	c := startSynchronizedCluster(t, 1)
@@ -206,7 +232,7 @@ func TestCommitWithoutSurveyKeepsLeadOfClocks(t *testing.T) {
 	require.Less(t, c.waitForFirstTime().getTimeError().Abs(), 3*time.Second)
 }
 
-// T6: this restart has the same disks and clocks as one after a shorter outage, with clocks that are still ahead.
+// T6: without boot clocks, this restart has the same disks and clocks as one after a shorter outage, with clocks that are still ahead.
 func TestFullRestartWithCorrectedClocksAdoptsThem(t *testing.T) {
 	c := startSynchronizedCluster(t, 3)
 	setWallErrors(c.nodes, time.Minute)
@@ -219,7 +245,7 @@ func TestFullRestartWithCorrectedClocksAdoptsThem(t *testing.T) {
 	knownissue.ExpectFailure(t, "K494", func(t knownissue.T) { require.Greater(t, timeError, -3*time.Second) })
 }
 
-// T6: this restart has the same disks and clocks as one after an outage of two hours.
+// T6: without boot clocks, this restart has the same disks and clocks as one after an outage of two hours.
 func TestFullRestartWithAllClocksAheadKeepsTime(t *testing.T) {
 	c := startSynchronizedCluster(t, 3)
 	c.crashAll()

@@ -9,7 +9,7 @@ import (
 // This file keeps the time that members use without a leader (T5) for a full restart (T6).
 
 const (
-	// storedTimeFormatVersion is the first format with a storedTimeRecord and a ClockLead.
+	// storedTimeFormatVersion is the first format with a storedTimeRecord, a bootOriginRecord and a ClockLead.
 	storedTimeFormatVersion = 5
 	// minCoordinatorLogIdleTime keeps a storedTimeRecord from delaying the writes of an election on a slow disk.
 	minCoordinatorLogIdleTime = 3 * time.Second
@@ -43,14 +43,19 @@ func (l *Layer) tickStoredTime() {
 }
 
 func (l *Layer) storeTime(next storedTime) {
-	if next == l.storedTime {
-		return
+	if next != l.storedTime {
+		l.storedTime = next
+		l.storeTimeRecord(storedTimeRecord, &next)
 	}
+}
+
+// storeTimeRecord follows the change of the Layer's field that body describes.
+func (l *Layer) storeTimeRecord(kind recordKind, body wire.Codable) {
 	// A node that has restarted may not have the map that shows the format yet.
-	if l.storedTime = next; l.log.appendCount >= l.config.MaxLogEntries || l.maps.current.GetFormatVersion() < storedTimeFormatVersion {
+	if l.log.appendCount >= l.config.MaxLogEntries || l.maps.current.GetFormatVersion() < storedTimeFormatVersion {
 		l.rewriteLog()
 	} else {
-		l.appendRecord(storedTimeRecord, &next)
+		l.appendRecord(kind, body)
 	}
 }
 

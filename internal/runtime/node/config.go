@@ -55,7 +55,7 @@ func (c Config) buildCoreConfig(clusterID, address string) (config core.Config, 
 	membership.ClusterID, membership.Seeds = clusterID, c.Join
 	membership.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	membership.Limits.MaxKeyBytes, membership.Limits.MaxRecordBytes = c.MaxKeyBytes, c.MaxRecordBytes
-	membership.Logger = c.Logger
+	membership.Logger, membership.ReadBootClock = c.Logger, openBootClock()
 	if c.Zone == "" {
 		if membership.Zone, err = os.Hostname(); err != nil {
 			return config, fmt.Errorf("config: Zone is empty, and the host name is unknown: %w", err)

@@ -121,7 +121,27 @@ var timeMutations = []mutation{
 	},
 	{
 		"T6 a restart adopts clocks that were known to be ahead", "membership.TestFullRestartAfterJumpOfAllClocksKeepsTime",
-		forceFalse("protocol/membership/time_start.go", "corrected >= earliest-MaxClockOffset"),
+		replaceText("protocol/membership/time_start.go", "startTime-state.ClockLead", "startTime"),
+	},
+	{
+		"T6 the committed lead is that of all members", "membership.TestFullRestartAfterUnevenJumpKeepsTime",
+		replaceText("protocol/membership/time_leader.go", "max(0, findLowerMedian(offsets))", "max(0, d.time.survey.MedianOffset)"),
+	},
+	{
+		"T6 boot clocks refute no jump", "membership.TestBootClocksRefuteJumpDuringOutage",
+		forceFalse("protocol/membership/time_start.go", "boot.hasSeveralHosts"),
+	},
+	{
+		"T6 the boot clock of one host refutes the wall clocks", "membership.TestLongOutageEndsAtWallClocksDespitePausedHosts",
+		forceTrue("protocol/membership/time_start.go", "boot.hasSeveralHosts"),
+	},
+	{
+		"T6 boot clocks refute no low reading", "membership.TestBootClocksShowWhetherLeadWasCorrected",
+		replaceText("protocol/membership/time_start.go", "min(startTime, boot.lowest)", "0"),
+	},
+	{
+		"T6 one boot clock cancels the lead", "membership.TestOneBootClockDoesNotCancelLead",
+		replaceText("protocol/membership/time_start.go", "min(startTime, boot.lowest)", "min(startTime, boot.highest)"),
 	},
 	{
 		"T6 a stored time undoes a step back", "membership.TestStoredTimeFromBeforeStepIsIgnored",
