@@ -143,13 +143,18 @@ func (l *historyLog) getAbsenceTimes() map[string]time.Time {
 	return absentSince
 }
 
-func (l *historyLog) recordRemoval(name string) {
+// recordRemoval ignores a member: it has rejoined, or it runs on an empty disk that was declared lost.
+func (l *historyLog) recordRemoval(name string) (isRecorded bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.previous != nil && l.previous.FindMemberByName(name) != nil {
+		return false
+	}
 	l.absences = slices.DeleteFunc(l.absences, func(absence Absence) bool { return absence.Name == name })
 	if !slices.Contains(l.removed, name) {
 		l.removed = keepLast(append(l.removed, name), maxAbsenceCount)
 	}
+	return true
 }
 
 func (l *historyLog) observeNode(source observedNode) {

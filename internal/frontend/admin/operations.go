@@ -96,8 +96,9 @@ func (s *Server) removeNode(request *http.Request) (any, error) {
 // forgetNode ends the absence of a removed node, which the map does not record.
 func (s *Server) forgetNode(name string) any {
 	s.history.observeNode(s.node)
-	s.history.recordRemoval(name)
-	s.controller.ReportRemoval(name)
+	if s.history.recordRemoval(name) {
+		s.controller.ReportRemoval(name)
+	}
 	return Action{name}
 }
 

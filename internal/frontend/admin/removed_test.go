@@ -1,11 +1,13 @@
 package admin_test
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
@@ -35,4 +37,41 @@ func TestStatusTellsRemovalFromOrderlyStop(t *testing.T) {
 
 	c.StartNodes(4)
 	waitForRemoved(4, "node-3")
+}
+
+// A declaration for a node that runs on an empty disk leaves it a member.
+func TestMemberWhoseDiskIsDeclaredLostIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	c := &servedCluster{testcluster.Start(t, testcluster.Options{Nodes: 8}), t, map[int]string{}}
+	coordinators, others := c.splitByRole()
+	c.StopAll()
+	for _, index := range others {
+		require.NoError(t, os.RemoveAll(c.Config(index).DataDir))
+	}
+	for index := range c.Len() {
+		restarted, err := roamkv.Start(c.Config(index))
+		require.NoError(t, err)
+		defer restarted.Close()
+		listener, err := admin.Listen(admin.Config{Address: "127.0.0.1:0"}, restarted)
+		require.NoError(t, err)
+		defer listener.Close()
+		c.addresses[index] = listener.Address()
+	}
+	client := c.getClient(coordinators[0])
+	var declaredName string
+	waitForStatus(t, client, func(status admin.Status) bool {
+		for _, waiting := range status.Health.Waiting {
+			if waiting.AdvisesDeclaration() && status.FindMember(waiting.Node) != nil {
+				declaredName = waiting.Node
+			}
+		}
+		return len(status.Nodes) == c.Len() && declaredName != ""
+	})
+
+	_, err := client.RemoveNode(t.Context(), declaredName, true)
+	require.NoError(t, err)
+	status, err := client.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.NotNil(t, status.FindMember(declaredName))
+	require.Empty(t, status.Removed)
 }
