@@ -44,6 +44,10 @@ type copyTask struct {
 // copyPage is the progress of a copyTask through one range of hashes.
 type copyPage struct {
 	bucketCount int
+	// request is nil unless the comparison awaits replies. It outlasts a timeout, as do the replies so far.
+	request *CompareRequest
+	// sentAt says when each source was last sent request.
+	sentAt map[clustermap.Incarnation]time.Duration
 	// hadHealthySources is set if only healthy voters were asked.
 	hadHealthySources bool
 	replies           []sourceReply
@@ -132,14 +136,20 @@ func (v *Voter) beginComparison(task *copyTask) {
 		v.finishComparison(task)
 		return
 	}
-	entries, cost := v.listIndex(task.partition, task.firstHash, task.maxHash)
-	v.copies.budget.spend(cost)
-	task.page.bucketCount = min(1+len(entries)/v.config.KeysPerDigest, maxBucketCount)
-	message := &CompareRequest{
-		Exchange:         v.beginExchange(task),
-		FirstHash:        task.firstHash,
-		OmittedHashCount: math.MaxUint32 - task.maxHash,
-		Digests:          computeDigests(entries, task.page.bucketCount, task.configuration.ConfigNumber),
+	page := &task.page
+	if page.request == nil {
+		entries, cost := v.listIndex(task.partition, task.firstHash, task.maxHash)
+		v.copies.budget.spend(cost)
+		page.bucketCount = min(1+len(entries)/v.config.KeysPerDigest, maxBucketCount)
+		page.sentAt = make(map[clustermap.Incarnation]time.Duration, len(task.peers))
+		page.request = &CompareRequest{
+			Exchange:         v.beginExchange(task),
+			FirstHash:        task.firstHash,
+			OmittedHashCount: math.MaxUint32 - task.maxHash,
+			Digests:          computeDigests(entries, page.bucketCount, task.configuration.ConfigNumber),
+		}
+	} else {
+		v.awaitExchange(task, page.request.Exchange.ID)
 	}
 	// A demoted source may list its copies promptly, and then fail to deliver them (D1).
 	sources := slices.DeleteFunc(slices.Clone(task.peers), func(peer clustermap.Incarnation) bool { return !v.clusterMap.IsHealthyVoter(peer) })
@@ -148,23 +158,27 @@ func (v *Voter) beginComparison(task *copyTask) {
 		sources, task.page.hadHealthySources = task.peers, false
 	}
 	for _, peer := range sources {
-		if v.clusterMap.IsMember(peer) {
-			v.host.Send(peer, wire.BulkLane, message)
+		if v.clusterMap.IsMember(peer) && !page.hasReplyFrom(peer) && !v.isComparisonQueued(page, peer) {
+			page.sentAt[peer] = v.host.Now().Monotonic
+			v.host.Send(peer, wire.BulkLane, page.request)
 		}
 	}
+}
+
+func (p *copyPage) hasReplyFrom(source clustermap.Incarnation) bool {
+	return slices.ContainsFunc(p.replies, func(reply sourceReply) bool { return reply.source == source })
 }
 
 func (v *Voter) handleCompareReply(from clustermap.Incarnation, reply *CompareReply) {
 	task := v.findCopyTask(reply.Exchange)
 	if task == nil {
-		v.extendCopyTimeout(reply.Exchange)
-		return
+		task = v.findOverdueComparison(reply.Exchange)
 	}
-	if task.page.compared || !slices.Contains(task.peers, from) {
+	if task == nil || task.page.compared || !slices.Contains(task.peers, from) {
 		return
 	}
 	page := &task.page
-	isDuplicate := slices.ContainsFunc(page.replies, func(earlier sourceReply) bool { return earlier.source == from })
+	isDuplicate := page.hasReplyFrom(from)
 	if isDuplicate || len(reply.Differs) != page.bucketCount || reply.LastHash < task.firstHash {
 		return
 	}
@@ -185,7 +199,7 @@ func (v *Voter) finishComparison(task *copyTask) {
 		v.blockRecovery(task)
 		return
 	}
-	page.replies, page.compared, page.lastHash = nil, true, task.maxHash
+	page.request, page.replies, page.compared, page.lastHash = nil, nil, true, task.maxHash
 	// A source whose digest is equal holds exactly the local copies of a bucket.
 	keepsLocal := slices.Repeat([]bool{task.isSource}, page.bucketCount)
 	for _, reply := range replies {

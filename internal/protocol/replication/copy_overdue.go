@@ -41,6 +41,21 @@ func (v *Voter) findOverdueTask(exchange Exchange) *copyTask {
 	return task
 }
 
+// findOverdueComparison returns the task whose comparison has timed out and awaits its repetition, or nil.
+func (v *Voter) findOverdueComparison(exchange Exchange) *copyTask {
+	if task := v.findOverdueTask(exchange); task != nil && task.page.request != nil && task.page.request.Exchange == exchange {
+		return task
+	}
+	return nil
+}
+
+// isComparisonQueued reports whether the request of page, or its reply, may still wait in the link of a
+// demoted source (B4). A repetition would add a second reply to that queue.
+func (v *Voter) isComparisonQueued(page *copyPage, source clustermap.Incarnation) bool {
+	sentAt, wasSent := page.sentAt[source]
+	return wasSent && !v.clusterMap.IsHealthyVoter(source) && !v.host.HasConsumed(source, sentAt)
+}
+
 // resumeOverdueFetch returns the task that can use a late reply, or nil. The task abandons its
 // present attempt for the page of that fetch, whose comparison holds while the number is current (R6).
 func (v *Voter) resumeOverdueFetch(from clustermap.Incarnation, reply *FetchReply) *copyTask {

@@ -104,7 +104,7 @@ func (v *Voter) advanceCopies() {
 	}
 }
 
-// requeueOverdueCopies restarts the current page of each task that timed out.
+// requeueOverdueCopies repeats the comparison of each task that timed out, or restarts its page if it was fetching.
 // The task leaves the window, so that a dead source cannot block the others.
 func (v *Voter) requeueOverdueCopies(now time.Duration) {
 	v.copies.active = slices.DeleteFunc(v.copies.active, func(task *copyTask) bool {
@@ -113,7 +113,9 @@ func (v *Voter) requeueOverdueCopies(now time.Duration) {
 		}
 		v.stats.CopyTimeouts++
 		task.recordTimeout()
-		task.exchangeID, task.page = 0, copyPage{}
+		if task.exchangeID = 0; task.page.compared {
+			task.page = copyPage{}
+		}
 		task.timeout = max(task.timeout, min(2*task.timeout, v.config.MaxCopyTimeout))
 		v.copies.waiting = append(v.copies.waiting, task)
 		return true
@@ -123,9 +125,12 @@ func (v *Voter) requeueOverdueCopies(now time.Duration) {
 // beginExchange makes task wait for the replies to a new request.
 func (v *Voter) beginExchange(task *copyTask) Exchange {
 	v.copies.lastExchangeID++
-	task.exchangeID = v.copies.lastExchangeID
-	task.deadline = v.host.Now().Monotonic + task.timeout
+	v.awaitExchange(task, v.copies.lastExchangeID)
 	return Exchange{Partition: task.partition, ConfigNumber: task.configuration.ConfigNumber, ID: task.exchangeID}
+}
+
+func (v *Voter) awaitExchange(task *copyTask, exchangeID uint64) {
+	task.exchangeID, task.deadline = exchangeID, v.host.Now().Monotonic+task.timeout
 }
 
 // findCopyTask returns the task that awaits exchange, or nil. Copy data under

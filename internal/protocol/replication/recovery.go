@@ -32,6 +32,7 @@ func (v *Voter) hasEnoughSources(task *copyTask, qualified []sourceReply) bool {
 // starts the copy again.
 func (v *Voter) blockRecovery(task *copyTask) {
 	v.endCopy(task)
+	v.copies.waiting = slices.DeleteFunc(v.copies.waiting, v.isCopyOver) // A late reply finds it there.
 	if !task.isSource && slices.Contains(task.configuration.RecoverySources, v.self) {
 		v.host.ReportSync(task.partition, task.configuration.ConfigNumber, true)
 	}

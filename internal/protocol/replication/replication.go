@@ -56,6 +56,8 @@ type Listener interface {
 // VoterHost is the environment of a Voter. Its methods must not call the Voter.
 type VoterHost interface {
 	Sender
+	// HasConsumed is as in ClientHost.
+	HasConsumed(peer clustermap.Incarnation, sentAt time.Duration) bool
 	// ReportSync tells the coordinator that the partition's data and sync mark
 	// are durable under number (R5), or, if blocked, that no disk qualifies as
 	// a source (R8). It is called once for each number; the host retransmits.
