@@ -16,7 +16,8 @@ import (
 //	Evidence                                    Counts
 //	a starvation notice from its watcher        always
 //	a heartbeat from its watcher                in an overload, or if it is demoted as slow
-//	a heartbeat that says it receives frames    for PeerTimeout
+//	a heartbeat or renewal that says that it    for PeerTimeout, and if it is demoted as slow,
+//	receives frames but no grant                until PeerTimeout after the last one
 //	it has no watcher                           in an overload, for ten leases
 //	over a tenth of the members are silent      for a lease, and until another of them returns
 //
@@ -96,6 +97,8 @@ type Renewal struct {
 	HasNewGrant bool
 	// HasWatcher says that the heartbeats of its exit watcher arrive.
 	HasWatcher bool
+	// IsReceiving is as in RecordHeartbeat.
+	IsReceiving bool
 }
 
 // RecordRenewal takes the report of a member. A renewal that lacks an overdue grant counts
@@ -117,6 +120,9 @@ func (d *Detector) RecordRenewal(incarnation clustermap.Incarnation, renewal Ren
 	}
 	state.report, state.renewedAt, state.hasRenewed, state.hasWatcher = renewal.Report, now, true, renewal.HasWatcher
 	if state.grantDueAt != 0 && now >= state.grantDueAt {
+		if renewal.IsReceiving { // The watcher's connection may be stalled, or there may be no watcher.
+			d.RecordHeartbeat(incarnation, true, now)
+		}
 		return
 	}
 	state.confirmedAt, state.isSlow = now, state.demotion.Has(clustermap.Slow)
@@ -148,11 +154,14 @@ func (d *Detector) RecordStarvation(incarnation clustermap.Incarnation, now time
 // its silence, its connections have failed, which is no excuse (M14). A resignation says that they have.
 //
 // A queue takes PeerTimeout to show as an overload or a demotion. Until then it explains only the
-// silence of a member that isReceiving frames.
+// silence of a member that isReceiving frames. A full queue also drops packets, and TCP's retransmission
+// timeouts then stall all connections of a slow member for longer than a lease.
 func (d *Detector) RecordHeartbeat(incarnation clustermap.Incarnation, isReceiving bool, now time.Duration) {
 	switch state := d.byIncarnation[incarnation]; {
 	case state == nil || state.report.IsInMinority:
-	case d.expectsDelays(now) || state.isSlow, isReceiving && state.demotion.Has(clustermap.Slow):
+	case isReceiving && state.demotion.Has(clustermap.Slow):
+		d.excuseSilence(state, now+d.config.PeerTimeout)
+	case d.expectsDelays(now) || state.isSlow:
 		d.excuseSilence(state, now)
 	case isReceiving:
 		d.excuseSilence(state, min(now, state.confirmedAt+d.config.PeerTimeout))

@@ -57,6 +57,10 @@ func (m *Monitor) surveyLinks(current *directory) {
 		if peer == m.self {
 			continue
 		}
+		if m.isRelayedOnlyForLoss(peer) {
+			counts.total++
+			continue
+		}
 		isUnreachable := m.isUnreachable(peer)
 		if counts.add(&peer.dataPath, isUnreachable, m.isLastinglyRelayed(peer)); isUnreachable && len(unreachable) < maxUnreachablePeers {
 			unreachable = append(unreachable, peer.getMember().Incarnation)
@@ -148,15 +152,23 @@ func (m *Monitor) retestDirectLink(peer *Peer) {
 func (m *Monitor) isUnreachable(peer *Peer) bool {
 	s := &peer.dataPath.search
 	mayBeWaiting := !peer.hasDirectLinkWorked.Load() && !peer.wasHeard.Load() || peer.controlPath.repliedAt.load() > s.startedAt || m.isOverloaded.Load()
-	return peer.dataPath.isSearching() && s.waited >= m.getLinkTimeout(mayBeWaiting)
+	return peer.dataPath.isSearching() && s.waited >= m.getLinkTimeout(mayBeWaiting || m.self.isDemotedAsSlow())
 }
 
-// isLastinglyRelayed excludes a relay that only bypasses a handshake, as when a large cluster starts.
+// isRelayedOnlyForLoss reports whether the direct link still answers, and the relayed path too. Counting such
+// links as failing would keep a member with fewer, but broken, links from resigning (M8).
+func (m *Monitor) isRelayedOnlyForLoss(peer *Peer) bool {
+	link := &peer.dataPath
+	return link.relay.Load() != nil && link.relayCheck.isEnabled && link.relayedDuration < m.getLinkTimeout(false) && link.search.roundCount <= 1
+}
+
+// isLastinglyRelayed excludes a relay that only bypasses a handshake, as when a large cluster starts,
+// or the retransmission timeouts of a slow member's full link.
 func (m *Monitor) isLastinglyRelayed(peer *Peer) bool {
-	return peer.dataPath.relayedDuration >= m.getLinkTimeout(!peer.hasDirectLinkWorked.Load())
+	return peer.dataPath.relayedDuration >= m.getLinkTimeout(!peer.hasDirectLinkWorked.Load() || m.self.isDemotedAsSlow())
 }
 
-// getLinkTimeout is longer if a connection may only be waiting for a handshake or a reader.
+// getLinkTimeout is longer if a connection may only be waiting for a handshake, a reader or a retransmission.
 func (m *Monitor) getLinkTimeout(mayBeWaiting bool) time.Duration {
 	timeout := m.config.PeerTimeout
 	if mayBeWaiting {
@@ -168,7 +180,7 @@ func (m *Monitor) getLinkTimeout(mayBeWaiting bool) time.Duration {
 // linkCounts classifies the direct links to the other members. Two members that each reach
 // a majority directly have a relay in common. Counting relayed paths would not ensure that (M8).
 type linkCounts struct {
-	// A link is neither working nor failing during its first test. A failing one is broken after its timeout.
+	// A link is neither working nor failing during its first test, or if it only loses packets. A failing one is broken after its timeout.
 	total, working, failing, broken int
 	hasUnreachablePeer              bool
 }

@@ -101,7 +101,7 @@ type Report struct {
 	ReadDelay time.Duration
 	// Unreachable lists peers that answer on no path. The renewal encodes it separately.
 	Unreachable []clustermap.Incarnation
-	// FailingLinkCount counts the direct links that are relayed, or have failed a test.
+	// FailingLinkCount counts the direct links that are relayed, unless only for packet loss, or have failed a test.
 	FailingLinkCount int
 	// IsInMinority says that the member lacks most direct links, and asks for its expulsion (M8).
 	IsInMinority bool

@@ -7,33 +7,80 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
-// A full queue delays the renewals of member 3 from 1 s on. From 2 s on, retransmissions
-// also stall the frames to it for a second. Its watcher's heartbeats keep arriving.
-func TestSlowMemberStaysWhileRetransmissionsStallItsLink(t *testing.T) {
-	listFailures := func(demotedAt time.Duration) (failures []Failure) {
-		detector, members := NewDetector(DefaultConfig()), []clustermap.Member{{Incarnation: 1}, {Incarnation: 2}, {Incarnation: 3}}
-		detector.SetMembers(members, 0, 0)
-		for now := tickInterval; now < 3*time.Second && len(failures) == 0; now += tickInterval {
-			if now == demotedAt {
-				members[2].Demotion = clustermap.Slow
-				detector.SetMembers(members, now, 0)
-			}
-			for _, member := range members {
-				if member.Incarnation != 3 || now < time.Second {
-					detector.RecordRenewal(member.Incarnation, Renewal{HasNewGrant: true, HasWatcher: true}, now, testLease)
-				} else {
-					detector.RecordHeartbeat(member.Incarnation, now < 2*time.Second, now)
-				}
-			}
-			failures = detector.ListFailures(now, testLease, func(clustermap.Incarnation) bool { return false })
+// findExpulsionTime returns when the detector gives up member 3, which is demoted as slow at demotedAt, or 0.
+// Its renewals are complete for a second. Afterwards sendEvidence runs at each tick.
+func findExpulsionTime(demotedAt time.Duration, sendEvidence func(detector *Detector, now time.Duration)) time.Duration {
+	detector, members := NewDetector(DefaultConfig()), []clustermap.Member{{Incarnation: 1}, {Incarnation: 2}, {Incarnation: 3}}
+	detector.SetMembers(members, 0, 0)
+	for now := tickInterval; now < 20*time.Second; now += tickInterval {
+		if now == demotedAt {
+			members[2].Demotion = clustermap.Slow
+			detector.SetMembers(members, now, 0)
 		}
-		return failures
+		for _, member := range members {
+			if member.Incarnation != 3 || now <= time.Second {
+				detector.RecordRenewal(member.Incarnation, Renewal{HasNewGrant: true, HasWatcher: true, IsReceiving: true}, now, testLease)
+				detector.RecordGrant(member.Incarnation, now, 0)
+			} else {
+				sendEvidence(detector, now)
+			}
+		}
+		if len(detector.ListFailures(now, testLease, func(clustermap.Incarnation) bool { return false })) > 0 {
+			return now
+		}
 	}
-	require.Empty(t, listFailures(500*time.Millisecond), "the demotion precedes the silence")
-	knownissue.ExpectFailure(t, "K34", func(t knownissue.T) {
-		require.Empty(t, listFailures(1500*time.Millisecond), "the demotion comes during the silence")
-	})
+	return 0
+}
+
+// Each connection of a link that drops packets stalls by itself, in either direction.
+func TestSlowMemberStaysWhileRetransmissionsStallItsLink(t *testing.T) {
+	const early, late, never = 500 * time.Millisecond, 1500 * time.Millisecond, time.Hour
+	config := DefaultConfig()
+	sendRenewals := func(isReceiving bool) func(*Detector, time.Duration) {
+		return func(detector *Detector, now time.Duration) {
+			detector.RecordRenewal(3, Renewal{IsReceiving: isReceiving}, now, testLease)
+		}
+	}
+	sendHeartbeats := func(detector *Detector, now time.Duration) { detector.RecordHeartbeat(3, now <= 2*time.Second, now) }
+	sendNothing := func(*Detector, time.Duration) {}
+	for name, test := range map[string]struct {
+		demotedAt       time.Duration
+		sendEvidence    func(*Detector, time.Duration)
+		expectedExcused time.Duration
+	}{
+		"grants and heartbeats stall":             {early, sendRenewals(true), config.MaxSilence},
+		"they stall before the demotion":          {late, sendRenewals(true), config.MaxSilence},
+		"they stall without a demotion":           {never, sendRenewals(true), config.PeerTimeout},
+		"all inbound frames stall a second later": {late, sendHeartbeats, time.Second + config.PeerTimeout},
+		"a slow member is lost":                   {early, sendNothing, 0},
+		"a slow member receives nothing":          {early, sendRenewals(false), 0},
+		"a prompt member receives nothing":        {never, sendRenewals(false), 0},
+		"a prompt member is lost":                 {never, sendNothing, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, time.Second+test.expectedExcused+testLease, findExpulsionTime(test.demotedAt, test.sendEvidence))
+		})
+	}
+}
+
+func TestSlowMemberResignsOnlyAfterConnectionTimeout(t *testing.T) {
+	for name, peers := range map[string][]int{"relayed": {1, 2, 3, 4}, "unreachable": {0, 1, 2, 3, 4}} {
+		t.Run(name, func(t *testing.T) {
+			n := startTestNetwork(t, 6)
+			n.changeMap(func(next *clustermap.Map) { next.Members[5].Demotion = clustermap.Slow })
+			var flows []flow
+			for _, peer := range peers {
+				flows = append(flows, flow{5, peer, wire.DataLane})
+			}
+			n.run(time.Second, flows...)
+			n.breakLinks(5, peers...)
+			n.run(DefaultConfig().ConnectionTimeout, flows...)
+			require.False(t, n.nodes[5].GetReport().IsInMinority)
+			n.run(2*time.Second, flows...)
+			require.True(t, n.nodes[5].GetReport().IsInMinority)
+		})
+	}
 }

@@ -107,3 +107,25 @@ func TestLossyLinkLeavesRelayThatFails(t *testing.T) {
 		}
 	}
 }
+
+// Only the members with the most failing links may resign, so such links would keep another member from it (M8).
+func TestLossyLinksCountAsFailingOnlyOnceTheyBreak(t *testing.T) {
+	n := startTestNetwork(t, 6)
+	node := n.nodes[5]
+	node.config.IsLosingPackets = func(address string, _ wire.Lane) bool { return address != "0" }
+	n.breakLinks(5, 1, 2, 3, 4)
+	node.assessment.IsSuspected = true
+	n.run(time.Second)
+	clear(n.isBroken)
+	n.run(2 * time.Second)
+	for range 100 {
+		n.run(100 * time.Millisecond)
+		require.Len(t, node.GetStatus().RelayedPeers, 4)
+		require.Zero(t, node.GetReport().FailingLinkCount)
+	}
+
+	n.breakLinks(5, 1, 2, 3, 4)
+	n.run(DefaultConfig().PeerTimeout + testLease)
+	require.Equal(t, 4, node.GetReport().FailingLinkCount)
+	require.True(t, node.GetReport().IsInMinority)
+}

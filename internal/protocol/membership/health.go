@@ -15,7 +15,7 @@ import (
 // minority, the node does not join (M8).
 func (l *Layer) SetHealth(report health.Report) { l.member.health = report }
 
-// SetReceiving says whether frames keep arriving. While a grant is overdue, heartbeats carry that (M14).
+// SetReceiving says whether frames keep arriving. Renewals carry that, and so do heartbeats while a grant is overdue (M14).
 func (l *Layer) SetReceiving(isReceiving bool) { l.member.isReceiving = isReceiving }
 
 // GetAssessment returns what the leader said in the latest grant, and the lease duration that paces renewals.
@@ -71,6 +71,7 @@ func (d *leader) recordHealth(entry *lease, request *leaseRequest) {
 		Report:      request.Health,
 		HasNewGrant: entry.time.NewestGrant.precedes(request.Time.NewestGrant),
 		HasWatcher:  d.coordinator.heartbeats.hasWatcher(request.Incarnation, d.layer.now.Monotonic),
+		IsReceiving: request.IsReceiving,
 	}, d.getTableTime(), d.getLeaseDuration())
 }
 

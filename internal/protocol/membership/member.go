@@ -175,7 +175,7 @@ func (l *Layer) sendLeaseRequest() {
 	m := &l.member
 	request := &leaseRequest{
 		Incarnation: m.incarnation, SentAt: l.now, Draining: l.departure.draining, Decommissioning: l.departure.decommissioning, Leaving: l.departure.leaving,
-		Reports: m.selectReports(l.now), Logs: m.logs, Health: l.buildHealthReport(), Time: l.buildTimeReport(),
+		Reports: m.selectReports(l.now), Logs: m.logs, Health: l.buildHealthReport(), Time: l.buildTimeReport(), IsReceiving: m.isReceiving,
 	}
 	if request.Time.IsSynchronized && l.maps.current != nil {
 		request.AvailableSince, request.Epoch = l.reportAvailability(request.Time.Estimate), l.maps.current.Epoch

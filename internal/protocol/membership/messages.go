@@ -204,6 +204,8 @@ type leaseRequest struct {
 	// AvailableSince is as in leaseReply, as far as the member knows from the map of Epoch (N6).
 	AvailableSince int64
 	Epoch          uint64
+	// IsReceiving is as in watcherNotice.
+	IsReceiving bool
 }
 
 func (*leaseRequest) Kind() wire.Kind { return leaseRequestKind }
@@ -225,6 +227,9 @@ func (m *leaseRequest) Code(c *wire.Codec) {
 	if c.Version() >= 4 {
 		wire.Int(c, &m.AvailableSince)
 		wire.Uint(c, &m.Epoch)
+	}
+	if c.Version() >= health.SurveyFormatVersion {
+		wire.Bool(c, &m.IsReceiving)
 	}
 }
 

@@ -100,7 +100,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"M8 a relay around a handshake counts as a broken link", "health.TestRelaysAroundFirstHandshakesCauseNoResignation",
-		replaceText("protocol/health/links.go", "getLinkTimeout(!peer.hasDirectLinkWorked.Load())", "getLinkTimeout(false)"),
+		replaceText("protocol/health/links.go", "getLinkTimeout(!peer.hasDirectLinkWorked.Load() || ", "getLinkTimeout("),
 	},
 	{
 		"M8 a rejoin forgets which links have worked", "health.TestNodeThatRejoinsFindsItsBrokenLinksAtOnce",
@@ -245,6 +245,14 @@ var healthMutations = []mutation{
 	{
 		"M14 received frames excuse beyond PeerTimeout", "membership.TestReceivedFramesExcuseSilenceForPeerTimeout",
 		replaceText("protocol/health/detector.go", "min(now, state.confirmedAt+d.config.PeerTimeout)", "now"),
+	},
+	{
+		"M16 a renewal without a grant is no excuse", "health.TestSlowMemberStaysWhileRetransmissionsStallItsLink simulator.TestSlowMemberWithoutWatcherStaysWhileItsGrantsStall",
+		forceFalse("protocol/health/detector.go", "renewal.IsReceiving"),
+	},
+	{
+		"M8 lossy links count as failing", "health.TestLossyLinksCountAsFailingOnlyOnceTheyBreak",
+		forceFalse("protocol/health/links.go", "m.isRelayedOnlyForLoss(peer)"),
 	},
 	{
 		"M15 packet loss counts as a queue", "health.TestLinkWithHeavyLossIsRelayed",
