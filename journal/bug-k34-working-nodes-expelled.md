@@ -2,18 +2,9 @@
 
 State: open
 
-The case of a narrow link is open, and the other reproduced ones are fixed. Earlier runs also expelled nodes in a new cluster and in a CPU overload. Those were never traced and do not repeat, so the gaps below may or may not explain them.
+Every reproduced case is fixed, including [a zone behind a narrow link](bug-k502-narrow-zone-is-expelled.md). Earlier runs also expelled nodes in a new cluster and in a CPU overload. Those were never traced and do not repeat, so the gaps below may or may not explain them.
 
 - **Found by:** the simulator, which a model ran.
-
-## A zone behind a narrow link (K502, open)
-
-- **Found by:** a model, as a tester, with six processes. 54dce99 has it too.
-- **Symptom:** one zone's link had 1 Mbit/s and a drop-tail queue, and the other zones took 520 writes of 1 KB a second. Its nodes were demoted and then expelled as silent, up to five times in 36 s, in 11 of 20 runs on a busy machine.
-  The other zones' writes all succeeded. It did not show at 210 writes a second, or at 1 Gbit/s.
-- **Probable cause, not traced:** the full queue drops packets, so TCP stalls for longer than a lease. After a demotion during an excused silence, a heartbeat counts only while frames from another zone arrive (M16). Some expulsions came after 10 s, where every excuse ends.
-- **Not tried:** counting every heartbeat after such a demotion. That could delay the expulsion of a zone that is cut off to 10 s, and would not help after 10 s.
-- **Test:** `TestSlowMemberStaysWhileRetransmissionsStallItsLink` is an expected failure. It scripts the probable cause in the detector, not the real link.
 
 ## All data links break
 

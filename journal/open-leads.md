@@ -9,10 +9,6 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 ## From the code
 
 - K455 trades a rare resend for the availability of long pipelines (K510). Counting every go-redis pipeline's whole duration would be the safe rule.
-- With 15% loss and a crashed relay zone, paths switched between relay and direct link several times a second. With 30% loss and a frozen relay, three nodes reported `unavailable` while writes went on slowly.
-- A link that is relayed only because it loses packets counts in `FailingLinkCount`. A member with many of those does not resign, and may block the resignation of another (M8).
-- `IsLosingPackets` sees only the first hop of a relayed path. Loss on the second makes the relay's tests late, so the path may alternate between it and the direct link (K500).
-- A running node that is removed and then rejoins may stay in `Status.Removed`.
 - After a backward `step-time`, the MQTT example still refuses a known client's connection that is over 100 ms old, as many are in a reconnect storm (K382).
 - The gateway does not remember a message id that it acknowledges because an earlier version counted it, so a further resend after 70 s counts twice (K381).
 - About 8 MiB of unflushed records in a blocked partition may fill the owner's log and stop its handles.

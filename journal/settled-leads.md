@@ -11,3 +11,5 @@ Models tried these, and found the behaviour intended.
 - **Repeated short outages keep a request log full.** They do, if under 40 s apart. But each outage starts the promised 30 s of every id again, so a bounded log can only refuse new ids retryably. Old ids are still answered, writes without an id go on, and 40 s after the last outage there is room (`TestRepeatedOutagesFillRequestLogUntilWindowAfterLast`).
 - **An overloaded restore loads records twice, and leaves some in memory.** The node repeats a lookup that is late. The duplicate can load its record again, or still be confirming it when the batch's records are evicted. Such a record then leaves like any idle one, within the memory limit. Four starved runs had 44 to 270 repeats, 0 to 42 second loads and 0 to 5 remaining records, and each counted 400 operations for its 400 records. `TestRestoreExceedingTheMemoryLimit` allows one record for each repeat.
 - **The limits of K361, K365, K411 and K451 break a promise.** By the manual, they do not. K361's can add a departure of the last lease, and omits none. K365's and K451's concern writes without a reply, which may apply, and twice if resent without an id; a close that the node cannot see is K391. K411's needs three invalid copies with valid checksums, and the guarantees assume one bad disk.
+- **Paths alternate between a relay and a lossy link, also because only a relay's first hop is checked for loss.** They do, if every path loses packets, and that costs only lines in the log. With six processes, 15% loss between two zones and the third one crashed, four nodes logged about 18 switches a second. They acknowledged 588 to 624 writes in each 6 s, against 563 to 680 at 54dce99, which ignores loss. With three nodes and 20% on both the direct link and the second hop, it was 591 to 720 against 678 to 847. In those single runs no write failed, and no running node was expelled.
+- **Nodes report `unavailable` at 30% loss with a frozen relay.** That is true: the only remaining link between two zones then delivers too late for a lease, so leaders change and members are expelled, while some writes still commit. 54dce99 reported it as well. Within 4 s of the repair, writes were back at their full rate.

@@ -232,6 +232,10 @@ var replicationMutations = []mutation{
 		replaceText("protocol/replication/copy.go", "= clustermap.ReadQuorumSize(len(sources))", "= 1"),
 	},
 	{
+		"R5 a comparison is repeated into a slow source's queue", "replication.TestComparisonIsNotRepeatedWhileQueuedAtDemotedSource",
+		forceFalse("protocol/replication/copy.go", "v.isComparisonQueued(page, peer)"),
+	},
+	{
 		"R5 one source counts twice", "replication.TestCopyNeedsReadQuorumOfDistinctSources",
 		replaceText("protocol/replication/copy.go", "if isDuplicate ||", "if false && isDuplicate ||"),
 	},
