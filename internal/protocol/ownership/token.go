@@ -147,7 +147,10 @@ func (l *Layer) endToken(p *pipeline, reason clientapi.LossReason) {
 	}
 	p.latest.confirmToken()
 	l.setRecord(p, p.latest.record.TrimIdleTimeout())
-	l.setToken(p, tokenState{Token: token.Token, EndReason: reason, Options: clientapi.TokenOptions{ReportsExpiry: token.Options.ReportsExpiry}})
+	l.setToken(p, tokenState{
+		Token: token.Token, EndReason: reason,
+		Options: clientapi.TokenOptions{ReportsExpiry: token.Options.ReportsExpiry}, ExpiryToken: token.ExpiryToken,
+	})
 }
 
 // applyExpiry makes what has expired a change like any other. It also starts or

@@ -77,7 +77,7 @@ var (
 		"Metadata.Token.Options.ReportsLoss":   withLiveToken,
 		"Metadata.Token.Options.LossData":      withLiveToken,
 		"Metadata.Token.Options.ReportsExpiry": storeMetadata(func(m *recordMetadata, _ int64) { m.Token.Options.ReportsExpiry = true }),
-		"Metadata.Token.ExpiryToken":           withLiveToken,
+		"Metadata.Token.ExpiryToken":           {reason: "it matters only with Token.Options.ReportsExpiry"},
 		"Metadata.Token.InheritedToken":        withLiveToken,
 		"Metadata.Token.SuspendedIdleTimeout":  withLiveToken,
 		"Metadata.Replaced":                    withLiveToken,

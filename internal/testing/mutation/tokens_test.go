@@ -143,6 +143,10 @@ var tokenMutations = []mutation{
 		replaceText("protocol/ownership/postponed_acquire.go", "j.task != nil &&", "false &&"),
 	},
 	{
+		"H22 an expiry after the session's end names the withdrawn token", "ownership.TestExpiryAfterFinalWithdrawalNamesTokenOfHolder",
+		replaceText("protocol/ownership/token.go", "ExpiryToken: token.ExpiryToken,", ""),
+	},
+	{
 		"H22 a resume overrules an absent process", "ownership.TestRaceResumeMeetsProvisionalTokenOfAbsentProcess",
 		forceFalse("protocol/ownership/withdrawal.go", "l.mayHolderBePaused(p)"),
 	},
