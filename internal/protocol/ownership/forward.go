@@ -114,7 +114,12 @@ func (o *origin) requeue(tasks []*task) {
 	for _, t := range tasks {
 		t.inDoubt = false
 	}
-	o.forward, o.queue = nil, slices.Insert(o.queue, 0, tasks...)
+	index := 0
+	// The owner would hold the reads back, in front of the turn's end.
+	if o.forward.batch.Turn == duringTurn && o.dropCompletedTasks() && o.queue[0].request.Turn == clientapi.EndTurn {
+		index = 1
+	}
+	o.forward, o.queue = nil, slices.Insert(o.queue, index, tasks...)
 }
 
 // failUnansweredForward gives up on a batch whose outcome no owner can tell.

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,5 +34,29 @@ func TestOnlyReadsWithoutPredecessorRunDuringTurn(t *testing.T) {
 		end := c.call(updater, Request{Turn: clientapi.EndTurn, Operations: []record.Operation{record.RequireRevision(revision), record.Set("10", 0)}})
 		require.True(t, c.requireSuccess(end).Results[1].Applied)
 		require.Equal(t, "11", c.requireSuccess(pipelinedRead).Results[0].Value)
+	}
+}
+
+func TestEndOfTurnPrecedesReadsThatItsAnswerHasOmitted(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxBatchBytes = 4096 })
+	holder := c.acquire(nodeA)
+	c.execute(nodeA, record.Set(strings.Repeat("x", 4096), 0))
+	begin := Request{Turn: clientapi.BeginTurn, Operations: []record.Operation{record.Read()}}
+	revision := c.requireSuccess(c.call(nodeB, begin)).Results[0].Record().Revision()
+	write := c.submit(nodeA, makeFencedRequest(holder, record.Set("holder", 0)))
+	var reads []*testRequest
+	for range 5 {
+		reads = append(reads, c.submit(nodeB, Request{HasNoPredecessor: true, Unordered: true, Operations: []record.Operation{record.Get()}}))
+	}
+	// The first read has a batch of its own, and the others share the next one.
+	for !reads[0].isDone {
+		require.True(t, c.step(0))
+	}
+
+	end := c.call(nodeB, Request{Turn: clientapi.EndTurn, Operations: []record.Operation{record.RequireRevision(revision), record.Set("update", 0)}})
+
+	require.True(t, c.requireSuccess(end).Results[1].Applied)
+	for _, request := range append(reads, write) {
+		c.requireSuccess(request)
 	}
 }
