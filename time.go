@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -20,8 +21,11 @@ func (n *Node) ClusterTime(ctx context.Context) (time.Time, error) {
 	defer cancel()
 	for {
 		now, err := n.internal.WaitForClusterTime(ctx)
-		if !errors.Is(err, node.ErrIsolated) || !n.internal.WaitForIsolation(ctx, false) {
+		if !errors.Is(err, node.ErrIsolated) {
 			return now, err
+		}
+		if err := n.internal.WaitForEndOfIsolation(ctx); err != nil {
+			return time.Time{}, fmt.Errorf("wait for cluster time on an isolated node: %w", err)
 		}
 	}
 }

@@ -74,6 +74,11 @@ func (n *Node) WaitForIsolation(ctx context.Context, isIsolated bool) bool {
 	}
 }
 
+// WaitForEndOfIsolation waits until the node is not isolated. Its error matches that of ctx.
+func (n *Node) WaitForEndOfIsolation(ctx context.Context) error {
+	return n.waitUntil(ctx, func() bool { return n.CheckIsolation() == nil })
+}
+
 // WaitForContact waits until the node is known to be in contact with its cluster, and
 // fails once it is isolated.
 func (n *Node) WaitForContact(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -59,4 +61,21 @@ func TestRequestIDsOutlastStepOfClusterTime(t *testing.T) {
 	for index := range cluster.Len() {
 		requireFirstResult(cluster.Node(index))
 	}
+}
+
+func TestClusterTimeOfIsolatedNodeFailsWithErrorOfContext(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4})
+	cluster.Isolate(3)
+	waitUntil(t, func(collect *assert.CollectT) {
+		_, err := cluster.Internal(3).WaitForClusterTime(t.Context())
+		require.ErrorIs(collect, err, node.ErrIsolated)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+
+	_, err := cluster.Node(3).ClusterTime(ctx)
+
+	require.ErrorIs(t, err, roamkv.ErrUnavailable)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
