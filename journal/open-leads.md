@@ -11,7 +11,6 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - K455 trades a rare resend for the availability of long pipelines (K510). Counting every go-redis pipeline's whole duration would be the safe rule.
 - After a backward `step-time`, the MQTT example still refuses a known client's connection that is over 100 ms old, as many are in a reconnect storm (K382).
 - The gateway does not remember a message id that it acknowledges because an earlier version counted it, so a further resend after 70 s counts twice (K381).
-- About 8 MiB of unflushed records in a blocked partition may fill the owner's log and stop its handles.
 
 ## Limits of fixes, which have no expected failure yet
 

@@ -98,6 +98,11 @@ func (a *appender) hasRoom() bool {
 	return a.current != nil && a.current.retainedBytes < a.config.MaxLogBytes
 }
 
+// hasReserve reports whether the log has room for the requests whose voters may lack a quorum.
+func (a *appender) hasReserve() bool {
+	return a.current != nil && a.current.retainedBytes < blockedLogFactor*a.config.MaxLogBytes
+}
+
 func (a *appender) isStalled() bool { return a.current != nil && a.current.stalledAt != 0 }
 
 func (a *appender) findLog(id clustermap.LogID) *ownedLog {

@@ -24,19 +24,23 @@ func (w *Writer) mayLackQuorum(key string) bool {
 	return !w.host.HasLease(w.host.Now()) || w.lacksQuorum(key)
 }
 
+// hasRoomFor reports whether the size of the log allows a request for key.
+func (w *Writer) hasRoomFor(key string) bool {
+	return w.appender.hasRoom() || w.appender.hasReserve() && w.mayLackQuorum(key)
+}
+
 // isLarge reports whether copied is logged only while its voters may lack a quorum.
 func (w *Writer) isLarge(copied *versioned.Copy) bool {
 	return copied.CountBytes() > w.config.MaxRecordBytes
 }
 
 // mayLogBeyondLimit reports whether copied may be logged although it exceeds Config.MaxRecordBytes
-// with the entries of key. Large copies leave most of the log to the others.
+// with the entries of key. Large copies leave the reserve to the others.
 func (w *Writer) mayLogBeyondLimit(key string, copied *versioned.Copy) bool {
-	if !w.appender.hasRoom() {
-		return false
+	fits := w.appender.hasReserve()
+	if w.isLarge(copied) {
+		fits = copied.CountBytes() <= w.config.MaxLogBytes/largeCopyDivisor && w.appender.hasRoom()
 	}
-	fits := !w.isLarge(copied) ||
-		copied.CountBytes() <= w.config.MaxLogBytes/largeCopyDivisor && w.appender.current.retainedBytes < w.config.MaxLogBytes/largeCopiesDivisor
 	return fits && w.mayLackQuorum(key)
 }
 
@@ -63,7 +67,7 @@ func (w *Writer) replaceEntries(record *dirtyRecord, copied *versioned.Copy) (en
 func (w *Writer) logBlockedRequests() {
 	now := w.host.Now()
 	w.nextBlockedCheckAt = now.Monotonic + w.config.MaxTimeout
-	if !w.appender.hasRoom() || w.host.HasLease(now) && !slices.ContainsFunc(w.clusterMap.Partitions, w.isBlocked) {
+	if !w.appender.hasReserve() || w.host.HasLease(now) && !slices.ContainsFunc(w.clusterMap.Partitions, w.isBlocked) {
 		return
 	}
 	w.logBlockedWrites()

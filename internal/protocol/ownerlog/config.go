@@ -77,10 +77,13 @@ const (
 	voterLatencyMargin = 4
 	// A stalled log is polled after a quarter of the stall's age, so a short stall ends soon.
 	pollAgeDivisor = 4
-	// While its voters may lack a quorum, a copy above MaxRecordBytes is logged if it takes at most
-	// a sixteenth of MaxLogBytes, and less than a quarter is in use.
-	largeCopyDivisor   = 16
-	largeCopiesDivisor = 4
+	// A copy whose voters may lack a quorum is logged up to blockedLogFactor times MaxLogBytes.
+	// Repetitions need further room, because only they let the holders discard anything then (L6).
+	blockedLogFactor    = 2
+	repetitionLogFactor = 3
+	// Such a copy may take a third of MaxLogBytes, which covers the default limits of a record and its
+	// request ids. A grant with two of them then fits in a frame of format 4.
+	largeCopyDivisor = 3
 	// A round of a barrier delays the next one by at most roundOverlapFactor times RetryInterval.
 	roundOverlapFactor = 2
 	// A pacer stops after maxPacingCredit intervals in a row that gained nothing. It tries

@@ -138,7 +138,7 @@ func (w *Writer) repeatOldEntries(now time.Duration) {
 				break
 			}
 			for index := 0; batch.liveCount > 0 && index < len(batch.writes); index++ {
-				if budget <= 0 || a.current == nil || a.isStalled() || a.current.retainedBytes >= 2*w.config.MaxLogBytes {
+				if budget <= 0 || a.current == nil || a.isStalled() || a.current.retainedBytes >= repetitionLogFactor*w.config.MaxLogBytes {
 					return
 				}
 				record := batch.writes[index].record

@@ -98,7 +98,7 @@ func (w *Writer) Commit(key string, base, copied versioned.Copy, source versione
 	case source == versioned.Recovered:
 		// L12: so the first commit after a recovery makes the granted entries obsolete.
 		return w.client.Overwrite(key, versioned.Copy{}, copied, replication.WriteOptions{NeedsSync: true})
-	case w.appender.hasRoom() && (record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes && !w.isLone(key) || w.shouldAppendLarge(key, record, &copied)) &&
+	case w.hasRoomFor(key) && (record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes && !w.isLone(key) || w.shouldAppendLarge(key, record, &copied)) &&
 		w.client.ReleaseLoad(key):
 		// A large record starts with a whole value, so that the log's size shows what its repetition will take (L6).
 		isLargeStart := record == nil && w.isLarge(&copied)
@@ -190,7 +190,7 @@ func (w *Writer) Confirm(key string, sequence, id uint64) {
 	requested := confirmation{key, sequence, id}
 	w.confirmations[key] = outstandingConfirmation{confirmation: requested}
 	now := w.host.Now()
-	if !w.HasOpenBatch() && (!w.appender.hasRoom() || w.host.HasLease(now) && !w.lacksQuorum(key)) {
+	if !w.HasOpenBatch() && (!w.appender.hasReserve() || w.host.HasLease(now) && !w.lacksQuorum(key)) {
 		w.confirmDirectly(requested)
 		return
 	}

@@ -129,3 +129,19 @@ func TestEntriesOfRecordStayBoundedWithoutVoters(t *testing.T) {
 		}
 	}
 }
+
+// L2: large records fill the log, and small ones then its reserve.
+func TestLogHasBoundedReserveWithoutVoters(t *testing.T) {
+	config, n := DefaultConfig(), newWriterNode()
+	fillLog := func(valueBytes int) (logBytes int) {
+		copied := versioned.Copy{Header: versioned.Header{Version: versioned.Version{Sequence: 1, Counter: 1}}, Value: strings.Repeat("x", valueBytes)}
+		for index := range 4 * config.MaxLogBytes / valueBytes {
+			n.writer.Commit(fmt.Sprint(valueBytes, ":", index), versioned.Copy{}, copied, versioned.Committed)
+		}
+		return n.writer.Stats().Bytes
+	}
+	const largeBytes, smallBytes = 5 << 20, 16 << 10
+
+	require.InDelta(t, config.MaxLogBytes+largeBytes/2, fillLog(largeBytes), largeBytes/2)
+	require.InDelta(t, 2*config.MaxLogBytes+smallBytes, fillLog(smallBytes), smallBytes)
+}

@@ -27,6 +27,14 @@ var ownerLogMutations = []mutation{
 		forceTrue("protocol/ownerlog/appender.go", "a.current.retainedBytes < a.config.MaxLogBytes"),
 	},
 	{
+		"L2 a log has no reserve for failed voters", "ownerlog.TestLogHasBoundedReserveWithoutVoters",
+		replaceText("protocol/ownerlog/appender.go", "blockedLogFactor*a.config.MaxLogBytes", "a.config.MaxLogBytes"),
+	},
+	{
+		"L2 large records use the reserve", "ownerlog.TestLogHasBoundedReserveWithoutVoters",
+		replaceText("protocol/ownerlog/blocked_writes.go", "largeCopyDivisor && w.appender.hasRoom()", "largeCopyDivisor && fits"),
+	},
+	{
 		"L2 a lone write is logged", "simulator.TestLoneWritesAreDirect",
 		forceTrue("protocol/ownerlog/overlap.go", "timeout == 0"),
 	},
@@ -92,7 +100,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L3 a stalled log takes no entries", "simulator.TestStalledLogCommitsBeforeLateVoters",
-		replaceText("protocol/ownerlog/writer.go", "case w.appender.hasRoom() &&", "case w.IsLogging() &&"),
+		replaceText("protocol/ownerlog/writer.go", "case w.hasRoomFor(key) &&", "case w.IsLogging() &&"),
 	},
 	{
 		"L3 a confirmation outlasts the answer of its batch", "ownerlog.TestAnswerOfLateBatchEndsDirectConfirmation",

@@ -105,19 +105,30 @@ func TestWriteThatMeetsFullLogOutlastsFailureOfVoters(t *testing.T) {
 	})
 }
 
-// L2: the record exceeds both MaxRecordBytes and its share of MaxLogBytes.
-func TestOversizedRecordOutlastsFailureOfVoters(t *testing.T) {
+// writeLargeRecordWithoutVoters returns the error of a write to a record of about 200 bytes, which exceeds MaxRecordBytes.
+func writeLargeRecordWithoutVoters(t *testing.T, maxLogBytes int) (err error) {
 	chosen := newLogSettings()
-	chosen.config.OwnerLog.MaxRecordBytes, chosen.config.OwnerLog.MaxLogBytes = 64, 1<<10
+	chosen.config.OwnerLog.MaxRecordBytes, chosen.config.OwnerLog.MaxLogBytes = 64, maxLogBytes
 	runLogScript(t, chosen, func(s *logScript) {
 		token := s.acquirePadded(s.owner)
 		s.await("the flush", func() bool { return !s.isDirty() })
 		s.cutPower(slices.Concat(s.voters, s.successors)...)
 
-		err := s.awaitResult(s.startOperation(s.owner, &operation{key: s.key, action: actionIncrement, token: token}))
+		err = s.awaitResult(s.startOperation(s.owner, &operation{key: s.key, action: actionIncrement, token: token}))
 
 		s.startNodes()
 		s.awaitHealth()
-		knownissue.ExpectFailure(t, "K415", func(t knownissue.T) { require.NoError(t, err) })
 	})
+	return err
+}
+
+// L2: the record takes under a third of MaxLogBytes.
+func TestLargeRecordOutlastsFailureOfVoters(t *testing.T) {
+	require.NoError(t, writeLargeRecordWithoutVoters(t, 1<<10))
+}
+
+// L2: the record exceeds its share of MaxLogBytes.
+func TestOversizedRecordOutlastsFailureOfVoters(t *testing.T) {
+	err := writeLargeRecordWithoutVoters(t, 256)
+	knownissue.ExpectFailure(t, "K415", func(t knownissue.T) { require.NoError(t, err) })
 }

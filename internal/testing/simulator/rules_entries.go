@@ -114,11 +114,15 @@ func (r *entryRules) checkLimits(added *sentEntry) {
 	// While its voters may lack a quorum, a whole value replaces the entries of a record, and patches may follow a large one.
 	isAllowedBeyondLimit := added.Patch.IsZero()
 	if copyBytes > config.MaxRecordBytes {
-		hasRoom := copyBytes <= config.MaxLogBytes/16 && logBytes < config.MaxLogBytes/4
+		hasRoom := copyBytes <= config.MaxLogBytes/3 && logBytes < config.MaxLogBytes
 		isAllowedBeyondLimit = hasRoom && (added.Patch.IsZero() || recordBytes <= copyBytes+config.MaxRecordBytes)
 	}
 	isExempt := mayLackQuorum && isAllowedBeyondLimit
-	if logBytes >= config.MaxLogBytes || recordBytes+copyBytes > config.MaxRecordBytes && !isExempt {
+	maxLogBytes := config.MaxLogBytes
+	if mayLackQuorum {
+		maxLogBytes *= 2
+	}
+	if logBytes >= maxLogBytes || recordBytes+copyBytes > config.MaxRecordBytes && !isExempt {
 		r.failRule("L2", "logged %q, which has %d bytes and %d bytes of entries, in a log of %d bytes", added.Key, copyBytes, recordBytes, logBytes)
 	}
 }
