@@ -90,7 +90,7 @@ func (r recordRef) executeStep(ctx context.Context, option Option, turn clientap
 		request.Token = r.handle.Token()
 	} else if cursorErr != nil {
 		// The step must not run, but its id may have results from a run with a token.
-		request.Token = clientapi.InvalidToken
+		request.Token = clientapi.RepeatOnlyToken
 	}
 	for required := option.locks; required != nil; required = required.next {
 		request.Operations = append(request.Operations, record.RequireLock(required.lock.Name, required.lock.Token))

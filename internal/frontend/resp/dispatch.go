@@ -179,7 +179,7 @@ func (c *connection) submitOperations(pending *call, key string, options request
 	pending.request.Key, pending.request.Token, pending.request.RequestID = key, options.token, options.requestID
 	pending.request.ConfirmRead = options.confirmRead
 	if pending.isRepeatOnly() {
-		pending.request.Token = clientapi.InvalidToken
+		pending.request.Token = clientapi.RepeatOnlyToken
 	}
 	c.submitCall(pending)
 }

@@ -89,7 +89,7 @@ func parseQueueCursor(argument string) (record.Cursor, error) {
 	return cursor, nil
 }
 
-var errCursorRequired = newError("ERR %v: pass a cursor from ROAM.READQUEUE key 0 WITHCURSORS, or use ROAM.FENCED", record.ErrCursorRequired)
+var errCursorRequired = newError("ERR %v: pass a cursor from ROAM.READQUEUE key 0 WITHCURSORS, or use ROAM.FENCED, with a new request id if any", record.ErrCursorRequired)
 
 // isRepeatOnly reports whether the call must not run, although its request id may have results from a run with a token.
 func (pending *call) isRepeatOnly() bool {

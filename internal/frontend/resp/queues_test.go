@@ -151,7 +151,7 @@ func TestRepeatByKeyOfAppliedTrimReturnsFirstReply(t *testing.T) {
 	client := connectClient(t, startSingleNode(t, Config{}))
 	client.runTransaction("ROAM.ENQUEUE key a", "ROAM.ENQUEUE key b", "ROAM.ENQUEUE key c", "ROAM.ENQUEUE key d")
 	fenced := "ROAM.FENCED " + client.callForString("ROAM.ACQUIRE key")
-	client.requireError("ROAM.ONCE single ROAM.TRIMQUEUE key 1", "ERR a queue cursor is required")
+	client.requireError("ROAM.ONCE refused ROAM.TRIMQUEUE key 1", "ERR a queue cursor is required")
 	client.requireReply(fenced+" ROAM.ONCE single ROAM.TRIMQUEUE key 1", int64(1))
 	firstReply := client.runTransaction(fenced+" ROAM.TRIMQUEUE key 3", "ROAM.ONCE transaction HINCRBY key count 2")
 	require.Equal(t, []any{int64(2), int64(2)}, firstReply)
@@ -164,6 +164,23 @@ func TestRepeatByKeyOfAppliedTrimReturnsFirstReply(t *testing.T) {
 	client.requireError("ROAM.ONCE read ROAM.READQUEUE key 3", "ERR a queue cursor is required")
 	client.requireReply("HGET key count", "2")
 	client.requireReply(fenced+" ROAM.TRIMQUEUE key 4", int64(1))
+}
+
+func TestRefusedRepeatByKeyOfTrimStopsDelayedFirstAttempt(t *testing.T) {
+	_, servers := startThreeNodes(t)
+	holder := connectClient(t, servers[0])
+	holder.runTransaction("ROAM.ENQUEUE key a", "ROAM.ENQUEUE key b")
+	fenced := "ROAM.FENCED " + holder.callForString("ROAM.ACQUIRE key")
+
+	for index, server := range servers[:2] {
+		trim := fmt.Sprintf("ROAM.ONCE id%d ROAM.TRIMQUEUE key 1", index)
+		for range 2 {
+			connectClient(t, server).requireError(trim, "ERR a queue cursor is required")
+		}
+		holder.requireError(fenced+" "+trim, "FENCED")
+	}
+
+	holder.requireReply(fenced+" ROAM.ONCE new ROAM.TRIMQUEUE key 1", int64(1))
 }
 
 // storeWithFormat imitates a node whose map has formatVersion.

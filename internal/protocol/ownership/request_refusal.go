@@ -40,6 +40,9 @@ func (s *state) mayAcceptToken(token uint64) bool {
 // refuseFencedRequest logs the refusal if token is live. Refusals may outlast
 // Config.RetryWindow, so they are limited like the ids that an outage retains.
 func (l *Layer) refuseFencedRequest(p *pipeline, id idDigest, token uint64) status {
+	if token == clientapi.RepeatOnlyToken {
+		return l.refuseUnderAllTokens(p, id)
+	}
 	if !p.latest.mayAcceptToken(token) {
 		return statusFenced
 	}
@@ -48,6 +51,23 @@ func (l *Layer) refuseFencedRequest(p *pipeline, id idDigest, token uint64) stat
 	}
 	l.logRefusal(p, loggedRequest{id: combineWithToken(id, token), fingerprint: fingerprint{uint32(token >> 32), uint32(token)}})
 	p.markChanged()
+	return statusFenced
+}
+
+// refuseUnderAllTokens refuses a repeat that does not name the token of its first attempt.
+func (l *Layer) refuseUnderAllTokens(p *pipeline, id idDigest) status {
+	tokens := []uint64{p.latest.getToken().Token}
+	for _, replaced := range p.latest.getMetadata().Replaced {
+		tokens = append(tokens, replaced.State.Token)
+	}
+	for _, token := range tokens {
+		if p.entry.requests.hasRefusal(id, token) {
+			continue
+		}
+		if result := l.refuseFencedRequest(p, id, token); result != statusFenced {
+			return result
+		}
+	}
 	return statusFenced
 }
 
