@@ -128,14 +128,29 @@ func resumeSession(ctx context.Context, session *roamkv.Handle) (int64, error) {
 	return messageCount, err
 }
 
+// sessionRecord is the part of a [roamkv.Handle] that counts messages.
+type sessionRecord interface {
+	Get(context.Context, ...roamkv.Option) (roamkv.Record, error)
+	Apply(context.Context, []roamkv.Change, ...roamkv.Option) ([]roamkv.Result, error)
+}
+
 // countMessage runs a SEND command. A device that missed the ACK sends the
 // message again, possibly to another gateway, and it still counts once.
-func countMessage(ctx context.Context, session *roamkv.Handle, line string) (int64, error) {
+func countMessage(ctx context.Context, session sessionRecord, line string) (int64, error) {
 	var messageID string
 	if _, err := fmt.Sscanf(line, "SEND %s", &messageID); err != nil {
 		return 0, errors.New("expected SEND message_id")
 	}
-	// A request id lasts only 30 s for certain, so the record's queue also has the latest ids.
+	// The request id recognizes a message that a gateway of another version has counted.
+	messageCount, err := countMessageID(ctx, session, messageID, roamkv.WithRequestID(messageID))
+	if errors.Is(err, roamkv.ErrRequestIDExpired) { // The queue alone decides.
+		return countMessageID(ctx, session, messageID)
+	}
+	return messageCount, err
+}
+
+func countMessageID(ctx context.Context, session sessionRecord, messageID string, options ...roamkv.Option) (int64, error) {
+	// A request id lasts only 30 s for certain, so the record's queue has the latest ids.
 	// No other write can come between this read and the commit, since the handle is exclusive.
 	record, err := session.Get(ctx)
 	if err != nil {
@@ -156,7 +171,7 @@ func countMessage(ctx context.Context, session *roamkv.Handle, line string) (int
 		idChanges = append(idChanges, roamkv.TrimQueue(record.LastSequence()+1-maxRememberedIDs))
 	}
 	changes := append([]roamkv.Change{roamkv.Increment("messages", 1)}, idChanges...)
-	results, err := session.Apply(ctx, changes, roamkv.WithRequestID(messageID))
+	results, err := session.Apply(ctx, changes, options...)
 	if errors.Is(err, roamkv.ErrRequestIDReused) { // A gateway of another version has counted it, without storing its id.
 		_, err = session.Apply(ctx, idChanges)
 		return messageCount, err

@@ -111,6 +111,27 @@ func TestMessageThatEarlierVersionCountedIsAcknowledged(t *testing.T) {
 	require.Equal(t, "ACK 1", connected.sendCommand("SEND a"))
 }
 
+// expiredIDSession refuses each request id, as a node does whose first attempt with it failed over 70 s ago.
+type expiredIDSession struct{ *roamkv.Handle }
+
+func (s expiredIDSession) Apply(ctx context.Context, changes []roamkv.Change, options ...roamkv.Option) ([]roamkv.Result, error) {
+	if len(options) > 0 {
+		return nil, roamkv.ErrRequestIDExpired
+	}
+	return s.Handle.Apply(ctx, changes)
+}
+
+func TestMessageWhoseRequestIDHasExpiredCountsOnce(t *testing.T) {
+	handle, err := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0).Acquire(t.Context(), "device:phone")
+	require.NoError(t, err)
+
+	for range 2 {
+		messageCount, err := countMessage(t.Context(), expiredIDSession{handle}, "SEND a")
+		require.NoError(t, err)
+		require.EqualValues(t, 1, messageCount)
+	}
+}
+
 func TestGatewayRejectsMalformedCommands(t *testing.T) {
 	cluster := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1})
 	address := startGateway(t, cluster.Node(0))

@@ -33,6 +33,8 @@ type session struct {
 	isPresent      bool
 	// stalledAt is when the broker last made the client wait so long that it may have timed out.
 	stalledAt time.Time
+	// wasOpenAtShutdown is valid once closeOnError has ended ctx.
+	wasOpenAtShutdown bool
 }
 
 func newSession(node *roamkv.Node, epochs *epochTracker, socket *net.TCPConn, queueEmptyAt time.Time) *session {
@@ -103,7 +105,7 @@ func (s *session) endHandle(outages *outageDetector) {
 	isCausedByClient := errors.Is(cause, context.Canceled) || errors.Is(cause, roamkv.ErrFenced) && s.handle.LossReason() == roamkv.LostByTakeover
 	switch {
 	case errors.Is(s.client.StopCause(), packets.CodeDisconnect): // never
-	case !isCausedByClient, time.Since(s.stalledAt) < gracePeriod, outages.checkForOutage(s.RemoteAddr(), errors.Is(cause, roamkv.ErrFenced)): // unless the client reconnects
+	case !isCausedByClient, time.Since(s.stalledAt) < gracePeriod, outages.checkForOutage(s.RemoteAddr(), errors.Is(cause, roamkv.ErrFenced) && s.wasOpenAtShutdown): // unless the client reconnects
 		s.handle.Detach()
 		return
 	case s.will != "": // now. Abandon causes no event once the client has reconnected.
@@ -171,5 +173,8 @@ func (s *session) closeOnError(err error) {
 	if s.ctx.Err() == nil && !errors.Is(err, roamkv.ErrFenced) {
 		slog.Warn("disconnecting", "client", s.clientID, "error", err)
 	}
-	s.shutDown(func() { s.cancel(err) })
+	s.shutDown(func() {
+		_, s.wasOpenAtShutdown, _ = readSocketAge(s.TCPConn, s.queueEmptyAt) // Unread packets can hide the peer's close from the reader.
+		s.cancel(err)
+	})
 }

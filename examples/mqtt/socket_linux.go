@@ -11,7 +11,7 @@ import (
 )
 
 // readSocketAge returns the time since the TCP handshake, and whether the peer is still
-// connected. It must precede the first write to connection, including a TLS handshake.
+// connected. The age is right only before the first write to connection, including a TLS handshake.
 func readSocketAge(connection *net.TCPConn, _ time.Time) (age time.Duration, isEstablished bool, err error) {
 	socket, err := connection.SyscallConn()
 	if err != nil {

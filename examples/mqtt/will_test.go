@@ -139,6 +139,23 @@ func TestPromptFailoverFromCrashedBalancerCausesNoWill(t *testing.T) {
 	c.requireNoWills(monitor)
 }
 
+func TestFailoverOfPublisherFromCrashedBalancerCausesNoWill(t *testing.T) {
+	c, monitor := startCluster(t), &device{id: willTopic}
+	c.subscribeDevice(monitor, 2)
+	closed := c.connectRawClient("closed", 0)
+	c.sendProbe()
+	// The takeover comes while the close is still behind the publications.
+	var sent []packets.ControlPacket
+	for packetID := range uint16(500) {
+		sent = append(sent, buildPublish("uplink", "data", packetID+1))
+	}
+	closed.writePackets(sent...)
+	require.NoError(t, closed.Close())
+
+	c.connectDevice(&device{id: "closed"}, 2)
+	c.requireNoWills(monitor)
+}
+
 // The broker itself is healthy, as after a short outage of its link, or with a fault on the balancer's side.
 func TestConnectionClosedAfterMissedProbesHasGracePeriod(t *testing.T) {
 	c, monitor := startCluster(t), &device{id: willTopic}
