@@ -7,5 +7,8 @@ State: open
   Results of reads are dropped at twice the budget. Those of writes are not, so their bound is `max_connections` times their largest size.
 - **Cause:** a result's size is unknown until it arrives, and a connection's first call never waits for the budget.
 - **Rejected:** making that call wait. It would count as `max_record_bytes`, so 256 calls that await a failed node would stop all others, as in K340. Dropping a write's result, which loses the value of a `GETDEL`.
+- **Tried:** refusing such writes with `TRYAGAIN` before they start, once replies take thrice the budget. With a budget of 16 MiB, 700 slow readers of 1 MB each raised the node's memory by 422 MiB with that rule and 371 MiB without it, and faster readers by 161 and 139 MiB.
+  It refused at most one command, probably because stalled readers are disconnected first, and it cannot stop results that are already awaited. It was removed.
+- **Tried:** a request id for each such write, so that its result could be dropped and fetched again. With ids from the client, only 4 of 20 `GETSET`s of 1 MB on one key succeeded, since a record keeps 4 MiB of results.
 - **Not built:** the request could carry a size that the origin has reserved, above which the owner applies nothing. The repeat would then have to keep its order in the pipeline.
 - **Test:** `TestAwaitedResultsOfManyConnectionsFitBudget`, an expected failure.
