@@ -36,21 +36,20 @@ func EnableStderrRelay() {
 	os.Exit(0)
 }
 
-// copyUnlessStalled copies source to its end. It waits for destination only for timeout after a pause
-// of source, and later discards what arrives during a write.
+// copyUnlessStalled copies source to its end. Its waits for destination may exceed those for source
+// only by timeout. Beyond that, it discards what arrives during a write.
 func copyUnlessStalled(destination io.Writer, source io.Reader, timeout time.Duration) {
 	isIdle := make(chan struct{}, 1)
 	isIdle <- struct{}{}
-	var deadline time.Time
+	remainingTime := timeout
 	for {
 		chunk, readStartedAt := make([]byte, relayPipeBytes), time.Now()
 		size, err := source.Read(chunk)
 		if err != nil {
 			return
 		}
-		if deadline.IsZero() || time.Since(readStartedAt) > timeout {
-			deadline = time.Now().Add(timeout)
-		}
+		remainingTime = min(remainingTime+time.Since(readStartedAt), timeout)
+		deadline := time.Now().Add(remainingTime)
 		select {
 		case <-isIdle:
 		default:
@@ -63,8 +62,9 @@ func copyUnlessStalled(destination io.Writer, source io.Reader, timeout time.Dur
 		select {
 		case <-isIdle:
 			isIdle <- struct{}{}
-		case <-time.After(time.Until(deadline)):
+		case <-time.After(remainingTime):
 		}
+		remainingTime = max(time.Until(deadline), 0)
 	}
 }
 

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"io"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -29,5 +30,26 @@ func TestRelayWaitsForSlowDestinationOnlyOnce(t *testing.T) {
 		require.Equal(t, timeout, time.Since(startedAt))
 		require.EqualValues(t, 5, destination.writeCount.Load())
 		time.Sleep(time.Second) // the last write
+	})
+}
+
+func TestRelayKeepsDumpAfterSteadyOutput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lineCount, dumpChunkCount = 10, 3
+		destination := new(slowWriter)
+		source, output := io.Pipe()
+		go func() {
+			defer output.Close()
+			for range lineCount {
+				_, _ = output.Write([]byte("gc\n"))
+				time.Sleep(3 * time.Second)
+			}
+			_, _ = output.Write(make([]byte, dumpChunkCount*relayPipeBytes))
+		}()
+
+		copyUnlessStalled(destination, source, relayStallTimeout)
+
+		time.Sleep(2 * time.Second) // a last write that the relay has not waited for
+		require.EqualValues(t, lineCount+dumpChunkCount, destination.writeCount.Load())
 	})
 }
