@@ -8,13 +8,6 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## From the code
 
-- K455 trades a rare resend for the availability of long pipelines (K510). Counting every go-redis pipeline's whole duration would be the safe rule.
-- After a backward `step-time`, the MQTT example still refuses a known client's connection that is over 100 ms old, as many are in a reconnect storm (K382).
-- The gateway does not remember a message id that it acknowledges because an earlier version counted it, so a further resend after 70 s counts twice (K381).
-
-## Limits of fixes, which have no expected failure yet
-
-- K341: beside 128 blocked reads, a pipeline takes a round trip for each read.
 
 ## Checks that are weaker than they could be
 

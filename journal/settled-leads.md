@@ -13,3 +13,4 @@ Models tried these, and found the behaviour intended.
 - **The limits of K361, K365, K411 and K451 break a promise.** By the manual, they do not. K361's can add a departure of the last lease, and omits none. K365's and K451's concern writes without a reply, which may apply, and twice if resent without an id; a close that the node cannot see is K391. K411's needs three invalid copies with valid checksums, and the guarantees assume one bad disk.
 - **Paths alternate between a relay and a lossy link, also because only a relay's first hop is checked for loss.** They do, if every path loses packets, and that costs only lines in the log. With six processes, 15% loss between two zones and the third one crashed, four nodes logged about 18 switches a second. They acknowledged 588 to 624 writes in each 6 s, against 563 to 680 at 54dce99, which ignores loss. With three nodes and 20% on both the direct link and the second hop, it was 591 to 720 against 678 to 847. In those single runs no write failed, and no running node was expelled.
 - **Nodes report `unavailable` at 30% loss with a frozen relay.** That is true: the only remaining link between two zones then delivers too late for a lease, so leaders change and members are expelled, while some writes still commit. 54dce99 reported it as well. Within 4 s of the repair, writes were back at their full rate.
+- **The limit of K341 breaks a promise.** It slows reads but blocks none, and the manual states it. With two of six nodes down and 300 connections blocked, a pipeline of 1,000 reads of available keys took 0.8 to 1.0 s in place of 0.04 s, and every reply was right.

@@ -22,7 +22,7 @@ func (c *connection) readCommands() {
 		if c.batchCount == 0 || c.socket.emptyReadCount != emptyReadCount {
 			c.skipEarlierPauses()
 			if !c.mayContinuePipeline(len(input) > size) {
-				c.pipeline.stalls.restart()
+				c.restartStallBudget()
 			}
 		}
 		c.pipeline.stalls.inputBytes += size

@@ -88,6 +88,17 @@ func (b *stallBudget) restart() {
 	}
 }
 
+// restartStallBudget also counts the time for which the input has waited in the kernel during a pause of the process.
+func (c *connection) restartStallBudget() {
+	stalls := &c.pipeline.stalls
+	var inputAge time.Duration
+	if stalls.readTimeout != 0 && c.server.node.HasJustResumed(minCountedPause) {
+		_ = c.socket.raw.Control(func(descriptor uintptr) { inputAge = getInputAge(descriptor) }) // fails only if closed
+	}
+	stalls.restart()
+	stalls.startedAt = stalls.startedAt.Add(-inputAge)
+}
+
 // recordStall takes the error of a call that has its reply.
 func (c *connection) recordStall(done *call) {
 	stalls := &c.pipeline.stalls

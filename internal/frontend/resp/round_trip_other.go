@@ -6,3 +6,6 @@ import "time"
 
 // getMinRoundTrip returns 0, which stands for no measurement.
 func getMinRoundTrip(uintptr) time.Duration { return 0 }
+
+// getInputAge returns 0, which stands for no measurement.
+func getInputAge(uintptr) time.Duration { return 0 }

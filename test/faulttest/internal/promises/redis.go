@@ -27,6 +27,7 @@ func newRedisClient(address string) *redisClient {
 	// A request's Timeout closes its connection. The other timeouts only end a test that is stuck.
 	return &redisClient{Client: redis.NewClient(&redis.Options{
 		Addr: address, MaxRetries: -1, DialerRetries: 1, PoolSize: 1024, ContextTimeoutEnabled: true, ReadTimeout: 2 * time.Minute,
+		IdentitySuffix: "read_timeout=2m", // A node would otherwise refuse the commands that have waited out a long pause.
 	})}
 }
 
