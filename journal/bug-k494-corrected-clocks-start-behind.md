@@ -9,6 +9,7 @@ State: open
 **Partial fix** (T6). If most coordinators' Linux hosts did not reboot, the start is no earlier than their boot clocks show. Those can only be late, so one host suffices. The tester's case now starts at the right time.
 
 **What remains.** After reboots, no fix is possible beside that of K256. An outage of 25 s with corrected clocks, and one of 5 s with clocks that are still 20 s ahead, give the same disks and readings. Trusting the clocks deletes records early in the second case, which nothing can undo, so the late deadline was chosen. The slew or `step-time` ends it.
+The simulator has no boot clocks, and its seed 910019910 fails T1 for this reason.
 
 **Cost.** None.
 

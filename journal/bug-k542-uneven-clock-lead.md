@@ -6,8 +6,8 @@ State: fixed
 
 **Cause.** The leader committed the lead of the members' median, and a restart subtracted it from the coordinators' median. A result before the committed time was dropped, as if the clocks had been corrected.
 
-**Fix** (T6). The lead is that of the coordinators' median. The corrected reading is treated like any other: it is ignored only if it is further behind the committed time than the median is ahead.
+**Fix** (T6). While most members are ahead, the lead is that of the coordinators' median. The corrected reading is treated like any other: it is ignored only if it is further behind the committed time than the median is ahead.
 
 **Cost.** [K494](bug-k494-corrected-clocks-start-behind.md) now begins at an outage of half the lead, not of the whole lead.
 
-**Tests.** `TestFullRestartAfterUnevenJumpKeepsTime`, `TestFullRestartWithLowerClocksThanCommittedLeadKeepsTime`.
+**Tests.** `TestFullRestartAfterUnevenJumpKeepsTime`, `TestFullRestartIgnoresFormerLeadOfMinority`, `TestFullRestartWithLowerClocksThanCommittedLeadKeepsTime`.

@@ -257,6 +257,10 @@ func (d *leader) proposeTime() {
 	isDue := current.Cluster-d.coordinator.state.CommittedTime >= timeCommitInterval || !d.isStepCommitted()
 	if isDue && current.IsSynchronized() && d.getMap().GetFormatVersion() >= timeFormatVersion {
 		lead, hasMajority := d.measureCoordinatorLead()
+		if d.time.survey.MedianOffset <= MaxClockOffset {
+			// The members' clocks will refute the coordinators', whose lead would outlast a correction.
+			lead = min(lead, max(0, d.time.survey.MedianOffset))
+		}
 		if !hasMajority || !d.time.survey.HasAgreement { // Too few clocks cannot show that the lead has ended.
 			lead = max(lead, d.coordinator.state.ClockLead)
 		}

@@ -201,6 +201,17 @@ func TestFullRestartAfterUnevenJumpKeepsTime(t *testing.T) {
 	}
 }
 
+// T6: only the coordinators' clocks were ahead, and they are corrected during the outage.
+func TestFullRestartIgnoresFormerLeadOfMinority(t *testing.T) {
+	c := startSynchronizedCluster(t, 11)
+	setWallErrors(append(c.listFollowers(), c.findLeader()), time.Minute)
+	c.run(3 * time.Second)
+	c.crashAllForOutage(10 * time.Minute)
+	setWallErrors(c.nodes, 0)
+	c.startAll()
+	require.InDelta(t, 0, c.waitForFirstTime().getTimeError(), float64(timeTolerance))
+}
+
 // T6: the coordinators that return have a lower median than all had.
 func TestFullRestartWithLowerClocksThanCommittedLeadKeepsTime(t *testing.T) {
 	c := startFiveCoordinators(t)
