@@ -84,6 +84,19 @@ On real processes, three nodes of two processors were offered 450,000 writes/s f
 **Those 43,000 operations were most likely a backlog that outlasted the run.** The benchmark stops 15 s after its schedule. On 32965df and a busy machine, the same burst on one processor a node was served at 26,000 writes/s,
 and at no less than 8,800 in any second. It left 297,317 operations with a `duration_s` of 13, and none with 75: it drained in 44.2 and 44.9 s. The takeovers of 100,000 callers a node drained in 22.8 and 21.4 s.
 
+## Shedding without pacing failed
+
+The cheapest possible failure was tried last. Beyond a limit of calls in the core, a call only waited for its context, and returned a preallocated error without waiting for a batch.
+The same benchmark, with deadlines of 250 ms, two runs each, on four reserved cores of a busy machine:
+
+| Callers, processors | As it is: longest delay, s | Successes/s | Limit of 2,048: delay | Successes/s | Limit of 256: delay | Successes/s |
+|---|---|---|---|---|---|---|
+| 25,000, two | 0.97, 1.07 | 28,000; 27,100 | 0.43, 0.37 | 16,000; 16,800 | 0.34, 0.29 | 13,000; 18,500 |
+| 25,000, one | 3.4, 3.3 | 12,400; 18,800 | 0.77, 0.71 | 3,100; 7,100 | 0.76, 1.06 | 1,900; 4,500 |
+| 75,000, two | 2.6, 2.2 | 24,100; 22,700 | 3.3, 3.2 | 1,000; 860 | | |
+
+It would meet the 0.5 s of K25's test, at 60% of the goodput. But with three times the callers it kept 4% of the goodput, and its slowest calls were later than with pacing, so it is not in the code.
+
 ## What remains
 
 No design was both on time and productive where the callers' retries need more than the whole CPU. The delay is now within twice that of the design that collapses.
