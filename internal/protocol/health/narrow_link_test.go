@@ -66,7 +66,7 @@ func TestSlowMemberStaysWhileRetransmissionsStallItsLink(t *testing.T) {
 	}
 }
 
-func TestSlowMemberResignsOnlyAfterConnectionTimeout(t *testing.T) {
+func TestSlowMemberResignsAfterHalfOfConnectionTimeout(t *testing.T) {
 	for name, peers := range map[string][]int{"relayed": {1, 2, 3, 4}, "unreachable": {0, 1, 2, 3, 4}} {
 		t.Run(name, func(t *testing.T) {
 			n := startTestNetwork(t, 6)
@@ -77,7 +77,7 @@ func TestSlowMemberResignsOnlyAfterConnectionTimeout(t *testing.T) {
 			}
 			n.run(time.Second, flows...)
 			n.breakLinks(5, peers...)
-			n.run(DefaultConfig().ConnectionTimeout, flows...)
+			n.run(DefaultConfig().ConnectionTimeout/2, flows...)
 			require.False(t, n.nodes[5].GetReport().IsInMinority)
 			n.run(2*time.Second, flows...)
 			require.True(t, n.nodes[5].GetReport().IsInMinority)

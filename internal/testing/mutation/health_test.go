@@ -100,7 +100,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"M8 a relay around a handshake counts as a broken link", "health.TestRelaysAroundFirstHandshakesCauseNoResignation",
-		replaceText("protocol/health/links.go", "getLinkTimeout(!peer.hasDirectLinkWorked.Load() || ", "getLinkTimeout("),
+		replaceText("protocol/health/links.go", "getLinkTimeout(!peer.hasDirectLinkWorked.Load())", "getLinkTimeout(false)"),
 	},
 	{
 		"M8 a rejoin forgets which links have worked", "health.TestNodeThatRejoinsFindsItsBrokenLinksAtOnce",
