@@ -42,7 +42,8 @@ func TestStatusTellsRemovalFromOrderlyStop(t *testing.T) {
 // A declaration for a node that runs on an empty disk leaves it a member.
 func TestMemberWhoseDiskIsDeclaredLostIsNotRemoved(t *testing.T) {
 	t.Parallel()
-	c := &servedCluster{testcluster.Start(t, testcluster.Options{Nodes: 8}), t, map[int]string{}}
+	// With so many partitions, some have two voters that are no coordinators.
+	c := &servedCluster{testcluster.Start(t, testcluster.Options{Nodes: 8, Partitions: 128}), t, map[int]string{}}
 	coordinators, others := c.splitByRole()
 	c.StopAll()
 	for _, index := range others {
