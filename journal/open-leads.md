@@ -4,7 +4,7 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## Seen once
 
-- After random faults had ended, one node's acquires timed out for over 15 s, on overloaded cores.
+- After random faults had ended, one node's acquires timed out for over 15 s, on overloaded cores. It did not repeat after 59 bursts of kills, pauses, cuts and packet loss, with 5, 6 and 24 processes on four shared cores: no acquire failed later than 0.9 s after a burst.
 
 ## From the code
 
