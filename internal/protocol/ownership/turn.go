@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -56,12 +57,30 @@ func (l *Layer) passesTurn(p *pipeline, j *job) bool {
 	if p.turn.holder == 0 {
 		return true
 	}
-	phase, node := l.getTurn(j)
-	if phase == duringTurn || j.task != nil && j.task.mayRunDuringTurn() {
-		return node == p.turn.holder && !l.exceedsWorkBudget(p, j.getFirstOperations())
+	if l.isReadOfTurnHolder(p, j) {
+		return !l.deferJob(p, j)
 	}
+	phase, node := l.getTurn(j)
 	// A forwarded BeginTurn from the holder is a retry whose answer was lost.
 	return node == p.turn.holder && (phase == clientapi.EndTurn || phase == clientapi.BeginTurn && j.forwarded != nil)
+}
+
+// isReadOfTurnHolder reports whether j may run during the turn of p, without ending it.
+func (l *Layer) isReadOfTurnHolder(p *pipeline, j *job) bool {
+	phase, node := l.getTurn(j)
+	return node == p.turn.holder && (phase == duringTurn || j.task != nil && j.task.mayRunDuringTurn())
+}
+
+// runDeferredTurnReads runs the reads that have waited for the work budget. The end of the turn may be waiting for them.
+func (l *Layer) runDeferredTurnReads(p *pipeline) {
+	for index := 0; index < len(p.queued) && p.turn.holder != 0 && l.canExecute(p); {
+		if j := p.queued[index]; l.isReadOfTurnHolder(p, &j) && !l.deferJob(p, &j) {
+			p.queued = slices.Delete(p.queued, index, index+1)
+			l.executeJob(p.entry, j)
+		} else {
+			index++
+		}
+	}
 }
 
 // updateTurn begins or ends a turn, as a job that is about to run asks.

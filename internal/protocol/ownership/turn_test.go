@@ -3,6 +3,7 @@ package ownership
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,5 +59,27 @@ func TestEndOfTurnPrecedesReadsThatItsAnswerHasOmitted(t *testing.T) {
 	require.True(t, c.requireSuccess(end).Results[1].Applied)
 	for _, request := range append(reads, write) {
 		c.requireSuccess(request)
+	}
+}
+
+func TestReadThatWorkBudgetDefersRunsBeforeTurnExpires(t *testing.T) {
+	for _, updater := range []clustermap.Incarnation{nodeA, nodeB} {
+		c := newTestCluster(t, func(config *Config) { config.MinDeferredWork = 1 })
+		holder := c.acquire(nodeA)
+		c.execute(nodeA, record.Increment(1))
+		begin := Request{Turn: clientapi.BeginTurn, Operations: []record.Operation{record.Read()}}
+		revision := c.requireSuccess(c.call(updater, begin)).Results[0].Record().Revision()
+		write := c.submit(nodeA, makeFencedRequest(holder, record.Increment(1)))
+		c.nodes[nodeA].work.spentWork = c.nodes[nodeA].config.MaxWorkPerTick
+		read := c.submit(updater, Request{HasNoPredecessor: true, Operations: []record.Operation{record.Get()}})
+		c.runUntilIdle()
+		require.False(t, read.isDone)
+
+		c.runFor(10 * time.Millisecond)
+
+		require.Equal(t, "1", c.requireSuccess(read).Results[0].Value)
+		require.False(t, write.isDone)
+		end := c.call(updater, Request{Turn: clientapi.EndTurn, Operations: []record.Operation{record.RequireRevision(revision), record.Set("10", 0)}})
+		require.True(t, c.requireSuccess(end).Results[1].Applied)
 	}
 }

@@ -93,6 +93,7 @@ func (l *Layer) refillWorkBudget() {
 			if !p.isDirty {
 				p.processedBytes = 0
 			}
+			l.runDeferredTurnReads(p)
 			l.advancePipeline(next.entry)
 		}
 	}
