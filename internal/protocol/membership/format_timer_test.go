@@ -133,3 +133,10 @@ func TestFormatAwaitsNodeThatLeftBeforeRoll(t *testing.T) {
 	c.run(3 * testRaiseDelay)
 	knownissue.ExpectFailure(t, "K302", func(t knownissue.T) { require.EqualValues(t, wire.Version, c.latestMap.GetFormatVersion()) })
 }
+
+// Nodes without an HTTP port never call ReportAbsences.
+func TestFormatAwaitsUnreportedCrashBeforeRoll(t *testing.T) {
+	c, _ := rollWithoutNode(t, func(_ *cluster, node *testNode) { node.crash() })
+	c.run(3 * testRaiseDelay)
+	knownissue.ExpectFailure(t, "K561", func(t knownissue.T) { require.EqualValues(t, wire.Version, c.latestMap.GetFormatVersion()) })
+}
