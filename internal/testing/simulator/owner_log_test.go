@@ -178,7 +178,9 @@ func TestLogServesOwnerWithoutLeaseAndVoters(t *testing.T) {
 		require.False(t, s.owner.process.core.HasLease())
 		s.requireReadThroughStall(t)
 		s.runFor(s.lease)
+		startedAt := s.now
 		s.incrementValue(s.owner)
+		require.Less(t, s.now-startedAt, 2*tickInterval, "the write must not wait for the voters before it is logged")
 		for _, n := range slices.Concat(s.voters, s.successors) {
 			s.startNode(n)
 		}
