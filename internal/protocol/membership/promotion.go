@@ -284,11 +284,14 @@ func (d *leader) getTargetRaftVoterCount() int {
 	return clustermap.CountCoordinators(members)
 }
 
-// selectCandidate prefers a member that is no voter, so that leases do not queue behind writes (R12).
+// selectCandidate prefers a member that is no present or next voter, so that leases do not queue behind writes (R12).
 func (d *leader) selectCandidate(candidates []*clustermap.Member) *clustermap.Member {
 	isVoter := map[string]bool{}
 	for _, partition := range d.getMap().Partitions {
 		for _, replica := range partition.Voters {
+			isVoter[replica.Name] = true
+		}
+		for _, replica := range partition.Next {
 			isVoter[replica.Name] = true
 		}
 	}

@@ -194,7 +194,7 @@ func (c *cluster) recordFormation(f *formation) {
 		for _, coordinator := range leader.process.core.Status().Coordinators {
 			storeIfAbsent(f.coordinatorAddedAt, coordinator.Name, c.now)
 		}
-		if f.placedAt == 0 && c.countVoters() > 0 {
+		if first := c.invariants.newest.Partitions[0]; f.placedAt == 0 && len(first.Voters)+len(first.Next) > 0 {
 			f.placedAt = c.now
 		}
 	}
@@ -204,6 +204,8 @@ func (c *cluster) recordFormation(f *formation) {
 // checkFirstVoters asserts that no coordinator is a voter while nodes of other zones suffice (R12). The leader
 // decides from the applied state, so an addition that commits together with the first placement is exempt.
 func (e *experiment) checkFirstVoters(f *formation) {
+	// A proposal can wait for a tick, and recordFormation sees it half a tick after its commit.
+	const maxCommitTime = 3 * tickInterval
 	f.isComplete = true
 	coordinators := e.findLeader().process.core.Status().Coordinators
 	if len(e.nodes) > e.settings.zoneCount || e.countExpectedVoters() > len(e.nodes)-len(coordinators) {
@@ -212,10 +214,10 @@ func (e *experiment) checkFirstVoters(f *formation) {
 	voters := slices.Concat(e.listVoterSets()...)
 	for _, coordinator := range coordinators {
 		addedAt := storeIfAbsent(f.coordinatorAddedAt, coordinator.Name, e.now)
-		if coordinator.ID > clustermap.BaseCoordinatorCount && (addedAt-f.placedAt).Abs() <= tickInterval {
+		if coordinator.ID > clustermap.BaseCoordinatorCount && (addedAt-f.placedAt).Abs() <= maxCommitTime {
 			e.counters["coordinators added during the first placement"]++
 		} else if slices.Contains(voters, e.invariants.newest.FindMemberByName(coordinator.Name).Incarnation) {
-			e.fail("R12: %s is a coordinator since %v and a voter since %v, although other nodes suffice", coordinator.Name, addedAt, f.placedAt)
+			e.fail("R12: %s is a coordinator since %v and was placed as a voter at %v, although other nodes suffice", coordinator.Name, addedAt, f.placedAt)
 		}
 	}
 }

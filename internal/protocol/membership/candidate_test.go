@@ -1,0 +1,20 @@
+package membership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// R12
+func TestCandidateForCoordinatorIsNoPresentOrNextVoter(t *testing.T) {
+	c := startSynchronizedCluster(t, 3)
+	d := c.findLeader().layer.coordinator.leader
+	draft := *d.getMap()
+	voter, next, other := &draft.Members[0], &draft.Members[1], &draft.Members[2]
+	draft.Partitions = []*clustermap.Partition{{Voters: []clustermap.Replica{voter.MakeReplica()}, Next: []clustermap.Replica{next.MakeReplica()}}}
+	d.coordinator.state.Map = &draft
+	require.Equal(t, other, d.selectCandidate([]*clustermap.Member{voter, next, other}))
+}
