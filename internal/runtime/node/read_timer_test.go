@@ -34,7 +34,11 @@ func TestDiskWithSlowReadsStaysDemotedUntilItIsRepaired(t *testing.T) {
 				member := c.Internal(0).Map().FindMemberByName(c.faultyNode.Name())
 				return member != nil && !member.Demotion.Has(clustermap.SlowDisk)
 			}
-			require.Never(t, isRestored, delay+3*membership.DefaultConfig().DemotionBackoff/2, testcluster.PollInterval)
+			// require.Never can return while its goroutine still reads the cluster, which the cleanup then stops.
+			deadline := time.Now().Add(delay + 3*membership.DefaultConfig().DemotionBackoff/2)
+			for ; time.Now().Before(deadline); time.Sleep(testcluster.PollInterval) {
+				require.False(t, isRestored(), "the demotion ended although reads are still slow")
+			}
 			c.faults.readDelay.Store(0)
 			// An overload of the machine would postpone the end of the demotion itself (D3).
 			waitUntil(t, func() bool { return c.faultyNode.GetReadDelay() < health.SlowRead })
