@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"context"
 	"fmt"
 	"regexp"
 	"slices"
@@ -53,31 +54,29 @@ func TestStatusIsDegradedUntilEveryZoneHasCopies(t *testing.T) {
 // lateAnswerPattern matches the refusals that a busy machine causes without a change of the map.
 var lateAnswerPattern = regexp.MustCompile(`has no lease|map is older|not answering`)
 
-func TestClusterOfTwoZonesCanRestartOnlyWithDrain(t *testing.T) {
-	t.Parallel()
-	cluster, client := startZonedCluster(t, "abab")
+// checkUntilUndisturbed repeats check only on evidence of a disturbance, so that a single wrong verdict is returned.
+func checkUntilUndisturbed(t *testing.T, cluster *testcluster.Cluster, check func(context.Context, []string) (admin.Safety, error), index int) admin.Safety {
 	for deadline := time.Now().Add(testcluster.Timeout); ; time.Sleep(testcluster.PollInterval) {
 		cluster.WaitUntilSettled()
 		before := cluster.Internal(0).Map()
-		var stops, restarts []admin.Safety
-		for index := range cluster.Len() {
-			names := []string{cluster.Config(index).Name}
-			stop, err := client.CheckSafeToStop(t.Context(), names)
-			require.NoError(t, err)
-			restart, err := client.CheckSafeToRestart(t.Context(), names)
-			require.NoError(t, err)
-			stops, restarts = append(stops, stop), append(restarts, restart)
-		}
-		// Only evidence of a disturbance repeats the questions, so that a single wrong verdict fails.
-		isDisturbed := cluster.Internal(0).Map().Epoch != before.Epoch || lateAnswerPattern.MatchString(fmt.Sprint(stops, restarts)) ||
+		safety, err := check(t.Context(), []string{cluster.Config(index).Name})
+		require.NoError(t, err)
+		isDisturbed := cluster.Internal(0).Map().Epoch != before.Epoch || lateAnswerPattern.MatchString(safety.Reason) ||
 			slices.ContainsFunc(before.Members, func(member clustermap.Member) bool { return member.Demotion != 0 })
-		if isDisturbed && time.Now().Before(deadline) {
-			continue
+		if !isDisturbed || time.Now().After(deadline) {
+			return safety
 		}
-		for _, restart := range restarts {
-			require.True(t, restart.IsSafe, restart.Reason)
-		}
-		require.Contains(t, fmt.Sprint(stops), "copies in only one zone")
-		return
 	}
+}
+
+func TestClusterOfTwoZonesCanRestartOnlyWithDrain(t *testing.T) {
+	t.Parallel()
+	cluster, client := startZonedCluster(t, "abab")
+	var stops []admin.Safety
+	for index := range cluster.Len() {
+		stops = append(stops, checkUntilUndisturbed(t, cluster, client.CheckSafeToStop, index))
+		restart := checkUntilUndisturbed(t, cluster, client.CheckSafeToRestart, index)
+		require.True(t, restart.IsSafe, restart.Reason)
+	}
+	require.Contains(t, fmt.Sprint(stops), "copies in only one zone")
 }
