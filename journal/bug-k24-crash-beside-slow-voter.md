@@ -31,5 +31,6 @@ In the simulator, with keys of 1 KB and no watchers, a third of the repeated acq
 - **Fix:** a comparison is repeated with the same id and digests, so every reply counts as if the network had delayed it. A demoted source gets it again only after a marker (B4).
 - **Failed:** using late replies alone. The acquires succeeded after 14 s, but the repetitions had queued another 17 s of replies.
 - **Measured:** with 500 acquires in flight, each repeated at once, all 1,500 succeeded after 14 s, and only the crashed node was expelled. Before, it took 30.5 s, and 44.7 s with watchers, and the slow node was expelled too. The loads take 10 of those 14 s.
+  With batches of 500 that wait for each other, it took 11 s with one expulsion, against 52 s with five.
 - **Cost:** a comparison that a demoted source has lost is repeated up to one timeout later.
 - **Tests:** `TestLateComparisonIsUsed`, `TestComparisonIsNotRepeatedWhileQueuedAtDemotedSource`, `TestLateComparisonBlocksRecoveryThatHasLeftWindow`.

@@ -2,9 +2,18 @@
 
 State: open
 
-Every reproduced case is fixed, including [a zone behind a narrow link](bug-k502-narrow-zone-is-expelled.md). Earlier runs also expelled nodes in a new cluster and in a CPU overload. Those were never traced and do not repeat, so the gaps below may or may not explain them.
+Resignations behind a narrow link are open. The other reproduced cases are fixed, including [expulsions for silence](bug-k502-narrow-zone-is-expelled.md) behind such a link. Earlier runs also expelled nodes in a new cluster and in a CPU overload. Those were never traced and do not repeat, so the gaps below may or may not explain them.
 
 - **Found by:** the simulator, which a model ran.
+
+## Resignations behind a narrow link (open)
+
+- **Found by:** a model, in the runs for K502: six processes, one zone behind 1 Mbit/s with a queue of 10 packets, and values of 4 KB.
+- **Symptom:** in one of three runs of 40 s, both nodes of that zone resigned (M8), after 37 and 41 s. No write of the other zones failed.
+- **Cause:** retransmission timeouts stall most of a node's data connections for over 1.5 s, so they count as broken.
+- **Failed:** a longer timeout for the links of a member that is demoted as slow. With 10 s or 5 s, nine runs expelled nobody. But broken links cause that demotion too.
+  With 10 s, a node that had lost most links stayed for 15 to 19 s, beyond the stated 14 s, and with either, one that rejoined without links resigned too late for the simulator's check of M8. With 5 s for relayed links only, one of three runs still had a resignation.
+- **Test:** `TestSlowMemberDoesNotResignWhileRetransmissionsStallItsLinks` is an expected failure.
 
 ## All data links break
 

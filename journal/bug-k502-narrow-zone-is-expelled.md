@@ -1,6 +1,8 @@
-# K502: a zone behind a full, narrow link was expelled
+# K502: a zone behind a full, narrow link was expelled as silent
 
 State: fixed
+
+Such a node can still resign, which remains open as part of [K34](bug-k34-working-nodes-expelled.md#resignations-behind-a-narrow-link-open).
 
 - **Found by:** a model, as a tester of the fixes of [K34](bug-k34-working-nodes-expelled.md), with six processes. 54dce99 has it too.
 - **Symptom:** one zone's link had 1 Mbit/s and a drop-tail queue. Its nodes were demoted and then expelled as silent, up to five times in 36 s, in 11 of 20 runs on a busy machine.
@@ -8,11 +10,10 @@ State: fixed
   The watcher's heartbeats were missing too: its connection was stalled, or, as it seems after a rejoin, not open yet. Stalled data links also made members resign (M8), whose heartbeats then do not count.
 - **Wrong guess:** that the demotion had come during an excuse. The detector had accepted the demotion in all 14.
 - **Fix:** a renewal says whether the member receives frames from another zone, and then excuses like such a heartbeat. For a member that is demoted as slow, either lasts 1.5 s, which covers a stall of all of its connections.
-  Such a member counts a link as broken only after 5 s. A node that is cut off receives no such frames, and a dead one sends nothing.
-- **Measured:** with values of 4 KB and a queue of 10 packets, two runs of 32 s had six and four expulsions before the fix. Afterwards nine runs of 32 to 60 s had none, six of them with the 10 s below.
-- **Failed:** 10 s for those links, as in an overload. A node that loses most links can be demoted for that, and in 3 of 400 seeds of `TestRandomPairsOfLastingFaults` it then stayed for over 15 s. The bound is 14 s.
+  A node that is cut off receives no such frames, and a dead one sends nothing.
+- **Measured:** with values of 4 KB and a queue of 10 packets, two runs of 32 s had five and three expulsions for silence before the fix. Afterwards 15 runs of 32 to 60 s had none, 12 of them with the longer link timeouts that K34 describes.
 - **Rejected:** the same 1.5 s after every complete renewal of a slow member. It would delay each of their expulsions, for a stall that caused one of the 14, just after a rejoin.
-- **Cost:** a slow member that is lost while its grants are late is expelled after 1.9 s instead of 0.4 s, and one that loses most links counts them as broken after 5 s instead of 1.5 s. Both are within the stated bounds.
+- **Cost:** a slow member that is lost while its grants are late is expelled after 1.9 s instead of 0.4 s, which is within the stated bound.
   Without a watcher, a node that hears other members but not the leader now also stays up to 1.5 s longer. The field needs format 5.
 - **Limit:** a member is still expelled if none of its frames reaches the leader for a lease after a complete renewal, or if no grant reaches it for 10 s.
-- **Tests:** `TestSlowMemberStaysWhileRetransmissionsStallItsLink`, `TestSlowMemberWithoutWatcherStaysWhileItsGrantsStall`, `TestSlowMemberResignsAfterHalfOfConnectionTimeout`.
+- **Tests:** `TestSlowMemberStaysWhileRetransmissionsStallItsLink`, `TestSlowMemberWithoutWatcherStaysWhileItsGrantsStall`.

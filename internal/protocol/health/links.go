@@ -152,7 +152,7 @@ func (m *Monitor) retestDirectLink(peer *Peer) {
 func (m *Monitor) isUnreachable(peer *Peer) bool {
 	s := &peer.dataPath.search
 	mayBeWaiting := !peer.hasDirectLinkWorked.Load() && !peer.wasHeard.Load() || peer.controlPath.repliedAt.load() > s.startedAt || m.isOverloaded.Load()
-	return peer.dataPath.isSearching() && s.waited >= max(m.getLinkTimeout(mayBeWaiting), m.getStallTimeout())
+	return peer.dataPath.isSearching() && s.waited >= m.getLinkTimeout(mayBeWaiting)
 }
 
 // isRelayedOnlyForLoss reports whether the direct link still answers, and the relayed path too. Counting such
@@ -164,16 +164,7 @@ func (m *Monitor) isRelayedOnlyForLoss(peer *Peer) bool {
 
 // isLastinglyRelayed excludes a relay that only bypasses a handshake, as when a large cluster starts.
 func (m *Monitor) isLastinglyRelayed(peer *Peer) bool {
-	return peer.dataPath.relayedDuration >= max(m.getLinkTimeout(!peer.hasDirectLinkWorked.Load()), m.getStallTimeout())
-}
-
-// getStallTimeout is how long retransmissions may stall a connection of this node. It is 0 unless the node is demoted as slow.
-// Broken links can cause that demotion too, and it slows their tests, so all of ConnectionTimeout would delay a resignation beyond its bound.
-func (m *Monitor) getStallTimeout() time.Duration {
-	if !m.self.isDemotedAsSlow() {
-		return 0
-	}
-	return m.getLinkTimeout(true) / 2
+	return peer.dataPath.relayedDuration >= m.getLinkTimeout(!peer.hasDirectLinkWorked.Load())
 }
 
 // getLinkTimeout is longer if a connection may only be waiting for a handshake or a reader.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // findExpulsionTime returns when the detector gives up member 3, which is demoted as slow at demotedAt, or 0.
@@ -66,21 +67,30 @@ func TestSlowMemberStaysWhileRetransmissionsStallItsLink(t *testing.T) {
 	}
 }
 
-func TestSlowMemberResignsAfterHalfOfConnectionTimeout(t *testing.T) {
-	for name, peers := range map[string][]int{"relayed": {1, 2, 3, 4}, "unreachable": {0, 1, 2, 3, 4}} {
-		t.Run(name, func(t *testing.T) {
-			n := startTestNetwork(t, 6)
-			n.changeMap(func(next *clustermap.Map) { next.Members[5].Demotion = clustermap.Slow })
-			var flows []flow
-			for _, peer := range peers {
-				flows = append(flows, flow{5, peer, wire.DataLane})
+// The connections to a slow member stall, and deliver everything after stallDuration.
+func TestSlowMemberDoesNotResignWhileRetransmissionsStallItsLinks(t *testing.T) {
+	hasResigned := func(stallDuration time.Duration) bool {
+		n := startTestNetwork(t, 6)
+		n.changeMap(func(next *clustermap.Map) { next.Members[5].Demotion = clustermap.Slow })
+		var flows []flow
+		for peer := range 5 {
+			flows = append(flows, flow{5, peer, wire.DataLane})
+		}
+		n.run(time.Second, flows...)
+		stalledUntil := n.now + stallDuration
+		n.getDelay = func(sent packet) time.Duration {
+			if sent.to != 5 {
+				return 0
 			}
-			n.run(time.Second, flows...)
-			n.breakLinks(5, peers...)
-			n.run(DefaultConfig().ConnectionTimeout/2, flows...)
-			require.False(t, n.nodes[5].GetReport().IsInMinority)
-			n.run(2*time.Second, flows...)
-			require.True(t, n.nodes[5].GetReport().IsInMinority)
-		})
+			return max(stalledUntil-n.now, 0)
+		}
+		for n.now < stalledUntil+time.Second {
+			if n.run(tickInterval, flows...); n.nodes[5].GetReport().IsInMinority {
+				return true
+			}
+		}
+		return false
 	}
+	require.False(t, hasResigned(time.Second))
+	knownissue.ExpectFailure(t, "K34", func(t knownissue.T) { require.False(t, hasResigned(4*time.Second)) })
 }

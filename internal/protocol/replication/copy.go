@@ -149,7 +149,7 @@ func (v *Voter) beginComparison(task *copyTask) {
 			Digests:          computeDigests(entries, page.bucketCount, task.configuration.ConfigNumber),
 		}
 	} else {
-		v.awaitExchange(task, page.request.Exchange.ID)
+		v.awaitExchange(task, page.request.ID)
 	}
 	// A demoted source may list its copies promptly, and then fail to deliver them (D1).
 	sources := slices.DeleteFunc(slices.Clone(task.peers), func(peer clustermap.Incarnation) bool { return !v.clusterMap.IsHealthyVoter(peer) })
