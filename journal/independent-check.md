@@ -231,3 +231,44 @@ The review read the whole difference from d015576 in the existing files of the f
 | The benchmark's steady figures omit restarts | They are reported separately, and their failures still count. Compare steady figures with older ones only in workloads without restarts |
 | 142fbbd attributes no loss of copies to a kill if it begins over 10 s after that kill's window | Accepted. It can lower the time to restore copies, and changes no check |
 | e944d94 narrows three checks | Each accepts a real but safe behaviour: a late transfer moves a held record, cluster time starts behind after a leader's pause, and a minority is expelled when all data links break |
+
+## Promises that no history check covers
+
+A model looked up the check of each promise that a history of calls cannot show. The tests run in CI. The figures are single runs at df19d415, on two cores of a busy machine.
+
+| Promise | Check | Not checked, or broken |
+|---|---|---|
+| BR-7, a hot record is damped | `hot-writes-50` cut to 12 nodes, 1,000 records and 100 other operations/s: all 49,941 increments at 5,000/s, 0.4 moves/s, p99 83 ms, no violation | 50 nodes formed no cluster on two cores within 60 s (K31). [Their figures](damping.md) predate the fixes |
+| BR-9, bounded hops | The simulator fails any attempt of over 4. `move-churn-24` cut to 12 nodes, at 300 and at 1,000 moves/s: at most 4, no violation. At 1,000, 160 of 36,129 lookups were retried | 20,000 moves/s; 240 nodes |
+| SE-23, wrong clocks | `TestWrongClocksMoveDeadlineOnlyBySlew`: a deadline of 10 s was seen after 10.1 and 10.2 s with one of three clocks an hour off, and after 9.57 and 10.55 s with two. The simulator checks T7 | After an outage of all nodes: K256, K494, K610 |
+| AV-1, AV-8 to AV-11, AV-13 to AV-17 | The fault tests that the [guarantees](../docs/guarantees.md#availability) name, and `TestStalledLeaderExpelsNobody` | K22 to K24, K235, K37. The drain above caused no error at 300 moves/s. At 1,000 it overloaded the cores: 22 calls failed in that run, and one took 5.2 s in the drain |
+| AV-2 to AV-6, times to recover | `TestRandomPairsOfLastingFaults`, in the simulator | The worst times on real processes; K24, K34 |
+| AV-7, under a second | In the run at 300 moves/s, a killed node's devices wrote again after 0.41 s | 25,000 devices, 240 nodes and a frozen machine were not run again |
+| AV-12, demotions | `TestShortPauseDemotesNobody`, `TestBackoffGrowsWithEachRelapse`. Every experiment of the simulator checks the shares | |
+| AV-18, what failures block | `TestManualHasSharesOfBlockingFailures`, `TestManualHasSharesOfFailuresWithoutLeader` | 240 real processes |
+| AV-19, overload | `TestOverloadRefusalsAreNeverApplied`, `TestBurstOnOneProcessorExpelsNobody` | The full load; K25 |
+| AV-20, bounded resources | `TestSoak`, `TestDiskUseStaysWithinThreeTimesLiveData` | The test allows 3 times the live data, and the manual says about 2.4 |
+| AV-21, the memory limit | `TestMemoryCapRefusesAcquiresUntilHandlesAreReleased`, `TestMemoryLimitOutlastsPause`, `TestIdleRecordLeavesMemoryAndKeepsItsValue` | That three times the limit suffices at 1 GiB |
+| AV-22, exit watchers | `TestWatcherReportsEveryKindOfExitAndEnds`, `TestKillOfWatcherTooWaitsForLease`, `TestFalseExitNoticeGivesNoStaleRead` | |
+| GO-1, GO-2, contexts and errors | `TestPromises`, `TestOperationWithoutDeadlineUsesConfiguredTimeout`, `TestCancelledContextAppliesNothing` | K25 |
+| GO-3, GO-4, start | `TestContextOfOpenLimitsOnlyItsWait`, `TestMisconfiguredNodesAreRefusedAndNothingIsLost`, `TestOpenRefusalsLoseNothing` | |
+| GO-5, `Close` | `TestCloseEndsHandlesAndOperations`, `TestCloseLeavesNoOpenFile`, `TestCloseReturnsOnHungDisk`, and goleak | |
+| GO-6, `Drain` | `TestAcquiresSucceedDuringDrainDelay`, `TestDefaultDrainSuitsHandleCountAndDeadline`, `TestDrainOfLastNodesEndsHandlesAndReportsTooFewNodes` | |
+| GO-7 to GO-10, operations | `TestLocalReadAllocatesNothing`, `TestOperations`, `TestUnmetConditionFailsAllChanges`, `TestContendedUpdatesAllComplete`, `TestTurnHoldsBackOtherWritesUntilItEndsOrExpires` | Since K4, a read is local only with `LeaseReads` |
+| GO-11, GO-12, the end of a handle | `TestReleaseOnClosedNodeFailsAndLeavesToken`, `TestEventsReachSubscriberOnAnotherNode`, `TestCallbacksMergeAndNeverOverlap` | K39 |
+| GO-13, events and departures | `TestHandleEventsLimitsAndAwaitsItsHandlers`, `TestIsolatedNodeSaysSoAndCatchesUp`. The simulator checks the gaps | 1,024 real departures |
+| GO-14, GO-15 | `TestWaitForCapacityWaitsOnlyWhileAcquiresAreQueued`, `TestStatusAndLocateNameNodes`, `TestUpdatedSettingsOverrideNodesAndSurviveRestart` | That `Status` contacts no other node |
+| GO-16, no side effects | `TestClusterSurvivesCrashWhileEveryLoggerIsBlocked`, `TestLibraryLinksOnlyListedModules`, `TestCloseEndsPausedWatcher`. Only the commands call `SetGCPercent` | |
+| GO-17, GO-18, other packages | `TestEmbeddedNodeServesBothPorts`, `TestCollectorJoinsRegistryOfApplication`, `TestReservedPortIsUsableAndNotReturnedAgain`. The tests of `integration` use the cluster of `roamkvtest` | |
+
+## Kinds of fault that the first tests missed
+
+| Kind | The simulator's experiment | Fault suite |
+|---|---|---|
+| A second fault just after `healthy` | Loss of a zone after the return of another | `TestZoneLossOnceStatusIsHealthy` |
+| An absent coordinator; a long Raft log | Restart with a long Raft log and without one coordinator | `TestRestartWithLongRaftLogAndAbsentCoordinator`. Its 500 entries are small, so only the tests of K70 reach a megabyte |
+| A declaration during a split | Declaration during a split | `TestDeclarationDuringSplitLeavesOneOwner` |
+| A purge between two commands | Purge between a watch and its transaction | `TestPurgeBetweenWatchAndExecCausesConflict` |
+| Wrong clocks beside timed ids | Repeat of a timed id after a step back, and the random schedules | `TestTimedIDAppliesOnceDespiteWrongClocks` |
+| Records and results at their limits | Record and results at their limits | `TestLargestRecordOutlastsCrashOfEachNode` |
+| Memory at its limit | Acquires at the memory limit, and the random schedules | `TestMemoryLimitOutlastsPause`, in `test/knownissues` |
