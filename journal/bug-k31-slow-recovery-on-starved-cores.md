@@ -6,4 +6,5 @@ State: open
 - **Symptom:** three [emulated machines](process-environment.md#running-the-deployment-files) took up to three minutes to recover. 200 nodes on 14 saturated cores were still `degraded` 3 minutes after a crash of all.
 - **Cause:** not traced. Peer handshakes timed out for over 100 s. [K70](bug-k70-long-raft-log.md) may have been a part of it.
 - **Tried:** 132 nodes recovered in 24 s. One run of 24 nodes on a single core formed its cluster, and all devices resumed 28 s after a crash of all nodes.
-- **Test:** none, since it was not reproduced.
+- **Seen again:** 50 nodes on two cores formed no cluster in 60 s. Twice, nine or more clusters of 3 to 6 nodes shared two cores with compilers or linters, and most were not healthy after 2 minutes. In the one whose logs were read, each leader lasted 1 to 2 s.
+- **Test:** none, since nothing reproduces it on demand.

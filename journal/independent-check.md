@@ -270,5 +270,5 @@ A model looked up the check of each promise that a history of calls cannot show.
 | A declaration during a split | Declaration during a split | `TestDeclarationDuringSplitLeavesOneOwner` |
 | A purge between two commands | Purge between a watch and its transaction | `TestPurgeBetweenWatchAndExecCausesConflict` |
 | Wrong clocks beside timed ids | Repeat of a timed id after a step back, and the random schedules | `TestTimedIDAppliesOnceDespiteWrongClocks` |
-| Records and results at their limits | Record and results at their limits | `TestLargestRecordOutlastsCrashOfEachNode` |
+| Records and results at their limits | Record and results at their limits | `TestLargestRecordOutlastsCrashesOfItsOwners` |
 | Memory at its limit | Acquires at the memory limit, and the random schedules | `TestMemoryLimitOutlastsPause`, in `test/knownissues` |
