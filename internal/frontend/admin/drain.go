@@ -37,6 +37,7 @@ func (s *Server) drainNode(request *http.Request) (any, error) {
 	}
 	s.config.Logger.Info("an operator requested a drain", "force", isForced, "remote_address", request.RemoteAddr)
 	s.controller.Decommission()
+	s.controller.SetAwaitsThirdCopies(!isForced)
 	if err := s.config.Drain(request.Context()); err != nil {
 		return nil, newError(CodeOutcomeUnknown, "%v", err)
 	}

@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// historyTopic is answered with a history. removalTopic names a node that an operator has removed.
+	// historyTopic is answered with a history.
 	historyTopic query.Topic = "history"
-	removalTopic query.Topic = "removal"
 
 	historyPollInterval = 250 * time.Millisecond
 	maxDepartureCount   = 64
@@ -144,17 +143,16 @@ func (l *historyLog) getAbsenceTimes() map[string]time.Time {
 }
 
 // recordRemoval ignores a member: it has rejoined, or it runs on an empty disk that was declared lost.
-func (l *historyLog) recordRemoval(name string) (isRecorded bool) {
+func (l *historyLog) recordRemoval(name string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.previous != nil && l.previous.FindMemberByName(name) != nil {
-		return false
+		return
 	}
 	l.absences = slices.DeleteFunc(l.absences, func(absence Absence) bool { return absence.Name == name })
 	if !slices.Contains(l.removed, name) {
 		l.removed = keepLast(append(l.removed, name), maxAbsenceCount)
 	}
-	return true
 }
 
 func (l *historyLog) observeNode(source observedNode) {

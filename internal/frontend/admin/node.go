@@ -40,7 +40,8 @@ type recordStore interface {
 // clusterController has the operator's commands.
 type clusterController interface {
 	Decommission()
-	ReportRemoval(name string)
+	SetAwaitsThirdCopies(isAwaiting bool)
+	ReportRemoval(name string) (isRecorded bool)
 	ReportAbsences(absentSince map[string]time.Time)
 	RemoveNode(ctx context.Context, name string, isDiskLost bool) error
 	EndRestore(ctx context.Context) error

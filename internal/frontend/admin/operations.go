@@ -88,17 +88,17 @@ func (s *Server) removeNode(request *http.Request) (any, error) {
 	}
 	s.forgetNode(name)
 	if current := s.node.Map(); current != nil {
-		queryMembers[Action](s.node, removalTopic, name, listMembers(current, nil)...)
+		queryMembers[Action](s.node, node.RemovalTopic, name, listMembers(current, nil)...)
 	}
 	return Action{name}, nil
 }
 
 // forgetNode ends the absence of a removed node, which the map does not record.
+// It replaces the node's own handler of node.RemovalTopic.
 func (s *Server) forgetNode(name string) any {
 	s.history.observeNode(s.node)
-	if s.history.recordRemoval(name) {
-		s.controller.ReportRemoval(name)
-	}
+	s.history.recordRemoval(name)
+	s.controller.ReportRemoval(name)
 	return Action{name}
 }
 

@@ -106,7 +106,7 @@ func Listen(config Config, public *roamkv.Node) (*Server, error) {
 		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 	s.node.Queries().HandleTopic(historyTopic, func(string) any { return s.history.getHistory(s.node) })
-	s.node.Queries().HandleTopic(removalTopic, s.forgetNode)
+	s.node.Queries().HandleTopic(node.RemovalTopic, s.forgetNode)
 	s.goroutines.Go(s.watchHistory)
 	go func() {
 		defer close(s.stopped)

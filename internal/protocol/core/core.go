@@ -62,6 +62,8 @@ type Core struct {
 	lacksCoordinatorLog atomic.Bool
 
 	isDraining atomic.Bool
+	// awaitsThirdCopies is the argument of SetAwaitsThirdCopies.
+	awaitsThirdCopies atomic.Bool
 	// isDrained is set while the node has neither roles nor records (M9).
 	isDrained atomic.Bool
 	// mayHaveRoles is set once the node or its disk has been in the cluster.

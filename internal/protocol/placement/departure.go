@@ -124,6 +124,12 @@ func CanDecommission(m *clustermap.Map, name string) bool {
 	return CanHandOver(&draft, name)
 }
 
+// HasPendingCopies reports whether a partition has fewer than three copies without the
+// named node, and the other members can restore them without an operator.
+func HasPendingCopies(m *clustermap.Map, name string) bool {
+	return CountSuccessors(m, name) >= replicaCount && CountCopiesWithout(m, name) < replicaCount && CheckRecordsAvailable(m) == nil
+}
+
 // CountCopiesWithout returns the fewest copies that a partition has on the other members.
 func CountCopiesWithout(m *clustermap.Map, name string) int {
 	copyCount := replicaCount

@@ -54,6 +54,9 @@ func (c Config) planDrain(ctx context.Context, handleCount int) (delay, period t
 // Decommission makes a later Drain keep three copies, for a node that will not return.
 func (n *Node) Decommission() { n.core.Decommission() }
 
+// SetAwaitsThirdCopies is core.Core.SetAwaitsThirdCopies.
+func (n *Node) SetAwaitsThirdCopies(isAwaiting bool) { n.core.SetAwaitsThirdCopies(isAwaiting) }
+
 // IsDraining reports whether Drain has been called.
 func (n *Node) IsDraining() bool { return n.monitor.IsDraining() }
 
