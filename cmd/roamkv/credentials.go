@@ -1,6 +1,8 @@
 package main
 
 import (
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -47,15 +49,18 @@ func newCredentialsStep(name, summary string, change func(directory string) erro
 			if err := change(arguments[0]); err != nil {
 				return err
 			}
-			loaded, err := credentials.Load(arguments[0])
-			if err != nil {
+			// Only the step after add-ca can replace an expired certificate.
+			clusterID, expiresAt, err := validateCredentials(arguments[0], name == "add-ca")
+			if err != nil && name != "show" {
+				return fmt.Errorf("%s has changed %s, but nodes cannot use the result: %w", name, arguments[0], err)
+			} else if err != nil {
 				return err
 			}
-			result := map[string]any{"cluster_id": loaded.ClusterID(), "expires_at": loaded.ExpiresAt()}
+			result := map[string]any{"cluster_id": clusterID, "expires_at": expiresAt}
 			return printResult(command, result, func(output io.Writer) error {
 				rows := newTable(output)
-				rows.addRow("Cluster id:", loaded.ClusterID())
-				rows.addRow("Expires:", loaded.ExpiresAt().Format(time.DateOnly))
+				rows.addRow("Cluster id:", clusterID)
+				rows.addRow("Expires:", expiresAt.Format(time.DateOnly))
 				if nextStep != "" {
 					defer fmt.Fprintln(output, nextStep)
 				}
@@ -65,4 +70,16 @@ func newCredentialsStep(name, summary string, change func(directory string) erro
 	}
 	addJSONFlag(command)
 	return command
+}
+
+func validateCredentials(directory string, allowsExpired bool) (clusterID string, expiresAt time.Time, err error) {
+	loaded, err := credentials.Load(directory)
+	if err == nil {
+		return loaded.ClusterID(), loaded.ExpiresAt(), nil
+	}
+	if invalid, found := errors.AsType[x509.CertificateInvalidError](err); found && allowsExpired && errors.Is(err, credentials.ErrExpired) {
+		expiresAt = invalid.Cert.NotAfter
+		clusterID, err = credentials.ReadClusterID(directory)
+	}
+	return clusterID, expiresAt, err
 }

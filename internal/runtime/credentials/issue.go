@@ -55,7 +55,7 @@ func Create(directory string) (clusterID string, err error) {
 
 // Renew replaces the node certificate and its key, using the authority of ca.key.
 func Renew(directory string) error {
-	clusterID, err := readClusterID(directory)
+	clusterID, err := ReadClusterID(directory)
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func Renew(directory string) error {
 // replaces ca.key with that authority's key. Every node must have the new
 // ca.crt before any node gets a certificate from Renew.
 func AddAuthority(directory string) error {
-	clusterID, err := readClusterID(directory)
+	clusterID, err := ReadClusterID(directory)
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,8 @@ func RemoveOldAuthorities(directory string) error {
 	return writeCertificates(directory, AuthorityCertificateFile, authority.certificate)
 }
 
-func readClusterID(directory string) (string, error) {
+// ReadClusterID returns the cluster id of the node certificate in directory, which need not be valid.
+func ReadClusterID(directory string) (string, error) {
 	chain, err := readCertificates(directory, NodeCertificateFile)
 	if err != nil {
 		return "", err
