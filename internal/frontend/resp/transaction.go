@@ -3,14 +3,18 @@ package resp
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"strings"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
 const maxTransactionCommands = 1024
+
+var errUnavailableWatch = fmt.Errorf("%w: WATCH has failed; repeat the transaction with the same request id", clientapi.ErrUnavailable)
 
 var (
 	multiCommand = &command{name: "multi", arity: 1, flags: allowedInMulti, run: (*connection).runMulti}
@@ -253,6 +257,10 @@ func (c *connection) submitTransaction(t *transaction) error {
 	if t.isWatchBroken {
 		// Only the owner can tell that an earlier EXEC with the id was not applied.
 		guard = record.RejectAnyRevision()
+		// An invalid WATCH has also failed in every earlier attempt.
+		if t.failedAtBatch != math.MaxUint64 {
+			pending.respond = respondAfterUnavailableWatch
+		}
 	} else if t.isWatching {
 		guard = record.RequireRevision(t.revision)
 	}
@@ -278,6 +286,16 @@ func respondToTransaction(c *connection, done *call) {
 		c.output.writeNull('*')
 	} else {
 		done.writeResults(c, &c.output, results[1:])
+	}
+}
+
+// respondAfterUnavailableWatch reports no conflict, because the revision may be unchanged,
+// so that a delayed earlier attempt with the request id could still apply (O15).
+func respondAfterUnavailableWatch(c *connection, done *call) {
+	if done.request.Results[0].Failure == record.FailureRevisionMismatch {
+		c.output.writeError(errUnavailableWatch)
+	} else {
+		respondToTransaction(c, done)
 	}
 }
 
