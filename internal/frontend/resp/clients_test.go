@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -96,6 +97,36 @@ func TestFailoverScriptContinuesDevicesBehindBlockedKey(t *testing.T) {
 	python, cluster := findPythonWithRedis(t), testcluster.Start(t, testcluster.Options{Settings: testcluster.LongLease})
 	failing := startServer(t, cluster, 0, Config{})
 	remaining := serveStore(t, &blockedDeviceStore{Store: cluster.Internal(1), blockedKey: "stayed:0", lastKey: "stayed:599"})
+	runFailoverScript(t, python, failing, remaining)
+}
+
+// storeWithEndpoints also lists extraEndpoints.
+type storeWithEndpoints struct {
+	Store
+	extraEndpoints []node.ClientEndpoint
+}
+
+func (s storeWithEndpoints) ListClientEndpoints(ctx context.Context) ([]node.ClientEndpoint, error) {
+	endpoints, err := s.Store.ListClientEndpoints(ctx)
+	return slices.Concat(endpoints, s.extraEndpoints), err
+}
+
+func TestFailoverScriptSkipsFrozenNodes(t *testing.T) {
+	const frozenCount = 40
+	python, cluster := findPythonWithRedis(t), testcluster.Start(t, testcluster.Options{Settings: testcluster.LongLease})
+	store := storeWithEndpoints{Store: cluster.Internal(0)}
+	for range frozenCount {
+		// The kernel accepts connections, and nothing reads them.
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer listener.Close()
+		store.extraEndpoints = append(store.extraEndpoints, node.ClientEndpoint{Address: listener.Addr().String()})
+	}
+	remaining := startServer(t, cluster, 1, Config{})
+	runFailoverScript(t, python, serveStore(t, store), remaining)
+}
+
+func runFailoverScript(t *testing.T, python string, failing, remaining *Server) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testcluster.Timeout)
 	defer cancel()
 	script := exec.CommandContext(ctx, python, clientsDirectory+"/failover.py", failing.Address(), remaining.Address(), "600")

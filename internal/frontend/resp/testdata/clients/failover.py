@@ -5,6 +5,7 @@ kills, drains or isolates the node at ADDRESS when it prints "kill".
 """
 
 import concurrent.futures
+import contextlib
 import itertools
 import queue
 import random
@@ -21,12 +22,31 @@ from redis.retry import Retry
 LEASE_MILLISECONDS = 15_000
 PIPELINE_LENGTH = 500
 # An unavailable key stalls its pipeline for the node's timeout, so the next pipeline starts after at most this time.
+# Each consecutive stall halves it, or 25,000 devices would take 12 s to send.
 PIPELINE_INTERVAL_SECONDS = 0.25
 MAX_PIPELINE_COUNT = 32
+# A frozen node accepts connections but never replies, so the next address is probed after this time.
+PROBE_INTERVAL_SECONDS = 0.25
 
 
 def connect_client(address):
     return redis.Redis.from_url(f"redis://{address}", decode_responses=True, socket_timeout=10, retry=Retry(NoBackoff(), 0))
+
+
+def find_responsive_address(addresses: set[str]) -> str:
+    """Probe addresses in random order, and return the first whose node replies without an error."""
+    responsive: queue.Queue[str] = queue.Queue()
+
+    def probe_address(address: str) -> None:
+        with contextlib.suppress(redis.RedisError), connect_client(address) as client:
+            client.execute_command("ROAM.NODES")
+            responsive.put(address)
+
+    while True:
+        for address in random.sample(list(addresses), len(addresses)):
+            threading.Thread(target=probe_address, args=(address,), daemon=True).start()
+            with contextlib.suppress(queue.Empty):
+                return responsive.get(timeout=PROBE_INTERVAL_SECONDS)
 
 
 class FrontEnd:
@@ -58,11 +78,12 @@ class FrontEnd:
 
     def run_pipelines(self, keys: list[str], build_command: Callable[[str], tuple]) -> Iterator[tuple[str, object]]:
         """Return each key with its reply, which may be an error."""
-        futures = []
+        futures, interval = [], PIPELINE_INTERVAL_SECONDS
         with concurrent.futures.ThreadPoolExecutor(MAX_PIPELINE_COUNT) as executor:
             for start in range(0, len(keys), PIPELINE_LENGTH):
                 futures.append(executor.submit(self.run_pipeline, [build_command(key) for key in keys[start:start + PIPELINE_LENGTH]]))
-                concurrent.futures.wait(futures[-1:], timeout=PIPELINE_INTERVAL_SECONDS)
+                is_stalled = bool(concurrent.futures.wait(futures[-1:], timeout=interval).not_done)
+                interval = interval / 2 if is_stalled else PIPELINE_INTERVAL_SECONDS
         return zip(keys, itertools.chain.from_iterable(future.result() for future in futures))
 
     def build_acquire(self, key: str) -> tuple:
@@ -111,7 +132,7 @@ class FrontEnd:
     def fail_over(self):
         while True:
             try:
-                self.open_lease(random.choice(list(self.addresses)))
+                self.open_lease(find_responsive_address(self.addresses))
                 self.continue_sessions(list(self.tokens))
                 return
             except redis.RedisError:
