@@ -55,15 +55,16 @@ func (s *session) acquireHandle(connect packets.ConnectParams) error {
 		s.will = encodeMessage(connect.WillTopic, connect.WillPayload)
 		options = append(options, roamkv.WithHolderLossEvent(s.will))
 	}
-	changes := []roamkv.Change{roamkv.SetField("persistent", ""), roamkv.ExpireWhenIdle(sessionExpiry)}
+	var changes []roamkv.Change
 	if connect.Clean {
 		changes = []roamkv.Change{roamkv.Delete(), roamkv.ExpireWhenIdle(gracePeriod)}
 	}
 	handle, previous, err := s.acquireWithGeneration(changes, options)
 	_, wasPersistent := previous.Field("persistent")
 	s.handle, s.isPresent = handle, wasPersistent && !connect.Clean
-	if err == nil && previous.Exists() && !wasPersistent && !connect.Clean {
-		err = s.applyChanges(s.ctx, append([]roamkv.Change{roamkv.Delete()}, changes...)...)
+	// The acquire must not set "persistent": an interruption would then preserve a clean session's state.
+	if err == nil && !wasPersistent && !connect.Clean {
+		err = s.applyChanges(s.ctx, roamkv.Delete(), roamkv.SetField("persistent", ""), roamkv.ExpireWhenIdle(sessionExpiry))
 	}
 	if err != nil {
 		return err
