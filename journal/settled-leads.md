@@ -14,3 +14,5 @@ Models tried these, and found the behaviour intended.
 - **Paths alternate between a relay and a lossy link, also because only a relay's first hop is checked for loss.** They do, if every path loses packets, and that costs only lines in the log. With six processes, 15% loss between two zones and the third one crashed, four nodes logged about 18 switches a second. They acknowledged 588 to 624 writes in each 6 s, against 563 to 680 at 54dce99, which ignores loss. With three nodes and 20% on both the direct link and the second hop, it was 591 to 720 against 678 to 847. In those single runs no write failed, and no running node was expelled.
 - **Nodes report `unavailable` at 30% loss with a frozen relay.** That is true: the only remaining link between two zones then delivers too late for a lease, so leaders change and members are expelled, while some writes still commit. 54dce99 reported it as well. Within 4 s of the repair, writes were back at their full rate.
 - **The limit of K341 breaks a promise.** It slows reads but blocks none, and the manual states it. With two of six nodes down and 300 connections blocked, a pipeline of 1,000 reads of available keys took 0.8 to 1.0 s in place of 0.04 s, and every reply was right.
+- **A long `TestPromises` with 24 nodes reported 21 handles that ended without a notice.** The test named a process by its node and its pid. The history shows that the kernel gave one node the same pid twice, five minutes apart, so the test asked the second process for the handles of the first. Each process now has a unique id.
+- **The simulator missed an expiry event (seed 930004468 at 77f3f644).** The event was there, under the token of a later acquire that had asked for it too and was withdrawn before the next commit. The check now accepts that.

@@ -71,6 +71,8 @@ type node struct {
 
 // process is one run of a node.
 type process struct {
+	// id is unique, unlike a pid, which the kernel can use again within one run.
+	id                                      int64
 	command                                 *exec.Cmd
 	peerAddress, clientAddress, httpAddress string
 	admin                                   *admin.Client
@@ -104,7 +106,7 @@ func (n *node) start() {
 	c, t := n.cluster, n.cluster.t
 	n.waitForExit()
 	c.logEvent("start %s", n)
-	p := &process{peerAddress: pickAddress(t), clientAddress: cmp.Or(n.fixedClientAddress, pickAddress(t)), httpAddress: pickAddress(t), exited: make(chan struct{})}
+	p := &process{id: newID(), peerAddress: pickAddress(t), clientAddress: cmp.Or(n.fixedClientAddress, pickAddress(t)), httpAddress: pickAddress(t), exited: make(chan struct{})}
 	if c.options.bypassesProxies {
 		p.peerAddress = n.address
 	}

@@ -102,7 +102,7 @@ func startPromiseRun(t *testing.T, hasLogs bool, patches ...mutation.Patch) *pro
 }
 
 func getProcessName(n *node, running *process) string {
-	return fmt.Sprint(n, "/", running.command.Process.Pid)
+	return fmt.Sprint(n, "/", running.id)
 }
 
 func listProcessNames(nodes ...*node) (names []string) {
