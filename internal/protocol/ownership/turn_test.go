@@ -10,6 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 func TestOnlyReadsWithoutPredecessorRunDuringTurn(t *testing.T) {
@@ -82,4 +83,19 @@ func TestReadThatWorkBudgetDefersRunsBeforeTurnExpires(t *testing.T) {
 		end := c.call(updater, Request{Turn: clientapi.EndTurn, Operations: []record.Operation{record.RequireRevision(revision), record.Set("10", 0)}})
 		require.True(t, c.requireSuccess(end).Results[1].Applied)
 	}
+}
+
+func TestUpdateThatReadsItsKeyCommitsAtSaturatedOwner(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MinDeferredWork = 1 })
+	holder, owner := c.acquire(nodeA), c.nodes[nodeA]
+	c.execute(nodeA, record.Increment(1))
+	begin := Request{Turn: clientapi.BeginTurn, Operations: []record.Operation{record.Read()}}
+	revision := c.requireSuccess(c.call(nodeB, begin)).Results[0].Record().Revision()
+	c.submit(nodeA, makeFencedRequest(holder, record.Increment(1)))
+	owner.work.spentWork, owner.work.refillAt = owner.config.MaxWorkPerTick, c.now.Monotonic+maxWorkPause
+	c.requireSuccess(c.callWithTicks(nodeB, Request{HasNoPredecessor: true, Operations: []record.Operation{record.Get()}}))
+
+	end := c.requireSuccess(c.call(nodeB, Request{Turn: clientapi.EndTurn, Operations: []record.Operation{record.RequireRevision(revision), record.Set("10", 0)}}))
+
+	knownissue.ExpectFailure(t, "K645", func(t knownissue.T) { require.True(t, end.Results[1].Applied) })
 }
