@@ -139,7 +139,9 @@ func TestImportFromCluster(t *testing.T) {
 	require.NoError(t, err)
 	expected := Report{WrittenCount: 2 * pairCount, Skipped: map[string]backup.Skipped{}}
 	// On a saturated machine the node fails some writes. The import repeats them, and finds the keys of those that were applied.
-	if stats := node.From(target).Stats(); stats.Ownership.Timeouts+stats.Ownership.UnknownOutcomes > 0 || stats.Membership.Joins > 1 {
+	stats := node.From(target).Stats()
+	mayHaveFailedWrites := stats.Ownership.Timeouts+stats.Ownership.UnknownOutcomes > 0 || stats.Membership.Joins > 1
+	if mayHaveFailedWrites && report.HasUnknownOutcome {
 		expected.WrittenCount -= report.ExistingCount
 		expected.ExistingCount, expected.HasUnknownOutcome = report.ExistingCount, true
 	}

@@ -56,6 +56,7 @@ func TestSlowMemberStaysWhileRetransmissionsStallItsLink(t *testing.T) {
 		"they stall before the demotion":          {late, sendRenewals(true), config.MaxSilence},
 		"they stall without a demotion":           {never, sendRenewals(true), config.PeerTimeout},
 		"all inbound frames stall a second later": {late, sendHeartbeats, time.Second + config.PeerTimeout},
+		"they do so after the demotion":           {early, sendHeartbeats, config.MaxSilence},
 		"a slow member is lost":                   {early, sendNothing, 0},
 		"a slow member receives nothing":          {early, sendRenewals(false), 0},
 		"a prompt member receives nothing":        {never, sendRenewals(false), 0},
