@@ -6,11 +6,11 @@ State: open
 
 **Cause.** A restart subtracts the lead that the clocks had before it.
 
-**Partial fix** (T6). If most coordinators' Linux hosts did not reboot, the start is no earlier than their boot clocks show. Those can only be late, so one host suffices. The tester's case now starts at the right time.
+**Partial fix** (T6). If most coordinators return on Linux hosts that neither rebooted nor were paused, the start is no earlier than their boot clocks and one wall clock show. They may share a host. The tester's case now starts at the right time.
 
-**What remains.** After reboots, no fix is possible beside that of K256. An outage of 25 s with corrected clocks, and one of 5 s with clocks that are still 20 s ahead, give the same disks and readings. Trusting the clocks deletes records early in the second case, which nothing can undo, so the late deadline was chosen. The slew or `step-time` ends it.
+**What remains.** Otherwise an outage of at least half the lead starts late by the lead, or by the outage if that is less. No fix is possible beside that of K256. An outage of 25 s with corrected clocks, and one of 5 s with clocks that are still 20 s ahead, give the same disks and readings. Trusting the clocks deletes records early in the second case, which nothing can undo, so the late deadline was chosen. The slew or `step-time` ends it.
 The simulator has no boot clocks, and its seed 910019910 fails T1 for this reason.
 
 **Cost.** None.
 
-**Tests.** `TestBootClocksShowWhetherLeadWasCorrected`, `TestOneBootClockDoesNotCancelLead`, and `TestFullRestartWithCorrectedClocksAdoptsThem`, an expected failure.
+**Tests.** `TestStartFollowsEvidenceOfClocks`, `TestBootClocksShowWhetherLeadWasCorrected`, `TestOneBootClockDoesNotCancelLead`, and `TestFullRestartWithCorrectedClocksAdoptsThem`, an expected failure.

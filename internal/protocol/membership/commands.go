@@ -19,15 +19,16 @@ const (
 	noCommand         commandKind = iota // Raft's empty entry, or a change of coordinators
 	checkpointCommand                    // no body (M6)
 	mapCommand                           // MapChange
-	timeCommand                          // Time and ClockLead (T6)
+	timeCommand                          // Time, ClockLead and TimeCorrection (T6)
 )
 
 // command is the data of a normal Raft entry.
 type command struct {
-	Kind      commandKind
-	MapChange mapChange
-	Time      time.Duration
-	ClockLead time.Duration
+	Kind           commandKind
+	MapChange      mapChange
+	Time           time.Duration
+	ClockLead      time.Duration
+	TimeCorrection time.Duration
 }
 
 func (o *command) Code(c *wire.Codec) {
@@ -38,6 +39,7 @@ func (o *command) Code(c *wire.Codec) {
 	case timeCommand:
 		if wire.Int(c, &o.Time); c.Version() >= storedTimeFormatVersion {
 			wire.Int(c, &o.ClockLead)
+			wire.Int(c, &o.TimeCorrection)
 		}
 	default:
 		c.Fail("command kind %d is unknown", o.Kind)

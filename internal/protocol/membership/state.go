@@ -28,6 +28,8 @@ type replicatedState struct {
 	CommittedTime time.Duration
 	// ClockLead is how far the median of the Raft voters' wall clocks was ahead of CommittedTime, or 0.
 	ClockLead time.Duration
+	// TimeCorrection is the sum of the slews and the operators' steps up to CommittedTime, in the formats that store it.
+	TimeCorrection time.Duration
 	// FormerAddresses is oldest first. It decides nothing, so it may differ between
 	// coordinators before the format that stores it.
 	FormerAddresses []formerAddress
@@ -63,6 +65,7 @@ func (s *replicatedState) Code(c *wire.Codec) {
 	if c.Version() >= 5 {
 		wire.Slice(c, &s.FormerAddresses, wire.Struct)
 		wire.Int(c, &s.ClockLead)
+		wire.Int(c, &s.TimeCorrection)
 	}
 	if s.LeaseScalingSize <= 0 {
 		c.Fail("state has LeaseScalingSize %d, expected a positive value", s.LeaseScalingSize)
@@ -93,7 +96,7 @@ type entryEffects struct {
 func (s *replicatedState) applyEntry(entry *decodedEntry) (effects entryEffects, err error) {
 	effects.hasChangedCoordinators = s.Coordinators.applyEntry(entry)
 	if entry.Kind == timeCommand {
-		s.CommittedTime, s.ClockLead = entry.Time, entry.ClockLead
+		s.CommittedTime, s.ClockLead, s.TimeCorrection = entry.Time, entry.ClockLead, entry.TimeCorrection
 		s.expireFormerAddresses()
 	}
 	// A change that was decided on another epoch does nothing (M1).

@@ -17,11 +17,14 @@ const maxBootTimeError = MaxClockOffset / 4
 type bootTime struct {
 	BootID uint64
 	Time   time.Duration
+	// Correction is the TimeCorrection that Time includes.
+	Correction time.Duration
 }
 
 func (b *bootTime) Code(c *wire.Codec) {
 	wire.Uint(c, &b.BootID)
 	wire.Int(c, &b.Time)
+	wire.Int(c, &b.Correction)
 }
 
 func (l *Layer) readBootClock() (bootID uint64, uptime time.Duration) {
@@ -32,13 +35,14 @@ func (l *Layer) readBootClock() (bootID uint64, uptime time.Duration) {
 }
 
 // updateBootOrigin stores the cluster time at which a coordinator's boot clock was 0.
-func (l *Layer) updateBootOrigin(clusterTime time.Duration) {
+func (l *Layer) updateBootOrigin(clusterTime, correction time.Duration) {
 	if l.coordinator == nil || l.maps.current.GetFormatVersion() < storedTimeFormatVersion {
 		return
 	}
 	bootID, uptime := l.readBootClock()
-	origin := bootTime{bootID, clusterTime - uptime}
-	if bootID != 0 && (bootID != l.bootOrigin.BootID || (origin.Time-l.bootOrigin.Time).Abs() >= maxBootTimeError) {
+	origin := bootTime{bootID, clusterTime - uptime, correction}
+	change := max((origin.Time - l.bootOrigin.Time).Abs(), (correction - l.bootOrigin.Correction).Abs())
+	if bootID != 0 && (bootID != l.bootOrigin.BootID || change >= maxBootTimeError) {
 		l.storeBootOrigin(origin)
 	}
 }
@@ -56,23 +60,26 @@ func (l *Layer) estimateTimeFromBoot() bootTime {
 	if bootID == 0 || bootID != l.bootOrigin.BootID {
 		return bootTime{}
 	}
-	return bootTime{bootID, l.bootOrigin.Time + uptime}
+	return bootTime{bootID, l.bootOrigin.Time + uptime, l.bootOrigin.Correction}
 }
 
 // bootEstimates summarizes the present cluster time by the Raft voters' boot clocks.
 // It is zero unless most of them have an estimate.
 type bootEstimates struct {
-	lowest, highest time.Duration
-	hasSeveralHosts bool
+	// reachedByMost is the highest time that the estimates of most Raft voters have reached.
+	reachedByMost, highest time.Duration
+	hasSeveralHosts        bool
 }
 
-// collectBootEstimates omits those before earliest, whose clocks have stood still or missed a step.
+// collectBootEstimates omits those before earliest, whose clocks have stood still or missed a step forward.
 func (d *leader) collectBootEstimates(raftVoters coordinatorList, earliest time.Duration) bootEstimates {
 	var times []time.Duration
 	bootIDs := map[uint64]bool{}
 	addEstimate := func(estimate bootTime, age time.Duration) {
-		if estimate.BootID != 0 && estimate.Time+age >= earliest-MaxClockOffset {
-			times, bootIDs[estimate.BootID] = append(times, estimate.Time+age), true
+		// A missed correction forward is not added, since it may repair a late start that the estimate also missed.
+		missedCorrection := min(0, d.coordinator.state.TimeCorrection-estimate.Correction)
+		if present := estimate.Time + age + missedCorrection; estimate.BootID != 0 && present >= earliest-MaxClockOffset {
+			times, bootIDs[estimate.BootID] = append(times, present), true
 		}
 	}
 	addEstimate(d.layer.estimateTimeFromBoot(), 0)
@@ -85,5 +92,6 @@ func (d *leader) collectBootEstimates(raftVoters coordinatorList, earliest time.
 	if 2*len(times) <= len(raftVoters) {
 		return bootEstimates{}
 	}
-	return bootEstimates{slices.Min(times), slices.Max(times), len(bootIDs) > 1}
+	slices.Sort(times)
+	return bootEstimates{times[len(times)-1-len(raftVoters)/2], slices.Max(times), len(bootIDs) > 1}
 }

@@ -17,7 +17,16 @@ type testHost struct {
 
 // startClusterOnHosts returns three coordinators, of which node i runs on host i modulo hostCount.
 func startClusterOnHosts(t *testing.T, hostCount int) (*cluster, []*testHost) {
+	return startCoordinatorsOnHosts(t, 3, hostCount, 0)
+}
+
+// startCoordinatorsOnHosts puts each node in its own zone. Their wall clocks and cluster time have wallError.
+func startCoordinatorsOnHosts(t *testing.T, nodeCount, hostCount int, wallError time.Duration) (*cluster, []*testHost) {
 	c, hosts := newCluster(t, 1, 3, nil), make([]*testHost, hostCount)
+	for index := 3; index < nodeCount; index++ {
+		c.addNode(fmt.Sprint("zone", index))
+	}
+	setWallErrors(c.nodes, wallError)
 	for index := range hosts {
 		hosts[index] = &testHost{bootID: uint64(index + 1), bootedAt: -time.Duration(index) * time.Hour}
 	}
@@ -27,6 +36,7 @@ func startClusterOnHosts(t *testing.T, hostCount int) (*cluster, []*testHost) {
 	}
 	c.startAll()
 	c.waitUntilPlacedAndStable()
+	require.Len(t, c.listFollowers(), nodeCount-1)
 	c.run(3 * time.Second)
 	return c, hosts
 }

@@ -37,8 +37,10 @@ type timeSource struct {
 	// requiredCommit is the last time that came from wall clocks. No grant has a time
 	// until that is committed (T6).
 	requiredCommit time.Duration
-	survey         clockSurvey
-	surveyedAt     time.Duration
+	// correction is the TimeCorrection of the next commit.
+	correction time.Duration
+	survey     clockSurvey
+	surveyedAt time.Duration
 	// expulsionEpoch is that of the latest removal that the leader has seen.
 	expulsionEpoch uint64
 	// contactEnds has the expelled nodes that would keep the old time after a step (T8).
@@ -116,6 +118,7 @@ func (d *leader) advanceTime() {
 		t.pendingStep = 0
 		d.startTimePoll()
 	case !t.current.IsSynchronized():
+		t.correction = d.coordinator.state.TimeCorrection
 		d.recoverTime()
 	case t.pendingStep != 0:
 		d.finishTimeStep()
@@ -196,7 +199,16 @@ func (d *leader) slewTime() {
 	if t.survey.HasAgreement {
 		correction := time.Duration(float64(t.survey.MedianOffset) * float64(elapsed) / float64(slewTimeConstantLeases*leaseDuration))
 		limit := elapsed / maxSlewDivisor
-		t.current.Cluster += min(max(correction, -limit), limit)
+		slew := min(max(correction, -limit), limit)
+		t.current.Cluster += slew
+		d.recordCorrection(slew)
+	}
+}
+
+// recordCorrection counts a change of cluster time that the boot clock of an absent coordinator misses (T6).
+func (d *leader) recordCorrection(change time.Duration) {
+	if d.getMap().GetFormatVersion() >= storedTimeFormatVersion {
+		d.time.correction += change
 	}
 }
 
@@ -235,6 +247,7 @@ func (d *leader) finishTimeStep() {
 	d.surveyClocks()
 	median := correctDelay(t.current.Cluster+t.survey.MedianOffset, t.current.Monotonic-t.pollStartedAt, t.current.Wall)
 	if t.isStepApproved(median-t.current.Cluster, t.pendingStep) {
+		d.recordCorrection(median - t.current.Cluster)
 		d.stepTime(median, "operator")
 	}
 	t.pendingStep = 0
@@ -264,7 +277,7 @@ func (d *leader) proposeTime() {
 		if !hasMajority || !d.time.survey.HasAgreement { // Too few clocks cannot show that the lead has ended.
 			lead = max(lead, d.coordinator.state.ClockLead)
 		}
-		d.propose(&command{Kind: timeCommand, Time: current.Cluster, ClockLead: lead})
+		d.propose(&command{Kind: timeCommand, Time: current.Cluster, ClockLead: lead, TimeCorrection: d.time.correction})
 	}
 }
 
@@ -292,6 +305,7 @@ func (d *leader) buildTimeGrant(receivedAt time.Duration) timeGrant {
 	grant := timeGrant{ID: grantID{d.leases.term, t.current.Monotonic}, IsStepping: t.pendingStep != 0}
 	if !grant.IsStepping && d.isStepCommitted() {
 		grant.Time, grant.QueueDelay, grant.Survey = t.current.Cluster, t.current.Monotonic-receivedAt, t.survey
+		grant.Correction = d.coordinator.state.TimeCorrection
 	}
 	return grant
 }

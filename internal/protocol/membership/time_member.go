@@ -95,7 +95,7 @@ func (l *Layer) adoptTime(reply *leaseReply) {
 	reference.IsAhead = grant.Survey.IsAhead
 	l.logClockOffset(e.reference, reference)
 	e.reference, e.grantedTime, e.hasJumped, e.survey = reference, reference.Cluster, false, grant.Survey
-	l.updateBootOrigin(reference.Cluster)
+	l.updateBootOrigin(reference.Cluster, grant.Correction)
 }
 
 // correctDelay returns local if a delay of up to maxDelay explains why it is later

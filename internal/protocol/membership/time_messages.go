@@ -53,6 +53,8 @@ type timeGrant struct {
 	// IsStepping tells the member to discard its estimate (T8).
 	IsStepping bool
 	Survey     clockSurvey
+	// Correction is the committed TimeCorrection (T6).
+	Correction time.Duration
 }
 
 func (g *timeGrant) Code(c *wire.Codec) {
@@ -60,7 +62,9 @@ func (g *timeGrant) Code(c *wire.Codec) {
 	wire.Int(c, &g.Time)
 	wire.Int(c, &g.QueueDelay)
 	wire.Bool(c, &g.IsStepping)
-	g.Survey.Code(c)
+	if g.Survey.Code(c); c.Version() >= storedTimeFormatVersion {
+		wire.Int(c, &g.Correction)
+	}
 }
 
 // clockSurvey summarizes the members' offsets: wall clock minus cluster time.

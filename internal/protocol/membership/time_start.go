@@ -71,10 +71,12 @@ func (d *leader) startTimeFromWallClocks() {
 		earliest := d.getEarliestTime() + latestStored - state.CommittedTime
 		// Clocks that were ahead before the outage may still be.
 		candidates := append(slices.Clip(readings), findLowerMedian(memberReadings), startTime-state.ClockLead)
-		// No reading counts as lower than the time that the boot clocks have measured.
+		// No reading counts as lower than the time that most boot clocks and one wall clock have reached.
 		boot := d.collectBootEstimates(raftVoters, earliest)
-		startTime = max(chooseStartTime(startTime, earliest, candidates), min(startTime, boot.lowest))
-		awaitsClock := lacksReading && elapsed < min((startTime-earliest)/maxSlewDivisor, maxAbsentClockWait)
+		startTime = max(chooseStartTime(startTime, earliest, candidates), min(slices.Max(readings), boot.reachedByMost))
+		// An absent coordinator's clocks could refute startTime, or confirm the highest boot clock.
+		outage := max(startTime, min(slices.Max(readings), boot.highest)) - earliest
+		awaitsClock := lacksReading && elapsed < min(outage/maxSlewDivisor, maxAbsentClockWait)
 		// A single host may well have been paused, as on a laptop. This must not shorten the wait for
 		// an absent coordinator, whose host may be the only one that was not.
 		if boot.hasSeveralHosts && boot.highest < startTime-MaxClockOffset {

@@ -137,11 +137,27 @@ var timeMutations = []mutation{
 	},
 	{
 		"T6 boot clocks refute no low reading", "membership.TestBootClocksShowWhetherLeadWasCorrected",
-		replaceText("protocol/membership/time_start.go", "min(startTime, boot.lowest)", "0"),
+		replaceText("protocol/membership/time_start.go", "min(slices.Max(readings), boot.reachedByMost)", "0"),
 	},
 	{
 		"T6 one boot clock cancels the lead", "membership.TestOneBootClockDoesNotCancelLead",
-		replaceText("protocol/membership/time_start.go", "min(startTime, boot.lowest)", "min(startTime, boot.highest)"),
+		replaceText("protocol/membership/time_start.go", "boot.reachedByMost", "boot.highest"),
+	},
+	{
+		"T6 boot clocks refute no slow median", "membership.TestStartFollowsEvidenceOfClocks",
+		replaceText("protocol/membership/time_start.go", "slices.Max(readings), boot.reachedByMost", "startTime, boot.reachedByMost"),
+	},
+	{
+		"T6 one paused host cancels the boot clocks", "membership.TestStartFollowsEvidenceOfClocks",
+		replaceText("protocol/membership/time_boot.go", "times[len(times)-1-len(raftVoters)/2]", "times[0]"),
+	},
+	{
+		"T6 a boot clock misses a step back", "membership.TestMissedStepDoesNotRaiseLimitOfBootClocks",
+		skipStatement("protocol/membership/time_leader.go", "d.recordCorrection(median - t.current.Cluster)"),
+	},
+	{
+		"T6 a boot clock misses a slew back", "membership.TestMissedSlewDoesNotRaiseLimitOfBootClocks",
+		skipStatement("protocol/membership/time_leader.go", "d.recordCorrection(slew)"),
 	},
 	{
 		"T6 a stored time undoes a step back", "membership.TestStoredTimeFromBeforeStepIsIgnored",
