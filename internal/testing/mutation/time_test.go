@@ -152,6 +152,10 @@ var timeMutations = []mutation{
 		replaceText("protocol/membership/time_boot.go", "times[len(times)-1-len(raftVoters)/2]", "times[0]"),
 	},
 	{
+		"T6 a late start awaits no boot clock", "membership.TestStartFollowsEvidenceOfClocks",
+		replaceText("protocol/membership/time_start.go", "max(startTime, min(slices.Max(readings), boot.highest))", "startTime"),
+	},
+	{
 		"T6 a boot clock misses a step back", "membership.TestMissedStepDoesNotRaiseLimitOfBootClocks",
 		skipStatement("protocol/membership/time_leader.go", "d.recordCorrection(median - t.current.Cluster)"),
 	},
