@@ -8,3 +8,4 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## From the code
 
+- A grant has a record's entries from each of its former owner's logs, up to 8 MiB from each if the voters lacked a quorum (L2). With two such logs, it could exceed the 16 MiB that a node of 54dce99 accepts. That node could then not acquire the record until it is upgraded.
