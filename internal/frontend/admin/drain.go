@@ -61,6 +61,9 @@ func (s *Server) checkDrain(expectedName string, isForced bool) error {
 		return newError(CodeRefused, "this address belongs to node %q, not %q; a drain goes to the node's own HTTP address", name, expectedName)
 	}
 	survey, err := s.surveyMembers([]string{name})
+	if err != nil && isForced {
+		survey = s.surveyDrains()
+	}
 	switch current := cmp.Or(survey.corrected, s.node.Map()); {
 	case current != nil && !node.CanDecommission(current, name):
 		return survey.explainRefusal(newError(CodeRefused, "too few other nodes remain to take over from %q; add a node, or send SIGTERM to stop it anyway", name))

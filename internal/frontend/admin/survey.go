@@ -63,6 +63,25 @@ func (s *Server) surveyMembers(subjectNames []string) (memberSurvey, error) {
 	return survey, nil
 }
 
+// surveyDrains is for a node whose map may be outdated. It marks only the other members that
+// report a drain, because silence may be this node's fault. corrected is nil if there is no map.
+func (s *Server) surveyDrains() (survey memberSurvey) {
+	current := s.node.Map()
+	if current == nil {
+		return survey
+	}
+	draft := *current
+	draft.Members = slices.Clone(draft.Members)
+	survey.corrected, survey.reports = &draft, s.collectReports(Status{Nodes: listMembers(current, nil)})
+	for index := range draft.Members {
+		member := &draft.Members[index]
+		if report := survey.reports[member.Name]; member.Name != s.node.Name() && report != nil && (report.IsDraining || report.HasDrainRequest) {
+			member.Draining, survey.leavingNames = true, append(survey.leavingNames, member.Name)
+		}
+	}
+	return survey
+}
+
 func (s *Server) hasLeaseAfterRenewal() bool {
 	s.monitor.WaitForLateRenewal(context.Background())
 	return s.node.HasLease()
