@@ -81,6 +81,7 @@ var (
 
 	// ErrCursorRequired reports a trim by key with a sequence number, which can match a later
 	// queue of the key. Pass a cursor from [Record.ReadQueue] to [Node.TrimQueueThrough].
+	// The refusal is final for a [WithRequestID], so a handle needs a new id for that trim.
 	ErrCursorRequired = record.ErrCursorRequired
 
 	// ErrLockNotHeld reports an operation whose [WithLock] has ended.

@@ -43,7 +43,7 @@ func (r recordRef) checkQueueCursors(operations []record.Operation) error {
 	for index := range operations {
 		err := node.CheckCursorWithoutToken(&operations[index], r.node.internal.Map())
 		if errors.Is(err, ErrCursorRequired) {
-			return fmt.Errorf("%w: pass a cursor from Record.ReadQueue to TrimQueueThrough, or use a handle", err)
+			return fmt.Errorf("%w: pass a cursor from Record.ReadQueue to TrimQueueThrough, or use a handle, with a new request id if any", err)
 		} else if err != nil {
 			return err
 		}

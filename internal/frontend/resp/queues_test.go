@@ -177,7 +177,7 @@ func TestRefusedRepeatByKeyOfTrimStopsDelayedFirstAttempt(t *testing.T) {
 		for range 2 {
 			connectClient(t, server).requireError(trim, "ERR a queue cursor is required")
 		}
-		holder.requireError(fenced+" "+trim, "FENCED")
+		holder.requireError(fenced+" "+trim, "ERR a queue cursor is required")
 	}
 
 	holder.requireReply(fenced+" ROAM.ONCE new ROAM.TRIMQUEUE key 1", int64(1))

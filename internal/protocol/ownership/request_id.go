@@ -132,7 +132,7 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 	case result != statusApplied:
 		return result, false
 	case s.token != 0 && e.requests.hasRefusal(current.id, s.token):
-		return statusFenced, false
+		return e.requests.getRefusalStatus(current.id, &s), false
 	case s.isFenced:
 		return l.refuseFencedRequest(p, current.id, s.token), false
 	}

@@ -31,6 +31,17 @@ func (r *requestLog) hasRefusal(id idDigest, token uint64) bool {
 	return found
 }
 
+// getByKeyMarker returns the id of a second refusal, which shows that the refusal of id was that of a repeat by key.
+func getByKeyMarker(id idDigest) idDigest { return combineWithToken(id, clientapi.RepeatOnlyToken) }
+
+// getRefusalStatus is for a step whose id has a refusal. A current handle is fenced only if its token was refused for that id.
+func (r *requestLog) getRefusalStatus(id idDigest, s *step) status {
+	if s.usesHandle && !s.isFenced && r.hasRefusal(getByKeyMarker(id), s.token) {
+		return statusRefusedByKey
+	}
+	return statusFenced
+}
+
 // mayAcceptToken reports whether token is live, or could be again after a withdrawal (H22).
 func (s *state) mayAcceptToken(token uint64) bool {
 	condition := clientapi.Condition{Token: token}
@@ -64,8 +75,10 @@ func (l *Layer) refuseUnderAllTokens(p *pipeline, id idDigest) status {
 		if p.entry.requests.hasRefusal(id, token) {
 			continue
 		}
-		if result := l.refuseFencedRequest(p, id, token); result != statusFenced {
-			return result
+		for _, refusedID := range []idDigest{id, getByKeyMarker(id)} {
+			if result := l.refuseFencedRequest(p, refusedID, token); result != statusFenced {
+				return result
+			}
 		}
 	}
 	return statusFenced

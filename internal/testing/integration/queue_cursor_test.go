@@ -56,6 +56,23 @@ func TestRepeatByKeyOfAppliedTrimReturnsFirstResult(t *testing.T) {
 	require.Equal(t, map[uint64]string{2: "second"}, maps.Collect(getRecord(t, node, "key").QueueAfter(0)))
 }
 
+func TestRequestIDThatWasRefusedByKeyDoesNotFenceHandle(t *testing.T) {
+	node, ctx := startNodeWithRecreatedQueue(t), t.Context()
+	handle := acquireHandle(t, node, "key")
+	_, err := node.TrimQueue(ctx, "key", 1, roamkv.WithRequestID("id"))
+	require.ErrorIs(t, err, roamkv.ErrCursorRequired)
+
+	_, err = handle.TrimQueue(ctx, 1, roamkv.WithRequestID("id"))
+
+	require.ErrorIs(t, err, roamkv.ErrCursorRequired)
+	removedCount, err := handle.TrimQueue(ctx, 1, roamkv.WithRequestID("new"))
+	require.NoError(t, err)
+	require.Equal(t, 1, removedCount)
+	acquireHandle(t, node, "key")
+	_, err = handle.TrimQueue(ctx, 1, roamkv.WithRequestID("id"))
+	require.ErrorIs(t, err, roamkv.ErrFenced)
+}
+
 func TestUpdateByKeyTrimsNumberOfItsDraft(t *testing.T) {
 	node := startNodeWithRecreatedQueue(t)
 	require.NoError(t, node.Update(t.Context(), "key", func(draft *roamkv.Draft) error {
