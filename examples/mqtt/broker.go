@@ -66,7 +66,7 @@ func runBroker(ctx context.Context, node *roamkv.Node, address string, httpConfi
 	defer stopDetector()
 	go outages.watchBroker(detectorCtx)
 	epochs := &epochTracker{node: node}
-	go epochs.trackSteps(ctx)
+	epochs.startTracking(ctx)
 	go runSweeper(ctx, node)
 	go acceptConnections(listener.(*net.TCPListener), startedAt, node.WaitForCapacity, func(socket *net.TCPConn, queueEmptyAt time.Time) {
 		serveConnection(broker, newSession(node, epochs, socket, queueEmptyAt), outages)

@@ -55,25 +55,58 @@ func TestDelayedConnectionsKeepTheirOrderAfterBackwardStep(t *testing.T) {
 	require.NoError(t, b.epochs.refreshEpoch(t.Context()))
 	_, err = b.node.Increment(t.Context(), epochKey, epochKey, time.Hour.Milliseconds())
 	require.NoError(t, err)
-	dialAndWait := func() rawClient {
-		defer time.Sleep(5 * clockTolerance)
-		return dialBroker(t, b.address)
-	}
-	isAccepted := func(client rawClient) bool {
-		client.writePackets(buildConnect("returning"))
-		reply, err := packets.ReadPacket(client)
-		return err == nil && reply.(*packets.ConnackPacket).ReturnCode == 0
-	}
-	acrossStep := dialAndWait()
+	acrossStep := b.dialAndWait()
 
 	require.NoError(t, b.epochs.refreshEpoch(t.Context()))
 	time.Sleep(clockTolerance)
-	earlier, later := dialAndWait(), dialAndWait()
+	earlier, later := b.dialAndWait(), b.dialAndWait()
 
-	require.False(t, isAccepted(acrossStep))
-	require.True(t, isAccepted(later))
-	require.False(t, isAccepted(earlier))
+	require.False(t, acrossStep.isAcceptedAs("returning"))
+	require.True(t, later.isAcceptedAs("returning"))
+	require.False(t, earlier.isAcceptedAs("returning"))
 	otherBroker := &epochTracker{node: b.node}
 	require.NoError(t, otherBroker.refreshEpoch(t.Context()))
 	require.EqualValues(t, 1, otherBroker.getEpoch(0))
+}
+
+// dialAndWait returns a connection that counts as delayed.
+func (b localBroker) dialAndWait() rawClient {
+	defer time.Sleep(5 * clockTolerance)
+	return dialBroker(b.t, b.address)
+}
+
+func (c rawClient) isAcceptedAs(clientID string) bool {
+	c.writePackets(buildConnect(clientID))
+	reply, err := packets.ReadPacket(c)
+	return err == nil && reply.(*packets.ConnackPacket).ReturnCode == 0
+}
+
+func TestConnectionFromBeforeForwardStepReplacesNoLaterOne(t *testing.T) {
+	b := startLocalBroker(t)
+	acrossStep, newClient := b.dialAndWait(), b.dialAndWait()
+	beforeStep := time.Now().Add(-time.Hour).Round(0)
+	_, err := b.node.Acquire(t.Context(), sessionPrefix+"returning", roamkv.WithGeneration(uint64(beforeStep.UnixMilli())))
+	require.NoError(t, err)
+	b.epochs.mutex.Lock()
+	b.epochs.sample, b.epochs.sampledAt = beforeStep, time.Now()
+	b.epochs.mutex.Unlock()
+
+	require.False(t, acrossStep.isAcceptedAs("returning"))
+	require.True(t, newClient.isAcceptedAs("new"))
+	time.Sleep(clockTolerance)
+	require.True(t, b.dialAndWait().isAcceptedAs("returning"))
+}
+
+func TestConnectionThatWaitedForStartOfBrokerHasStoredEpoch(t *testing.T) {
+	b := startLocalBroker(t)
+	generation := joinGeneration(1, time.Now().Add(-time.Minute))
+	_, err := b.node.Increment(t.Context(), epochKey, epochKey, int64(generation))
+	require.NoError(t, err)
+	_, err = b.node.Acquire(t.Context(), sessionPrefix+"returning", roamkv.WithGeneration(generation))
+	require.NoError(t, err)
+	waiting := b.dialAndWait()
+
+	b.epochs.startTracking(t.Context())
+
+	require.True(t, waiting.isAcceptedAs("returning"))
 }

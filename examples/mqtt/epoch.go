@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,11 +19,15 @@ const (
 	epochShift = 44
 )
 
-// epochTracker counts the backward steps of cluster time, so that generations still rise after one.
+// epochTracker counts the backward steps of cluster time, so that generations still rise after one. It also detects forward steps.
 type epochTracker struct {
 	node *roamkv.Node
-	// current is nil until the broker has seen a step.
+	// current is nil until the broker has read the epoch.
 	current atomic.Pointer[epoch]
+
+	// mutex guards the latest sample of cluster time, and the local time at which a sample last showed a forward step.
+	mutex                               sync.Mutex
+	sample, sampledAt, steppedForwardAt time.Time
 }
 
 type epoch struct {
@@ -47,18 +52,47 @@ func (e *epochTracker) getEpoch(age time.Duration) uint64 {
 	}
 }
 
-// trackSteps runs until ctx ends.
-func (e *epochTracker) trackSteps(ctx context.Context) {
-	for {
+// readClusterTime is ClusterTime, and records a forward step since the previous call.
+func (e *epochTracker) readClusterTime(ctx context.Context) (time.Time, error) {
+	clusterTime, err := e.node.ClusterTime(ctx)
+	if err != nil {
+		return clusterTime, err
+	}
+	now := time.Now()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !e.sampledAt.IsZero() && clusterTime.Sub(e.sample)-now.Sub(e.sampledAt) >= epochInterval {
+		e.steppedForwardAt = time.Now()
+	}
+	e.sample, e.sampledAt = clusterTime.Round(0), now
+	return clusterTime, nil
+}
+
+// mayPrecedeForwardStep reports whether cluster time may have stepped forward within age.
+func (e *epochTracker) mayPrecedeForwardStep(age time.Duration) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return age > time.Since(e.steppedForwardAt)
+}
+
+// startTracking refreshes the epoch once for the connections that wait in the listener's queue, and then until ctx ends.
+func (e *epochTracker) startTracking(ctx context.Context) {
+	tryRefresh := func() {
 		if err := e.refreshEpoch(ctx); err != nil {
 			slog.Debug("refreshing the epoch", "key", epochKey, "error", err)
 		}
-		select {
-		case <-time.After(epochInterval):
-		case <-ctx.Done():
-			return
-		}
 	}
+	tryRefresh()
+	go func() {
+		for {
+			select {
+			case <-time.After(epochInterval):
+				tryRefresh()
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
 }
 
 // refreshEpoch adopts the stored epoch, and first raises it if the stored time is in the future.
@@ -81,7 +115,7 @@ func (e *epochTracker) refreshEpoch(ctx context.Context) error {
 	number := generation >> epochShift
 	e.adoptEpoch(number)
 	// The time is read after the record, so that a pause cannot look like a step.
-	now, err := e.node.ClusterTime(ctx)
+	now, err := e.readClusterTime(ctx)
 	if err != nil {
 		return err
 	}
@@ -99,8 +133,11 @@ func (e *epochTracker) refreshEpoch(ctx context.Context) error {
 	return err
 }
 
+// adoptEpoch takes the first number for no step, so that it also applies to the connections that have waited for it.
 func (e *epochTracker) adoptEpoch(number uint64) {
-	if previousNumber := e.getEpoch(0); number > previousNumber {
-		e.current.Store(&epoch{number: number, previousNumber: previousNumber, adoptedAt: time.Now()})
+	if current := e.current.Load(); current == nil {
+		e.current.Store(&epoch{number: number, previousNumber: number})
+	} else if number > current.number {
+		e.current.Store(&epoch{number: number, previousNumber: current.number, adoptedAt: time.Now()})
 	}
 }

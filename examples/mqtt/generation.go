@@ -14,13 +14,16 @@ const clockTolerance = 100 * time.Millisecond
 // handshake, and that of any other is the current cluster time. The epoch precedes that time.
 func (s *session) computeGeneration() (generation uint64, isDelayed bool, err error) {
 	// The time is read first, so that a pause before readSocketAge lowers the generation.
-	connectedAt, err := s.node.ClusterTime(context.Background())
+	connectedAt, err := s.epochs.readClusterTime(context.Background())
 	if err != nil {
 		return 0, false, err
 	}
 	age, isEstablished, err := readSocketAge(s.TCPConn, s.queueEmptyAt)
 	if isDelayed = age > clockTolerance || !isEstablished; isDelayed {
 		connectedAt = connectedAt.Add(-age - clockTolerance)
+	}
+	if isDelayed && s.epochs.mayPrecedeForwardStep(age) {
+		connectedAt = time.UnixMilli(1) // The step would put it after later connections. A generation of 0 is not compared.
 	}
 	return joinGeneration(s.epochs.getEpoch(age), connectedAt), isDelayed, err
 }
