@@ -10,6 +10,6 @@ State: fixed
 
 **Cost.** A go-redis command that has waited in a paused node for over 4.4 s gets `TRYAGAIN`, unless the client has declared a longer `ReadTimeout`.
 
-**Limit.** Only Linux reports that time. A pipeline that exceeds the receive buffer receives more data after the pause, which hides it.
+**Limit.** Only TCP on Linux reports that time, and a large pipeline hides it. [K640](bug-k640-unix-socket-budget-omits-pause.md) covers those cases.
 
 **Test.** `TestBudgetOfGoRedisPipelineIncludesPauseBeforeItsRead`.

@@ -19,13 +19,11 @@ func (c *connection) readCommands() {
 		input = input[:len(input)+size]
 
 		c.mutex.Lock()
-		if c.batchCount == 0 || c.socket.emptyReadCount != emptyReadCount {
+		followsEmptySocket := c.batchCount == 0 || c.socket.emptyReadCount != emptyReadCount
+		if followsEmptySocket {
 			c.skipEarlierPauses()
-			if !c.mayContinuePipeline(len(input) > size) {
-				c.restartStallBudget()
-			}
 		}
-		c.pipeline.stalls.inputBytes += size
+		c.updateStallBudget(size, followsEmptySocket, len(input) > size)
 		if errors.Is(err, errSlowClient) {
 			c.handleSocketError(err)
 		}

@@ -20,7 +20,8 @@ func (c *connection) adaptToLibrary() (err error) {
 		if !strings.HasPrefix(c.libraryName, "go-redis") {
 			return nil
 		}
-		stalls.startedAt, c.output.reportRetryReason = time.Now(), c.server.logRetryReason
+		now := time.Now()
+		*stalls, c.output.reportRetryReason = stallBudget{startedAt: now, readAt: now}, c.server.logRetryReason
 	}
 	stalls.readTimeout, err = getGoRedisReadTimeout(c.libraryName, c.libraryVersion)
 	return err

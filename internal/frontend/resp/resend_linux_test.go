@@ -1,7 +1,9 @@
 package resp
 
 import (
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +24,8 @@ func (s resumingStore) HasJustResumed(minPause time.Duration) bool {
 	return minPause == minCountedPause
 }
 
+func (s resumingStore) GetRecentPauseAge() time.Duration { return s.pauseDuration }
+
 func TestBudgetOfGoRedisPipelineIncludesPauseBeforeItsRead(t *testing.T) {
 	t.Parallel()
 	server := serveStore(t, resumingStore{testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0), time.Second})
@@ -32,4 +36,23 @@ func TestBudgetOfGoRedisPipelineIncludesPauseBeforeItsRead(t *testing.T) {
 	client.requireReply("INCR counter", errorReply(retryPrefix))
 
 	require.Nil(t, connectClient(t, server).callCommand("GET counter"))
+}
+
+func TestBudgetOnUnixSocketIncludesPauseBeforeItsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := connectInVirtualTime(t, &virtualStore{timeout: defaultNodeTimeout, pauseAge: time.Minute}, "go-redis(,go1.26)")
+		time.Sleep(time.Minute)
+
+		client.requireReply("INCR counter", errorReply(retryPrefix))
+		client.requireReply("INCR counter", int64(0))
+	})
+}
+
+func TestBudgetOfLargePipelineIncludesPauseDespiteRecentInput(t *testing.T) {
+	t.Parallel()
+	client := connectClient(t, serveStore(t, &virtualStore{timeout: defaultNodeTimeout, pauseAge: time.Minute}))
+	client.requireReply("CLIENT SETINFO LIB-NAME go-redis(read_timeout=1s,go1.26)", okReply)
+	time.Sleep(time.Second)
+
+	client.requireReply("SET key "+strings.Repeat("x", minSplitBytes), errorReply(retryPrefix))
 }

@@ -68,44 +68,67 @@ type stallBudget struct {
 	hasTimedOut bool
 	// delayedAt is the latest time of a timeout, of such a refusal, or of a stall that blocked the client's write.
 	delayedAt time.Time
-	// wroteAt is the start of the latest write. It outlasts restart, because a long pipeline arrives in pieces.
+	// wroteAt is the start of the latest write. It outlasts a restart, because a long pipeline arrives in pieces.
 	wroteAt time.Time
+	// readAt is the time of the latest read, and exhaustedAt that of the first read that found no time for a call.
+	readAt, exhaustedAt time.Time
+	// idleTime is the sum of the intervals between reads at whose end the pipeline may have been complete.
+	idleTime time.Duration
+}
+
+// updateStallBudget follows each read of size bytes, and is the only function that restarts a budget.
+// Whatever its state, a budget ends readTimeout after it is exhausted. go-redis has then ended that pipeline.
+func (c *connection) updateStallBudget(size int, followsEmptySocket, hasPartialCommand bool) {
+	stalls := &c.pipeline.stalls
+	if stalls.readTimeout == 0 {
+		return
+	}
+	now := time.Now()
+	if followsEmptySocket && !hasPartialCommand && c.pipeline.count == 0 {
+		stalls.idleTime += now.Sub(stalls.readAt)
+	}
+	hasExpired := !stalls.exhaustedAt.IsZero() && now.Sub(stalls.exhaustedAt) >= stalls.readTimeout
+	if hasExpired || followsEmptySocket && !c.mayContinuePipeline(hasPartialCommand) {
+		inputAge := c.estimateInputAge(size)
+		*stalls = stallBudget{readTimeout: stalls.readTimeout, startedAt: time.Now().Add(-inputAge), wroteAt: stalls.wroteAt}
+	}
+	stalls.readAt, stalls.inputBytes = time.Now(), stalls.inputBytes+size
+	if stalls.exhaustedAt.IsZero() && stalls.getMaxTimeout() < minStallTime {
+		stalls.exhaustedAt = stalls.readAt
+	}
 }
 
 // mayContinuePipeline reports whether input that follows an empty socket can belong to the current pipeline.
 // go-redis starts no pipeline before it has all replies. A piece can also end exactly after an answered command,
 // so a pipeline of several writes that the node has delayed lasts for the whole readTimeout, or until its last piece must have arrived.
+// Separate commands are told apart by their idleTime, which includes the waits for their replies.
 func (c *connection) mayContinuePipeline(hasPartialCommand bool) bool {
 	stalls := &c.pipeline.stalls
 	return hasPartialCommand || c.pipeline.count > 0 ||
-		stalls.inputBytes >= minSplitBytes && time.Since(stalls.delayedAt) < goRedisReadTimeout && time.Since(stalls.startedAt) < stalls.readTimeout
+		stalls.inputBytes >= minSplitBytes && max(time.Since(stalls.delayedAt), stalls.idleTime) < goRedisReadTimeout && time.Since(stalls.startedAt) < stalls.readTimeout
 }
 
-// restart begins the budget of a new pipeline.
-func (b *stallBudget) restart() {
-	if b.readTimeout != 0 {
-		*b = stallBudget{readTimeout: b.readTimeout, startedAt: time.Now(), wroteAt: b.wroteAt}
+// estimateInputAge returns the time for which the size bytes of a read may have waited in the kernel during a pause of the process.
+func (c *connection) estimateInputAge(size int) time.Duration {
+	if !c.server.node.HasJustResumed(minCountedPause) {
+		return 0
 	}
-}
-
-// restartStallBudget also counts the time for which the input has waited in the kernel during a pause of the process.
-func (c *connection) restartStallBudget() {
-	stalls := &c.pipeline.stalls
 	var inputAge time.Duration
-	if stalls.readTimeout != 0 && c.server.node.HasJustResumed(minCountedPause) {
-		_ = c.socket.raw.Control(func(descriptor uintptr) { inputAge = getInputAge(descriptor) }) // fails only if closed
+	var isMeasured bool
+	_ = c.socket.raw.Control(func(descriptor uintptr) { inputAge, isMeasured = getInputAge(descriptor) }) // fails only if closed
+	// The kernel measures only the latest input, and the read may have unblocked the sender of a large pipeline.
+	if c.socket.readAhead(); isMeasured && size+c.socket.unreadBytes < minSplitBytes && !c.socket.hasBlockedInput() {
+		return inputAge
 	}
-	stalls.restart()
-	stalls.startedAt = stalls.startedAt.Add(-inputAge)
+	return min(c.server.node.GetRecentPauseAge(), time.Since(c.pipeline.stalls.readAt))
 }
 
 // recordStall takes the error of a call that has its reply.
 func (c *connection) recordStall(done *call) {
 	stalls := &c.pipeline.stalls
-	if stalls.readTimeout == 0 || done.isWaiting {
-		return
+	if !done.isWaiting {
+		stalls.recordError(cmp.Or(done.queryErr, done.request.Err), done.startedAt)
 	}
-	stalls.recordError(cmp.Or(done.queryErr, done.request.Err), done.startedAt)
 }
 
 // recordError takes the result of a wait that began at startedAt.
@@ -152,9 +175,12 @@ func (c *connection) readAheadInSlowPipeline() {
 }
 
 // getCallTimeout returns the limit for a request that starts now, or the error with which it must not start.
-// Only the goroutine that reads may call it, and only if the connection has a budget.
+// Without a budget it returns 0, which is no limit, and never an error. Only the goroutine that reads may call it.
 func (c *connection) getCallTimeout() (time.Duration, error) {
 	stalls := &c.pipeline.stalls
+	if stalls.readTimeout == 0 {
+		return 0, nil
+	}
 	maxTimeout := stalls.getMaxTimeout() - stalls.getRefusalTime(c.socket.unreadBytes)
 	if maxTimeout < minStallTime {
 		stalls.recordTimeout()
@@ -173,11 +199,8 @@ func (c *connection) checkPipelineTime() (err error) {
 
 // limitRequestTimeout sets the Timeout of a call's request, or returns the error with which it must not start.
 func (c *connection) limitRequestTimeout(pending *call) error {
-	if c.pipeline.stalls.readTimeout == 0 {
-		return nil
-	}
 	maxTimeout, err := c.getCallTimeout()
-	if err != nil {
+	if maxTimeout == 0 {
 		return err
 	}
 	pending.request.Timeout = min(maxTimeout, c.server.node.GetTimeout())

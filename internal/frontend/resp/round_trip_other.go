@@ -7,5 +7,5 @@ import "time"
 // getMinRoundTrip returns 0, which stands for no measurement.
 func getMinRoundTrip(uintptr) time.Duration { return 0 }
 
-// getInputAge returns 0, which stands for no measurement.
-func getInputAge(uintptr) time.Duration { return 0 }
+// getInputAge has no measurement.
+func getInputAge(uintptr) (age time.Duration, isMeasured bool) { return 0, false }

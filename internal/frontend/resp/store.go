@@ -54,4 +54,5 @@ type clusterMember interface {
 	CheckIsolation() error
 	CountPauses() uint64
 	HasJustResumed(minPause time.Duration) bool
+	GetRecentPauseAge() time.Duration
 }

@@ -44,6 +44,21 @@ func (d *pauseDetector) hasJustResumed(now, minPause time.Duration) bool {
 	return now-time.Duration(d.checkedAt.Load()) >= minPause || d.hasRecordedPause(now, minPause)
 }
 
+func (d *pauseDetector) getRecentPauseAge(now time.Duration) (age time.Duration) {
+	if uncheckedTime := now - time.Duration(d.checkedAt.Load()); uncheckedTime >= maxCheckInterval {
+		age = uncheckedTime
+	}
+	if longest := d.longest.Load(); longest != nil && now-longest.endedAt < resumeWindow {
+		age = max(age, now-longest.endedAt+longest.duration)
+	}
+	return age
+}
+
+// GetRecentPauseAge returns the time since the start of a pause of the process that has ended within resumeWindow, or 0.
+func (n *Node) GetRecentPauseAge() time.Duration {
+	return n.watchdog.pauses.getRecentPauseAge(n.clock.getElapsed())
+}
+
 // HasJustResumed reports whether a pause of the process that lasted at least minPause has ended within resumeWindow.
 func (n *Node) HasJustResumed(minPause time.Duration) bool {
 	return n.watchdog.pauses.hasJustResumed(n.clock.getElapsed(), minPause)

@@ -27,3 +27,16 @@ func TestLongPauseIsReportedUntilResumeWindowEnds(t *testing.T) {
 	require.True(t, detector.hasJustResumed(resumedAt+resumeWindow-1, minPause), "a short pause hides the long one")
 	require.False(t, detector.hasJustResumed(resumedAt+resumeWindow, minPause))
 }
+
+func TestRecentPauseAgeCountsFromStartOfPause(t *testing.T) {
+	const pausedAt, resumedAt = time.Second, 10 * time.Second
+	var detector pauseDetector
+	detector.recordCheck(pausedAt)
+	require.Zero(t, detector.getRecentPauseAge(pausedAt+idleTickInterval))
+	require.Equal(t, resumedAt-pausedAt, detector.getRecentPauseAge(resumedAt))
+	for now := resumedAt; now < resumedAt+resumeWindow; now += maxCheckInterval / 2 {
+		detector.recordCheck(now)
+		require.Equal(t, now-pausedAt, detector.getRecentPauseAge(now))
+	}
+	require.Zero(t, detector.getRecentPauseAge(resumedAt+resumeWindow))
+}

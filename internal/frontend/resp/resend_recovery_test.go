@@ -1,0 +1,279 @@
+package resp
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/support/nonblocking"
+	"github.com/roamkv/roamkv/internal/support/wakeup"
+)
+
+// The tests of this file run a connection in the virtual time of synctest.
+
+const (
+	probeKey      = "probe"
+	probeInterval = 50 * time.Millisecond
+)
+
+// virtualStore times out on blockedKey and on every wait for the cluster. Other requests succeed at once.
+type virtualStore struct {
+	Store
+	timeout, pauseAge        time.Duration
+	probeCount, limitedCount atomic.Int64
+	connection               *connection
+}
+
+func (*virtualStore) PublishClientAddress(string)            {}
+func (*virtualStore) Prefetch([]string)                      {}
+func (*virtualStore) Flush()                                 {}
+func (*virtualStore) Cancel(*node.Request)                   {}
+func (*virtualStore) Map() *clustermap.Map                   { return nil }
+func (*virtualStore) CountPauses() uint64                    { return 0 }
+func (*virtualStore) CheckIsolation() error                  { return nil }
+func (*virtualStore) ReadLocal(string) (record.Record, bool) { return "", false }
+func (s *virtualStore) GetTimeout() time.Duration            { return s.timeout }
+
+func (s *virtualStore) GetRecentPauseAge() time.Duration { return s.pauseAge }
+
+func (s *virtualStore) HasJustResumed(minPause time.Duration) bool {
+	return s.pauseAge != 0 && minPause == minCountedPause
+}
+
+func (s *virtualStore) Submit(request *node.Request) {
+	if request.Timeout != 0 {
+		s.limitedCount.Add(1)
+	}
+	switch request.Key {
+	case blockedKey:
+		time.AfterFunc(cmp.Or(request.Timeout, s.timeout), func() { request.Err = clientapi.ErrUnavailable; request.Done(request) })
+		return
+	case probeKey:
+		s.probeCount.Add(1)
+	}
+	request.Results = make([]record.Result, len(request.Operations))
+	request.Done(request)
+}
+
+func (s *virtualStore) waitForTimeout(ctx context.Context) error {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		s.limitedCount.Add(1)
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	<-ctx.Done()
+	return clientapi.ErrUnavailable
+}
+
+func (s *virtualStore) Count(ctx context.Context) (int, error) { return 0, s.waitForTimeout(ctx) }
+
+// WaitForClusterTime releases the connection's mutex, because virtual time stops while a goroutine waits for one.
+func (s *virtualStore) WaitForClusterTime(ctx context.Context) (time.Time, error) {
+	s.connection.mutex.Unlock()
+	defer s.connection.mutex.Lock()
+	return time.Time{}, s.waitForTimeout(ctx)
+}
+
+func (s *virtualStore) ListClientEndpoints(ctx context.Context) ([]node.ClientEndpoint, error) {
+	return nil, s.waitForTimeout(ctx)
+}
+
+func (*virtualStore) WaitForIsolation(ctx context.Context, _ bool) bool {
+	<-ctx.Done()
+	return false
+}
+
+func (*virtualStore) ReceiveEvents(ctx context.Context, _ *node.EventSubscriber, _ int) ([]clientapi.Event, error) {
+	<-ctx.Done()
+	return nil, nil
+}
+
+// virtualConn is one end of a Unix socket that waits for input on a channel, because virtual time stops during network I/O.
+type virtualConn struct {
+	*net.UnixConn
+	raw      syscall.RawConn
+	readable wakeup.Signal
+	peer     *virtualConn
+}
+
+type virtualRawConn struct {
+	syscall.RawConn
+	conn *virtualConn
+}
+
+func (r virtualRawConn) Read(receiveInput func(descriptor uintptr) bool) error {
+	for isDone := false; ; <-r.conn.readable {
+		if err := r.Control(func(descriptor uintptr) { isDone = receiveInput(descriptor) }); isDone || err != nil {
+			return err
+		}
+	}
+}
+
+func (r virtualRawConn) Write(sendOutput func(descriptor uintptr) bool) error {
+	defer r.conn.peer.readable.Raise()
+	return r.RawConn.Write(sendOutput)
+}
+
+func (c *virtualConn) SyscallConn() (syscall.RawConn, error) { return virtualRawConn{c.raw, c}, nil }
+
+// SetDeadline does nothing, because the poller uses real time.
+func (*virtualConn) SetDeadline(time.Time) error { return nil }
+
+func (c *virtualConn) Read(buffer []byte) (size int, err error) {
+	rawErr := virtualRawConn{c.raw, c}.Read(func(descriptor uintptr) bool {
+		size, err = nonblocking.Read(descriptor, buffer)
+		return !errors.Is(err, syscall.EAGAIN)
+	})
+	if size <= 0 {
+		return 0, cmp.Or(rawErr, err, io.EOF)
+	}
+	return size, nil
+}
+
+func (c *virtualConn) Write(data []byte) (int, error) {
+	synctest.Wait()
+	defer c.peer.readable.Raise()
+	return c.UnixConn.Write(data)
+}
+
+func (c *virtualConn) Close() error {
+	defer c.readable.Raise()
+	return c.UnixConn.Close()
+}
+
+func newVirtualConn(t *testing.T, conn net.Conn) *virtualConn {
+	raw, err := conn.(*net.UnixConn).SyscallConn()
+	require.NoError(t, err)
+	return &virtualConn{UnixConn: conn.(*net.UnixConn), raw: raw, readable: wakeup.NewSignal()}
+}
+
+func connectInVirtualTime(t *testing.T, store *virtualStore, library string) *testClient {
+	server, err := Listen(Config{UnixSocket: createSocketPath(t), Logger: slog.New(slog.DiscardHandler)}, store)
+	require.NoError(t, err)
+	require.NoError(t, server.listeners[0].Close())
+	server.listeners = nil
+	dialed, accepted := connectSocket(t)
+	clientEnd, serverEnd := newVirtualConn(t, dialed.Conn), newVirtualConn(t, accepted.Conn)
+	clientEnd.peer, serverEnd.peer = serverEnd, clientEnd
+	socket, err := newSocket(serverEnd, DefaultMaxOutputBytes, server.budget)
+	require.NoError(t, err)
+	server.openConnections.Add(1)
+	store.connection = newConnection(server, socket, nil)
+	server.goroutines.Go(store.connection.serveClient)
+	t.Cleanup(func() { require.NoError(t, server.Close()) })
+	client := &testClient{Conn: clientEnd, t: t, reader: bufio.NewReader(clientEnd)}
+	client.requireReply("CLIENT SETINFO LIB-NAME "+library, okReply)
+	return client
+}
+
+func chooseElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+// runRandomPipeline sends a pipeline and receives its replies.
+func (c *testClient) runRandomPipeline(random *rand.Rand) {
+	// TIME comes first, so that no call completes while WaitForClusterTime has released the mutex.
+	commands := []string{chooseElement(random, "TIME", "PING")}
+	for range random.IntN(4) {
+		commands = append(commands, strings.Split(chooseElement(random,
+			"PING", "UNKNOWN", "INCR available", "GET blocked", "SET blocked "+strings.Repeat("x", minSplitBytes), "ECHO "+strings.Repeat("x", minSplitBytes),
+			"ROAM.EVENTS 7000", "ROAM.NODES", "DBSIZE", "MULTI,INCR available,EXEC", "MULTI,INCR blocked,EXEC", "WATCH blocked,UNWATCH",
+		), ",")...)
+	}
+	c.sendCommands(commands...)
+	c.receiveElements(int64(len(commands)))
+}
+
+// startEndlessPipeline leaves a command incomplete or unanswered until the budget is exhausted.
+func (c *testClient) startEndlessPipeline(style string, readTimeout time.Duration) {
+	if style == "partial command" {
+		c.sendRaw("*")
+	} else {
+		c.sendCommands("ROAM.EVENTS 60000")
+	}
+	time.Sleep(readTimeout)
+}
+
+// measureRecovery sends writes of probeKey until one starts or maxTime has passed.
+func (c *testClient) measureRecovery(store *virtualStore, style string, maxTime time.Duration) time.Duration {
+	startedAt, probe := time.Now(), encodeCommand("INCR", probeKey)
+	if style == "partial command" {
+		probe = probe[1:] + "*"
+	}
+	for ; time.Since(startedAt) <= maxTime; time.Sleep(probeInterval) {
+		c.sendRaw(probe)
+		if synctest.Wait(); store.probeCount.Load() > 0 {
+			break
+		}
+		if style != "waiting command" {
+			c.receiveReply()
+		}
+	}
+	return time.Since(startedAt)
+}
+
+func TestConnectionServesAgainAfterAnyCommandSequence(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(400) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				store := &virtualStore{timeout: chooseElement(random, 200*time.Millisecond, 2*time.Second, defaultNodeTimeout, time.Minute)}
+				readTimeout := chooseElement(random, 0, 0, time.Second, goRedisReadTimeout, 20*time.Second)
+				library := "redis-py"
+				if readTimeout != 0 {
+					library = fmt.Sprintf("go-redis(read_timeout=%v,go1.26)", readTimeout)
+				}
+				client := connectInVirtualTime(t, store, library)
+				for range 1 + random.IntN(12) {
+					time.Sleep(chooseElement(random, 0, 0, probeInterval, time.Second, time.Hour))
+					client.runRandomPipeline(random)
+				}
+
+				style, maxTime := chooseElement(random, "separate commands", "partial command", "waiting command"), readTimeout
+				if style == "separate commands" {
+					maxTime = min(readTimeout, goRedisReadTimeout)
+				} else {
+					client.startEndlessPipeline(style, readTimeout)
+				}
+
+				require.LessOrEqual(t, client.measureRecovery(store, style, maxTime), maxTime, "%s with %s", library, style)
+				if readTimeout == 0 {
+					require.Zero(t, store.limitedCount.Load(), "timeouts that a budget has limited")
+				}
+			})
+		})
+	}
+}
+
+func TestSeparateCommandsLeaveBudgetOfLargePipeline(t *testing.T) {
+	for _, timeout := range []time.Duration{200 * time.Millisecond, 2 * time.Second, defaultNodeTimeout} {
+		for _, laterValueBytes := range []int{1, minSplitBytes} {
+			synctest.Test(t, func(t *testing.T) {
+				client := connectInVirtualTime(t, &virtualStore{timeout: timeout}, "go-redis(read_timeout=1m,go1.26)")
+				for startedAt, valueBytes := time.Now(), minSplitBytes; time.Since(startedAt) < 2*time.Minute; valueBytes = laterValueBytes {
+					client.requireError("SET blocked "+strings.Repeat("x", valueBytes), retryPrefix)
+					client.requireReply("INCR available", int64(0))
+				}
+			})
+		}
+	}
+}
