@@ -158,6 +158,7 @@ func (c *connection) runBatch(input []byte) (consumed int) {
 	for !c.isClosing {
 		commands, size, err := c.parseWindow(window[:0], input[consumed:])
 		consumed += size
+		c.pipeline.stalls.hasOneCommand = len(commands) == 1 && size == c.pipeline.stalls.inputBytes
 		c.runWindow(commands)
 		if err != nil && !c.isClosing {
 			c.server.protocolErrors.Add(1)

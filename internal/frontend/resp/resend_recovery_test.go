@@ -264,6 +264,25 @@ func TestConnectionServesAgainAfterAnyCommandSequence(t *testing.T) {
 	}
 }
 
+func TestOnlySingleCommandWithoutWriteWaitsForClusterAfterPause(t *testing.T) {
+	for _, command := range []string{"TIME", "ROAM.NODES"} {
+		synctest.Test(t, func(t *testing.T) {
+			client := connectInVirtualTime(t, &virtualStore{timeout: defaultNodeTimeout, pauseAge: time.Minute}, "go-redis(read_timeout=5s,go1.26)")
+			measureAfterPause := func(commands ...string) time.Duration {
+				time.Sleep(time.Minute)
+				startedAt := time.Now()
+				client.sendCommands(commands...)
+				client.receiveElements(int64(len(commands)))
+				return time.Since(startedAt)
+			}
+
+			require.Equal(t, 3600*time.Millisecond, measureAfterPause(command))
+			require.Zero(t, measureAfterPause(command, "INCR counter"))
+			require.Zero(t, measureAfterPause("INCR counter", command))
+		})
+	}
+}
+
 func TestSeparateCommandsLeaveBudgetOfLargePipeline(t *testing.T) {
 	for _, timeout := range []time.Duration{200 * time.Millisecond, 2 * time.Second, defaultNodeTimeout} {
 		for _, laterValueBytes := range []int{1, minSplitBytes} {

@@ -64,6 +64,8 @@ type stallBudget struct {
 	readTimeout time.Duration
 	startedAt   time.Time
 	inputBytes  int
+	// hasOneCommand is set while a command runs that is all the input of its pipeline.
+	hasOneCommand bool
 	// hasTimedOut is also set by a refusal for lack of time.
 	hasTimedOut bool
 	// delayedAt is the latest time of a timeout, of such a refusal, or of a stall that blocked the client's write.
@@ -226,11 +228,16 @@ func (c *connection) waitForReplyRoom(size int) error {
 }
 
 // newReplyContext returns the context of a wait that delays a reply, other than that for a submitted request.
+// A pause of the node does not count for a single command that writes no record, because a resend of that is harmless.
 func (c *connection) newReplyContext() (context.Context, context.CancelFunc) {
-	if c.pipeline.stalls.readTimeout == 0 {
+	stalls := c.pipeline.stalls
+	if stalls.readTimeout == 0 {
 		return c.server.ctx, func() {}
 	}
-	return context.WithTimeout(c.server.ctx, min(c.pipeline.stalls.getMaxTimeout(), c.server.node.GetTimeout()))
+	if stalls.hasOneCommand && stalls.wroteAt.Before(stalls.readAt) {
+		stalls.startedAt = stalls.readAt
+	}
+	return context.WithTimeout(c.server.ctx, min(stalls.getMaxTimeout(), c.server.node.GetTimeout()))
 }
 
 // runWithReplyContext is runInBackground for a function that waits for the cluster.
