@@ -58,6 +58,20 @@ func TestCrashIsPrintedWithAndWithoutRelay(t *testing.T) {
 	}
 }
 
+// The relay's runtime would block on its own trace, while the node waits for the relay.
+func TestRelayPrintsNoRuntimeTraceOfItsOwn(t *testing.T) {
+	node := createSingleNode(t)
+	t.Setenv("GODEBUG", "inittrace=1")
+	served := startProcess(t, node.serveArguments...)
+	node.requireService(t, served)
+	waitForChild(t, served.command.Process.Pid, "roamkv-stderr")
+
+	require.NoError(t, served.command.Process.Signal(syscall.SIGQUIT))
+
+	waitUntil(t, served.hasExited)
+	require.Equal(t, 1, strings.Count(served.output.String(), "init os @"))
+}
+
 func waitForChild(t *testing.T, parentPID int, name string) (pid int) {
 	waitUntil(t, func() bool {
 		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parentPID))

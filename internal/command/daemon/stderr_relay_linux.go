@@ -68,6 +68,13 @@ func copyUnlessStalled(destination io.Writer, source io.Reader, timeout time.Dur
 	}
 }
 
+// newRelayCommand clears GODEBUG, because the child's runtime would write its own traces to the blocked descriptor and stop reading.
+func newRelayCommand() *exec.Cmd {
+	command := exec.Command("/proc/self/exe")
+	command.Args, command.Env = []string{relayName}, append(os.Environ(), relayVariable+"=1", "GOMAXPROCS=1", "GODEBUG=")
+	return command
+}
+
 // RelayStderr keeps a crash from hanging on a blocked standard error, and returns a file
 // that still writes there directly. It affects the whole process, so only a main function may call it.
 // If the child cannot start, or once it has ended, descriptor 2 is as before.
@@ -87,8 +94,7 @@ func RelayStderr() *os.File {
 	defer reader.Close()
 	defer writer.Close()
 	_, _ = unix.FcntlInt(writer.Fd(), unix.F_SETPIPE_SZ, relayPipeBytes) // A larger pipe works too.
-	command := exec.Command("/proc/self/exe")
-	command.Args, command.Env = []string{relayName}, append(os.Environ(), relayVariable+"=1", "GOMAXPROCS=1")
+	command := newRelayCommand()
 	command.Stdin, command.Stderr = reader, original
 	// In a session of its own, the child survives a signal to the node's process group.
 	command.SysProcAttr = &unix.SysProcAttr{Setsid: true}
