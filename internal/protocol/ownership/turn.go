@@ -19,6 +19,8 @@ type turnState struct {
 	// holder is 0 outside a turn.
 	holder    clustermap.Incarnation
 	expiresAt time.Duration
+	// spentWork is the work on the record during the turn.
+	spentWork int
 }
 
 // getTurn returns the phase of a turn that j is, and the node that asked for j.

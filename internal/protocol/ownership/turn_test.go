@@ -99,3 +99,23 @@ func TestUpdateThatReadsItsKeyCommitsAtSaturatedOwner(t *testing.T) {
 
 	knownissue.ExpectFailure(t, "K645", func(t knownissue.T) { require.True(t, end.Results[1].Applied) })
 }
+
+func TestTurnHasLimitedWorkBeyondBudget(t *testing.T) {
+	const valueBytes, fewReads, manyReads = 200_000, 8, 100
+	for _, updater := range []clustermap.Incarnation{nodeA, nodeB} {
+		c := newTestCluster(t)
+		c.acquire(nodeA)
+		c.execute(nodeA, record.Set(strings.Repeat("x", valueBytes), 0))
+		c.requireSuccess(c.call(updater, Request{Turn: clientapi.BeginTurn, Operations: []record.Operation{record.Read()}}))
+		c.nodes[nodeA].work.spentWork = c.nodes[nodeA].config.MaxWorkPerTick
+		var reads []*testRequest
+
+		for range manyReads {
+			reads = append(reads, c.submit(updater, Request{HasNoPredecessor: true, Unordered: true, Operations: []record.Operation{record.Get()}}))
+		}
+		c.runUntilIdle()
+
+		require.GreaterOrEqual(t, countDone(reads), fewReads)
+		require.LessOrEqual(t, countDone(reads)*valueBytes, turnWorkFactor*c.nodes[nodeA].config.MinDeferredWork)
+	}
+}

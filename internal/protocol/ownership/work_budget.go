@@ -13,6 +13,9 @@ import (
 // maxWorkPause bounds a pause whose measurement includes a pause of the process.
 const maxWorkPause = 500 * time.Millisecond
 
+// turnWorkFactor times Config.MinDeferredWork may run during a turn without waiting, since a turn lasts for only a few refills.
+const turnWorkFactor = 64
+
 // workBudget is shared by all records of the node.
 type workBudget struct {
 	// meter is the scratch space of the current step.
@@ -28,6 +31,9 @@ type workBudget struct {
 // call has taken. The next tick is already due by then, and would otherwise take the lock at once.
 func (l *Layer) chargeWork(p *pipeline, work int) {
 	l.work.spentWork += work
+	if p.turn.holder != 0 {
+		p.turn.spentWork += work
+	}
 	if len(p.queued) > 0 {
 		p.backlogWork += work
 	}
@@ -48,6 +54,9 @@ func (l *Layer) exceedsWorkBudget(p *pipeline, operations []record.Operation) bo
 		return false
 	}
 	minWork := l.config.MinDeferredWork - p.processedBytes
+	if p.turn.holder != 0 {
+		minWork = max(minWork, turnWorkFactor*l.config.MinDeferredWork-p.turn.spentWork)
+	}
 	return p.estimateWork(operations) >= minWork || p.latest.record.ReachesWork(operations, minWork)
 }
 
