@@ -19,8 +19,10 @@ type group struct {
 	members []Work
 }
 
-func (g *group) isAwaited() bool {
-	return slices.ContainsFunc(g.members, func(work Work) bool { return work.GetSlot().group == g && work.IsAwaited() })
+func (g *group) isAwaited() bool { return g.hasAwaitedMember(func(Work) bool { return true }) }
+
+func (g *group) hasAwaitedMember(matches func(Work) bool) bool {
+	return slices.ContainsFunc(g.members, func(work Work) bool { return work.GetSlot().group == g && work.IsAwaited() && matches(work) })
 }
 
 // queue holds groups in the order of their first members' arrival.

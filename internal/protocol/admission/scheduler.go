@@ -99,12 +99,14 @@ func (s *Scheduler) Block(work Work, class Class, peers Peers) {
 	}
 }
 
-// Unblock moves each blocked group to the head of its queue, unless it is awaited and its
-// peers are still congested. At the tail, it could be blocked again whenever its turn came.
-func (s *Scheduler) Unblock(areCongested func(Peers) bool) {
+// Unblock moves each blocked group to the head of its queue, unless isBlocked is true of
+// an awaited member. At the tail, it could be blocked again whenever its turn came.
+func (s *Scheduler) Unblock(isBlocked func(Work, Class, Peers) bool) {
 	for class := range classCount {
 		c := &s.classes[class]
-		c.blocked.moveToHead(&c.queue, func(g *group) bool { return !areCongested(g.peers) || !g.isAwaited() })
+		c.blocked.moveToHead(&c.queue, func(g *group) bool {
+			return !g.hasAwaitedMember(func(work Work) bool { return isBlocked(work, class, g.peers) })
+		})
 	}
 }
 

@@ -161,7 +161,7 @@ func TestUnblockedWorkStartsFirst(t *testing.T) {
 		s.Block(&testWork{name: name}, Writes, Peers{clustermap.Incarnation(index)})
 	}
 
-	s.Unblock(func(peers Peers) bool { return peers[0] == 0 })
+	s.Unblock(func(_ Work, _ Class, peers Peers) bool { return peers[0] == 0 })
 	s.completeHeld(works)
 
 	require.Equal(t, []string{"unblocked"}, s.started)

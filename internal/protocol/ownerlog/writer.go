@@ -91,6 +91,9 @@ func (w *Writer) Close() {
 // IsLogging reports whether a write would now commit without its voters, unless it is large or lone.
 func (w *Writer) IsLogging() bool { return w.appender.hasRoom() && !w.appender.isStalled() }
 
+// CanLog is IsLogging for a write of key, which may also use the reserve (L2).
+func (w *Writer) CanLog(key string) bool { return w.hasRoomFor(key) && !w.appender.isStalled() }
+
 // Commit starts the write of copied, which follows base. It returns about the size of a message.
 func (w *Writer) Commit(key string, base, copied versioned.Copy, source versioned.Source) (sentBytes int) {
 	record := w.records[key]

@@ -138,7 +138,7 @@ func getVoterGroup(partition *clustermap.Partition) admission.Peers {
 
 // findBlockingVoters returns congested voters without which key has no write quorum.
 func (l *Layer) findBlockingVoters(key string) (congested admission.Peers, isBlocked bool) {
-	if l.replicator.IsLogging() {
+	if l.replicator.CanLog(key) {
 		return congested, false
 	}
 	voters := l.findPartition(key).Voters
@@ -154,8 +154,10 @@ func (l *Layer) findBlockingVoters(key string) (congested admission.Peers, isBlo
 	return congested, congested[0] != 0 && responsiveCount < clustermap.WriteQuorumSize(len(voters))
 }
 
-func (l *Layer) areCongested(peers admission.Peers) bool {
-	return l.host.IsCongested(peers[0]) && l.host.IsCongested(peers[1])
+// isStillBlocked reports whether work, which is an origin, still needs peers, and they are still congested.
+func (l *Layer) isStillBlocked(work admission.Work, class admission.Class, peers admission.Peers) bool {
+	return l.host.IsCongested(peers[0]) && l.host.IsCongested(peers[1]) &&
+		(class != admission.Writes || !l.replicator.CanLog(work.(*origin).key))
 }
 
 // admitCommit reports whether e may send its load or write now. If not, e waits.

@@ -71,6 +71,14 @@ var backPressureMutations = []mutation{
 		forceFalse("protocol/replication/hedge.go", "c.sender.IsCongested(spare)"),
 	},
 	{
+		"B5 a write that fits the log's reserve waits for voters", "simulator.TestCongestedVotersBlockNoWriteThatFitsReserve",
+		replaceText("protocol/ownerlog/writer.go", "return w.hasRoomFor(key) && !w.appender.isStalled()", "return w.IsLogging()"),
+	},
+	{
+		"B5 a write stays blocked after a stall", "simulator.TestEndOfStallUnblocksWriteWithCongestedVoters",
+		forceFalse("protocol/ownership/admission.go", "l.replicator.CanLog(work.(*origin).key)"),
+	},
+	{
 		"B6 a commit has any number of operations", "ownership.TestLargeRecordRunsFewOperationsForEachCommit",
 		forceFalse("protocol/ownership/owner.go", "p.processedBytes >= l.config.MaxBytesPerCommit"),
 	},

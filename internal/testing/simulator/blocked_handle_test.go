@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 )
 
 const blockedHandleKey = "key"
@@ -89,5 +92,55 @@ func TestHandleWithoutLeaseOutlastsFailureOfVoters(t *testing.T) {
 		s.cutPower(s.owner)
 		s.startNodes()
 		s.requireValue(1 + writeCount)
+	})
+}
+
+// runWithoutLeaseAndVoters gives steps an owner whose failed voters are congested, since no leader expels them.
+func runWithoutLeaseAndVoters(t *testing.T, chosen settings, steps func(s *logScript) (writeCount int64)) {
+	runLogScript(t, chosen, func(s *logScript) {
+		s.acquirePadded(s.owner)
+		s.awaitTruncation()
+		resumeRaft := s.dropMessagesTo(new(membership.CoordinatorMessage).Kind(), s.nodes...)
+		s.cutPower(s.voters...)
+		s.runFor(3 * s.lease)
+		s.incrementValue(s.owner)
+		s.runFor(2 * chosen.config.OwnerLog.FlushInterval)
+		require.False(t, s.owner.process.core.HasLease())
+		writeCount := steps(s)
+
+		s.cutPower(s.owner)
+		resumeRaft()
+		s.startNodes()
+		s.requireValue(2 + writeCount)
+	})
+}
+
+// B5: the log has only its reserve (L2).
+func TestCongestedVotersBlockNoWriteThatFitsReserve(t *testing.T) {
+	chosen := newLogSettings()
+	chosen.config.OwnerLog.MaxLogBytes = 2 << 10
+	runWithoutLeaseAndVoters(t, chosen, func(s *logScript) (writeCount int64) {
+		for ; s.owner.process.core.Stats().OwnerLog.Bytes < chosen.config.OwnerLog.MaxLogBytes; writeCount++ {
+			require.Less(t, writeCount, int64(1000), "the log does not fill")
+			s.incrementValue(s.owner)
+		}
+
+		require.NoError(t, s.awaitResult(s.startOperation(s.owner, &operation{key: s.key, action: actionIncrement})))
+		return writeCount + 1
+	})
+}
+
+// B5: the write arrives during the stall (L3), and no other request for its key follows.
+func TestEndOfStallUnblocksWriteWithCongestedVoters(t *testing.T) {
+	runWithoutLeaseAndVoters(t, newLogSettings(), func(s *logScript) (writeCount int64) {
+		deliverAppends := s.delayMessagesTo(ownerlog.KindAppend, s.partners[0])
+		read := s.startOperation(s.owner, &operation{key: s.key})
+		s.await("a stall", func() bool { return !s.owner.process.core.Stats().OwnerLog.IsLogging })
+		write := s.startOperation(s.owner, &operation{key: s.key, action: actionIncrement})
+		deliverAppends()
+
+		require.NoError(t, s.awaitResult(read))
+		require.NoError(t, s.awaitResult(write))
+		return 1
 	})
 }
