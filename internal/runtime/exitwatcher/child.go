@@ -8,7 +8,9 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -120,11 +122,18 @@ func (l *Link) superviseChild(ctx context.Context) {
 	}
 }
 
+// removeTraceSettings keeps the other settings of a GODEBUG value, since some select the behaviour of TLS.
+// The child's traces would accumulate in the node's memory, and block the child while the node does not read.
+func removeTraceSettings(settings string) string {
+	isTrace := func(setting string) bool { return strings.Contains(setting, "trace=") }
+	return strings.Join(slices.DeleteFunc(strings.Split(settings, ","), isTrace), ",")
+}
+
 func (l *Link) runChildProcess(ctx context.Context) (output string, err error) {
 	// This path stays valid if an upgrade replaces the executable.
 	command := exec.CommandContext(ctx, "/proc/self/exe")
 	command.Args = []string{processName}
-	command.Env = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=1")
+	command.Env = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=1", "GODEBUG="+removeTraceSettings(os.Getenv("GODEBUG")))
 	command.ExtraFiles = []*os.File{l.file, crashPipe.Load()}
 	// In a session of its own, the child survives a signal to the node's process group.
 	command.SysProcAttr = &unix.SysProcAttr{Setsid: true}

@@ -233,6 +233,23 @@ func TestKilledWatcherIsRestartedAndRevokesBeforeItsNotice(t *testing.T) {
 	require.NoError(t, <-closed)
 }
 
+func TestWatcherInheritsNoRuntimeTrace(t *testing.T) {
+	t.Setenv("GODEBUG", "schedtrace=1000,madvdontneed=1,gctrace=1")
+	link, err := startCoordinator(t).openLink("")
+	require.NoError(t, err)
+	defer link.Close()
+	path := fmt.Sprintf("/proc/%d/environ", waitForChild(t, link, 0))
+
+	var environment []byte
+	require.Eventually(t, func() bool {
+		environment, _ = os.ReadFile(path) // It is empty until the exec has finished.
+		return strings.Contains(string(environment), childVariable)
+	}, testTimeout, time.Millisecond)
+	_, settings, _ := strings.Cut("\x00"+string(environment), "\x00GODEBUG=")
+	settings, _, _ = strings.Cut(settings, "\x00")
+	require.Equal(t, "madvdontneed=1", settings)
+}
+
 func TestCloseEndsPausedWatcher(t *testing.T) {
 	link, err := startCoordinator(t).openLink("")
 	require.NoError(t, err)
