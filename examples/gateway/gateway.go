@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/roamkv/roamkv"
@@ -161,23 +162,28 @@ func countMessageID(ctx context.Context, session sessionRecord, messageID string
 	if err != nil {
 		return 0, err
 	}
-	for sequence, countedID := range record.QueueAfter(0) {
-		if countedID == messageID {
-			return messageCount - int64(record.LastSequence()-sequence), nil
+	for _, entry := range record.QueueAfter(0) {
+		if countText, isCounted := strings.CutPrefix(entry, messageID+" "); isCounted {
+			return strconv.ParseInt(countText, 10, 64)
 		}
 	}
-	idChanges := []roamkv.Change{roamkv.Enqueue(messageID)}
-	if record.QueueLength() >= maxRememberedIDs {
-		idChanges = append(idChanges, roamkv.TrimQueue(record.LastSequence()+1-maxRememberedIDs))
-	}
-	changes := append([]roamkv.Change{roamkv.Increment("messages", 1)}, idChanges...)
+	changes := append([]roamkv.Change{roamkv.Increment("messages", 1)}, buildIDChanges(record, messageID, messageCount+1)...)
 	results, err := session.Apply(ctx, changes, options...)
 	if errors.Is(err, roamkv.ErrRequestIDReused) { // A gateway of another version has counted it, without storing its id.
-		_, err = session.Apply(ctx, idChanges)
+		_, err = session.Apply(ctx, buildIDChanges(record, messageID, messageCount))
 		return messageCount, err
 	}
 	if err != nil {
 		return 0, err
 	}
 	return results[0].Sum, nil
+}
+
+// buildIDChanges stores messageID, which has no space, with the messageCount of its ACK.
+func buildIDChanges(record roamkv.Record, messageID string, messageCount int64) []roamkv.Change {
+	changes := []roamkv.Change{roamkv.Enqueue(fmt.Sprintf("%s %d", messageID, messageCount))}
+	if record.QueueLength() >= maxRememberedIDs {
+		changes = append(changes, roamkv.TrimQueue(record.LastSequence()+1-maxRememberedIDs))
+	}
+	return changes
 }

@@ -111,6 +111,28 @@ func TestMessageThatEarlierVersionCountedIsAcknowledged(t *testing.T) {
 	require.Equal(t, "ACK 1", connected.sendCommand("SEND a"))
 }
 
+func TestResendsAreAcknowledgedWithTheirCountsBesideEarlierVersion(t *testing.T) {
+	handle, err := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0).Acquire(t.Context(), "device:phone")
+	require.NoError(t, err)
+	countInEarlierVersion := func(messageID string) {
+		_, err := handle.Increment(t.Context(), "messages", 1, roamkv.WithRequestID(messageID))
+		require.NoError(t, err)
+	}
+	requireCount := func(messageID string, expected int64) {
+		messageCount, err := countMessage(t.Context(), handle, "SEND "+messageID)
+		require.NoError(t, err)
+		require.Equal(t, expected, messageCount, messageID)
+	}
+
+	countInEarlierVersion("a")
+	requireCount("b", 2)
+	requireCount("a", 2)
+	requireCount("b", 2)
+	countInEarlierVersion("c")
+	countInEarlierVersion("d")
+	requireCount("b", 2)
+}
+
 // expiredIDSession refuses each request id, as a node does whose first attempt with it failed over 70 s ago.
 type expiredIDSession struct{ *roamkv.Handle }
 
