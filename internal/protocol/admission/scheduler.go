@@ -99,6 +99,16 @@ func (s *Scheduler) Block(work Work, class Class, peers Peers) {
 	}
 }
 
+// IsBlocked reports whether work waits for congested peers.
+func (s *Scheduler) IsBlocked(work Work) bool {
+	for class := range classCount {
+		if s.classes[class].blocked.contains(work.GetSlot()) {
+			return true
+		}
+	}
+	return false
+}
+
 // Unblock moves each blocked group to the head of its queue, unless isBlocked is true of
 // an awaited member. At the tail, it could be blocked again whenever its turn came.
 func (s *Scheduler) Unblock(isBlocked func(Work, Class, Peers) bool) {

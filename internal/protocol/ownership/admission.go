@@ -16,6 +16,9 @@ import (
 // errOverloaded is the class of a request that ended while it waited for a slot.
 var errOverloaded = fmt.Errorf("%w: the node is overloaded", clientapi.ErrUnavailable)
 
+// errPeersCongested replaces errOverloaded if the request waited for congested peers (B5).
+var errPeersCongested = fmt.Errorf("%w: the node's peers are overloaded or unreachable", clientapi.ErrUnavailable)
+
 func newScheduler(l *Layer) *admission.Scheduler {
 	config := &l.config
 	return admission.NewScheduler(admission.Config{

@@ -408,6 +408,17 @@ func TestFirstWriteRunsWhileItsQuorumIsCongested(t *testing.T) {
 	c.requireSuccess(write)
 }
 
+func TestErrorOfBlockedRequestNamesPeers(t *testing.T) {
+	c := newTestCluster(t)
+	c.congested = homeNode
+
+	blocked := c.submit(nodeA, Request{Action: clientapi.Acquire})
+	c.runFor(time.Minute)
+
+	require.ErrorIs(t, blocked.Err, clientapi.ErrUnavailable)
+	require.ErrorContains(t, blocked.Err, "peers are overloaded or unreachable")
+}
+
 func TestWriteDoesNotRunWhileItsQuorumIsCongested(t *testing.T) {
 	c := newTestCluster(t)
 	c.setVoters(nodeA, nodeC)

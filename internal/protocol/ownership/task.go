@@ -260,7 +260,9 @@ func (l *Layer) failTask(t *task, reason string) {
 		l.stats.UnknownOutcomes++
 		l.findEntry(t.request.Key).recordAnswer(t)
 	} else if o := l.origins[t.request.Key]; t.isSkipped || o != nil && o.slot.IsWaiting() {
-		class = errOverloaded
+		if class = errOverloaded; o != nil && l.scheduler.IsBlocked(o) {
+			class = errPeersCongested
+		}
 		l.stats.Refusals++
 	}
 	l.completeTask(t, &taskError{class, reason})
