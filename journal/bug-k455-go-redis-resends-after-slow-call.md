@@ -17,7 +17,7 @@ A refusal now precedes the call, and the node reads ahead after half of the time
 **Cost.** K510 returns for a client that declares nothing: the rest of a healthy pipeline gets `TRYAGAIN` after 3.1 to 4.4 s, and its last calls can get `UNKNOWN`.
 On three overloaded cores, all 32 of K510's pipelines had errors, and none with `read_timeout=60s`. By the code, a busy full-duplex `AutoPipeline` is refused for 0.6 s in every 5 s, unless it sets `DisableIdentity`.
 
-**Limit.** A pause of the node that outlasts `ReadTimeout`, a link that is too slow for the pipeline, or a command or transaction of over 16 KiB that waits for memory can still cause a resend. That needs `ROAM.ONCE`.
+**Limit.** A pause of the node that includes the client's deadline, a link that is too slow for the pipeline, or a command or transaction of over 16 KiB that waits for memory can still cause a resend. That needs `ROAM.ONCE`.
 So can a piece that ends exactly after an answered command, if the node has neither refused a command nor stalled its sender: the rest gets a new budget.
 
 **Tests.** `TestWaitsOfGoRedisPipelineShareOneBudget`, `TestBudgetCountsWholeDurationOfPipeline`, `TestCommandsAfterBudgetAreRefusedWithoutCalls`, `TestWaitForMemoryEndsWithBudgetOfGoRedisPipeline`.

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"errors"
 	"strconv"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
@@ -56,6 +58,31 @@ func TestFullLogRefusesNewIDsUntilWindowAfterOutage(t *testing.T) {
 	c.isLeaderless = false
 	c.runFor(DefaultConfig().RetryWindow + time.Second)
 	require.EqualValues(t, acceptedCount+1, c.requireSuccess(c.call(nodeA, next)).Results[0].Number)
+}
+
+// O15
+func TestRefusalsFillHalfOfLogUntilTheirTokenEnds(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxRequestLogBytes = 1000 })
+	token := c.acquire(nodeA).Token()
+	callWithToken := func(node clustermap.Incarnation, id string) error {
+		request := makeRequestWithID(id, record.Increment(1))
+		request.Token = token
+		return c.call(node, request).Err
+	}
+	for index := 0; errors.Is(callWithToken(nodeB, strconv.Itoa(index)), clientapi.ErrFenced); index++ {
+		require.Less(t, index, 100)
+	}
+
+	c.runFor(3 * DefaultConfig().RetryWindow)
+	require.ErrorIs(t, callWithToken(nodeB, "late"), clientapi.ErrUnavailable)
+	require.ErrorIs(t, callWithToken(nodeA, "0"), clientapi.ErrFenced)
+	require.NoError(t, callWithToken(nodeA, "by handle"))
+	c.requireSuccess(c.call(nodeB, makeRequestWithID("by key", record.Increment(1))))
+
+	token = c.acquire(nodeA).Token()
+	c.execute(nodeA, record.Increment(1)) // Until a write, the replaced token could return (H21).
+	c.runFor(2 * DefaultConfig().RetryWindow)
+	require.ErrorIs(t, callWithToken(nodeB, "late"), clientapi.ErrFenced)
 }
 
 func TestTimedRequestIDIsNotAppliedAgainAfterTimeGoesBack(t *testing.T) {
