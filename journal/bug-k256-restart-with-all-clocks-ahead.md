@@ -8,6 +8,7 @@ State: open
 
 If they jump during the outage, the boot clocks of Linux hosts that did not reboot refute them. That needs estimates from most of the Raft voters at the outage, on at least two hosts. A voter that stays down has none, nor has one that missed a step forward of more than the outage.
 The highest estimate counts, so one host that was not paused suffices, and one boot clock that is ahead, as on a clone, raises the limit.
+Of five nodes, only three may be voters after a crash or a drain, so two reboots can suffice. That probably explains a start 4.6 s ahead in 1 of 32 random restarts on real processes, whose voters were not recorded.
 On three and six processes, each with its own boot id, a jump of 2 h moved the start by 0.01 s. After a change of all boot ids it still moved it by 2 h.
 
 **Cost.** If the clocks are corrected during an outage with reboots, deadlines can pass late ([K494](bug-k494-corrected-clocks-start-behind.md)). A restart no longer makes a step forward that `step-time` would.
