@@ -6,7 +6,7 @@ State: fixed
 
 **Cause.** A conflict is not logged (O15). After a real one, the first attempt's revision has ended too, but a failed `WATCH` proves nothing about it.
 
-**Fix.** Such an `EXEC` gets `TRYAGAIN`, unless its id already has a reply. It still gets nil without a request id, or after an invalid `WATCH`, which an earlier attempt would have had too.
+**Fix.** Such an `EXEC` gets `TRYAGAIN`, unless its id already has a reply. It still gets nil without a request id. The exception for an invalid `WATCH` was [K660](bug-k660-invalid-watch-precedes-first-attempt.md).
 
 **Rejected.** A logged refusal, as for [K550](bug-k550-refused-repeat-precedes-first-attempt.md), would also refuse the next pass of the client's `WATCH` loop, which keeps its id.
 

@@ -45,3 +45,21 @@ func TestRepeatAfterUnavailableWatchIsNoConflictWhileFirstAttemptCanApply(t *tes
 	repeating.requireTransactionReply("INCR key", nullArray{})
 	repeating.requireReply("GET key", "1")
 }
+
+// The invalid WATCH is that of an earlier user of a pooled connection, so the first attempt has not sent it.
+func TestRepeatAfterInvalidWatchIsNoConflictWhileFirstAttemptCanApply(t *testing.T) {
+	server := startSingleNode(t, Config{})
+	for key, isWatched := range map[string]bool{"watched": true, "unwatched": false} {
+		delayed, repeating := connectClient(t, server), connectClient(t, server)
+		increment := "ROAM.ONCE id INCR " + key
+		repeating.requireError("WATCH a b", "CROSSSLOT")
+		if isWatched {
+			delayed.requireReply("WATCH "+key, okReply)
+			repeating.requireReply("WATCH "+key, okReply)
+		}
+
+		requireErrorReply(t, repeating.runTransaction(increment), "TRYAGAIN")
+		delayed.requireTransactionReply(increment, []any{int64(1)})
+		repeating.requireTransactionReply(increment, []any{int64(1)})
+	}
+}

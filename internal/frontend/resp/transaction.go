@@ -14,7 +14,7 @@ import (
 
 const maxTransactionCommands = 1024
 
-var errUnavailableWatch = fmt.Errorf("%w: WATCH has failed; repeat the transaction with the same request id", clientapi.ErrUnavailable)
+var errFailedWatch = fmt.Errorf("%w: WATCH has failed; repeat the transaction with the same request id", clientapi.ErrUnavailable)
 
 var (
 	multiCommand = &command{name: "multi", arity: 1, flags: allowedInMulti, run: (*connection).runMulti}
@@ -256,11 +256,7 @@ func (c *connection) submitTransaction(t *transaction) error {
 	guard := record.AcceptAnyRevision()
 	if t.isWatchBroken {
 		// Only the owner can tell that an earlier EXEC with the id was not applied.
-		guard = record.RejectAnyRevision()
-		// An invalid WATCH has also failed in every earlier attempt.
-		if t.failedAtBatch != math.MaxUint64 {
-			pending.respond = respondAfterUnavailableWatch
-		}
+		guard, pending.respond = record.RejectAnyRevision(), respondAfterFailedWatch
 	} else if t.isWatching {
 		guard = record.RequireRevision(t.revision)
 	}
@@ -289,11 +285,11 @@ func respondToTransaction(c *connection, done *call) {
 	}
 }
 
-// respondAfterUnavailableWatch reports no conflict, because the revision may be unchanged,
+// respondAfterFailedWatch reports no conflict, because the revision may be unchanged,
 // so that a delayed earlier attempt with the request id could still apply (O15).
-func respondAfterUnavailableWatch(c *connection, done *call) {
+func respondAfterFailedWatch(c *connection, done *call) {
 	if done.request.Results[0].Failure == record.FailureRevisionMismatch {
-		c.output.writeError(errUnavailableWatch)
+		c.output.writeError(errFailedWatch)
 	} else {
 		respondToTransaction(c, done)
 	}

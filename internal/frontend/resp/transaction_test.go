@@ -17,10 +17,11 @@ func TestRepeatedTransactionAfterFailedWatchIsNoConflict(t *testing.T) {
 	first := connectClient(t, startServer(t, cluster, 0, Config{}))
 	first.requireReply("WATCH key", okReply)
 	require.Equal(t, []any{int64(1)}, first.runTransaction("ROAM.ONCE id INCR key"))
-	for id, expected := range map[string]any{"id": []any{int64(1)}, "new": nullArray{}} {
-		first.requireError("WATCH key other", "CROSSSLOT")
-		require.Equal(t, expected, first.runTransaction("ROAM.ONCE "+id+" INCR key"))
-	}
+	first.requireError("WATCH key other", "CROSSSLOT")
+	require.Equal(t, []any{int64(1)}, first.runTransaction("ROAM.ONCE id INCR key"))
+	first.requireError("WATCH key other", "CROSSSLOT")
+	requireErrorReply(t, first.runTransaction("ROAM.ONCE new INCR key"), "TRYAGAIN")
+	first.requireReply("GET key", "1")
 
 	second := connectClient(t, startServer(t, cluster, 3, Config{}))
 	cluster.Isolate(3)
