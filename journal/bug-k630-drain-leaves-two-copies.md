@@ -10,6 +10,6 @@ State: fixed
 
 **Rejected.** A refusal would miss a failure during the drain.
 
-**Cost.** Such a drain took about 5.4 s instead of 1.3 s, with few records. `drain_timeout` bounds the wait.
+**Cost.** Such a drain took about 5.4 s instead of 1.3 s, with few records. Beside a node that still drains, it takes up to 30 s. The wait ends before `drain_timeout` ([K661](bug-k661-drain-times-out-awaiting-copies.md)).
 
 **Test.** `TestDrainAwaitsThirdCopiesAfterStopOfAnotherNode`.

@@ -1,6 +1,8 @@
 package admin_test
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -23,4 +25,25 @@ func TestDrainAwaitsThirdCopiesAfterStopOfAnotherNode(t *testing.T) {
 
 	require.NoError(t, err)
 	require.Equal(t, 3, result.Copies)
+}
+
+// The slots of a node that still drains stay reserved for 30 s, which exceeds the timeout.
+func TestDrainLeavesBeforeItsTimeoutWithoutThirdCopies(t *testing.T) {
+	t.Parallel()
+	const restartingIndex, drainTimeout = 5, 20 * time.Second
+	c := startServedCluster(t, testcluster.Options{Nodes: 6, Partitions: 64, Configure: func(config *roamkv.Config) { config.DrainPeriod = time.Hour }})
+	c.waitForState(0, admin.StateHealthy)
+	for index := range 100 {
+		_, err := c.Node(restartingIndex).Acquire(t.Context(), fmt.Sprint("key", index))
+		require.NoError(t, err)
+	}
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, c.Node(restartingIndex).Drain(cancelled), context.Canceled) // The drain outlasts its context.
+	c.Internal(2).Decommission()
+	c.Internal(2).SetAwaitsThirdCopies(true)
+	ctx, cancel := context.WithTimeout(t.Context(), drainTimeout)
+	defer cancel()
+
+	require.NoError(t, c.Node(2).Drain(ctx))
 }

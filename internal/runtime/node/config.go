@@ -24,6 +24,8 @@ const (
 	maxDrainPeriod = time.Minute
 	// maxDrainDelay limits the default delay. It covers several checks of a balancer.
 	maxDrainDelay = 10 * time.Second
+	// maxLeaveMargin is how long before its deadline a drain stops waiting for the third copies of other nodes' partitions.
+	maxLeaveMargin = 10 * time.Second
 	// drainMargin is the default time for a drain beyond its period, in which
 	// other nodes copy the node's replicas.
 	drainMargin = time.Minute

@@ -20,6 +20,10 @@ func (n *Node) Drain(ctx context.Context) error {
 	delay, period := n.config.planDrain(ctx, n.monitor.ReadStats().Ownership.Handles)
 	ctx, cancel := withDefaultTimeout(ctx, delay+period+drainMargin)
 	defer cancel()
+	// A node that is still a member at the deadline would count as crashed, which restores no copy sooner.
+	deadline, _ := ctx.Deadline()
+	timeout := time.Until(deadline)
+	defer time.AfterFunc(timeout-min(timeout/2, maxLeaveMargin), func() { n.SetAwaitsThirdCopies(false) }).Stop()
 	n.logger.Info("draining", "delay", delay, "period", period)
 	delayEnd := time.Now().Add(delay)
 	_ = n.waitUntil(ctx, func() bool { return n.core.IsDraining() || !time.Now().Before(delayEnd) }) // The drain outlasts ctx.
