@@ -12,4 +12,6 @@ State: fixed
 
 **Cost.** Such a drain took about 5.4 s instead of 1.3 s, with few records. Beside a node that still drains, it takes up to 30 s. The wait ends before `drain_timeout` ([K661](bug-k661-drain-times-out-awaiting-copies.md)).
 
+**Limit.** The number of copies is that of the partitions. The drain does not wait for the flush of a crashed node's sealed log, which a tester saw remain for 0.2 s.
+
 **Test.** `TestDrainAwaitsThirdCopiesAfterStopOfAnotherNode`.
