@@ -10,7 +10,7 @@ An acquire with the replaced token then failed at once, although the token's pro
 **Fix.** While that process is present, the acquire returns to its origin and is repeated, with the node's later requests for the key behind it (H22).
 Writing the confirmation at each handover would have covered only the first case.
 
-**Limit.** It still fails retryably after 20 attempts, or if the node has already sent a later acquire of the same key, which it could not precede.
+**Limit.** It still fails retryably after 20 attempts. The first fix missed the cases of [K533](bug-k533-drain-leaves-token-undecided.md).
 The test of a roll excuses this one error on nodes that run the previous release, whose code cannot change.
 
 **Cost.** Such an acquire takes 50 ms more. If the process is present but stalled, the node's other requests for that key wait for up to 1 s for each such acquire.

@@ -72,7 +72,7 @@ func (t *Timeline) WithMap(next *clustermap.Map) *Timeline {
 	return &updated
 }
 
-// WithExit returns the timeline after the removal of a member whose process has ended (M13).
+// WithExit returns the timeline after the removal of a member whose process has ended (M13) or left (M9).
 func (t *Timeline) WithExit(process clustermap.Incarnation) *Timeline {
 	const maxExitCount = 256
 	updated := *t

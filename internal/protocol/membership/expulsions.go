@@ -73,7 +73,8 @@ func (l *Layer) recordExpulsions(next *clustermap.Map, change *mapChange) {
 		if removal.Reason != 0 && removal.Reason != clustermap.ReasonLeft {
 			l.stats.Expulsions++
 		}
-		if removal.Reason == clustermap.ReasonExited {
+		// A process that has left does not join again (M9).
+		if removal.Reason == clustermap.ReasonExited || removal.Reason == clustermap.ReasonLeft {
 			l.timeline.Store(l.GetTimeline().WithExit(member.GetProcess()))
 		}
 		log.entries = append(log.entries, removal)

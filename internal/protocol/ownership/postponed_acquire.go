@@ -13,8 +13,13 @@ func (l *Layer) postponeAcquire(p *pipeline, t *task) bool {
 		return false
 	}
 	o := l.getOrigin(p.entry.key)
-	if hasSentLaterRequest := o.forward != nil || o.lookupID != 0 && (o.purpose != purposeAcquire || o.acquirer != t); hasSentLaterRequest {
-		return false
+	if o.forward != nil {
+		return false // The record is leaving, and later requests may have run elsewhere.
+	}
+	if o.lookupID != 0 && (o.purpose != purposeAcquire || o.acquirer != t) {
+		// This cancels the attempt of a later request, as its retry would (O5).
+		o.lookupID, o.deferred = 0, nil
+		o.slot.Release()
 	}
 	postponed := []*task{t}
 	p.queued = slices.DeleteFunc(p.queued, func(j job) bool {

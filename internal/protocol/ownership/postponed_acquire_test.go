@@ -65,3 +65,36 @@ func TestPostponedAcquireKeepsOrderOfLaterRequests(t *testing.T) {
 		})
 	}
 }
+
+func TestPostponedAcquirePrecedesLaterAcquireOfItsNode(t *testing.T) {
+	c := newTestCluster(t)
+	replaced := c.acquire(nodeA)
+	c.acquire(nodeB)
+	c.tick(0)
+	c.rejoin(nodeB)
+
+	stale, later := c.submit(nodeC, makeConditionalAcquire(replaced)), c.submit(nodeC, makeAcquire(0))
+	for !stale.isDone {
+		require.False(t, later.isDone)
+		c.tick(10 * time.Millisecond)
+		// The later lookup is sent while the record is being loaded.
+		for c.step(0) && !stale.isDone {
+		}
+	}
+	c.runFor(time.Second)
+
+	require.ErrorIs(t, stale.Err, clientapi.ErrFenced)
+	c.requireSuccess(later)
+}
+
+func TestDrainingProcessDecidesOnProvisionalTokenOfEndedHandle(t *testing.T) {
+	c := newTestCluster(t)
+	replaced := c.acquire(nodeA)
+	current := c.acquire(nodeB)
+	c.nodes[nodeB].Drain(0)
+	c.runFor(100 * time.Millisecond)
+	require.True(t, c.nodes[nodeB].IsDrained())
+
+	require.ErrorIs(t, c.callWithTicks(nodeC, makeConditionalAcquire(replaced)).Err, clientapi.ErrFenced)
+	c.requireSuccess(c.call(nodeC, makeConditionalAcquire(current)))
+}

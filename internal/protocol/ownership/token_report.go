@@ -144,6 +144,9 @@ func (r *tokenReporter) advanceBacklog(b *reportBacklog) (isFinished bool) {
 func (l *Layer) handleTokenReport(message *tokenReport) {
 	switch h := l.unverified.byKey[message.Key]; {
 	case h == nil:
+		if isProvisional := message.Token == 0 && l.clusterMap.GetFormatVersion() >= processFormatVersion; isProvisional && l.drain != nil {
+			l.detachDrainedToken(message.Key)
+		}
 	case message.Token > h.token:
 		l.unverified.End(h.key, h.token, clientapi.TakenOver)
 	case message.Token == h.token && message.EndReason != clientapi.NotLost:

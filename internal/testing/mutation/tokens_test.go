@@ -147,6 +147,10 @@ var tokenMutations = []mutation{
 		replaceText("protocol/ownership/token.go", "ExpiryToken: token.ExpiryToken,", ""),
 	},
 	{
+		"H22 a draining process never decides on its token", "ownership.TestDrainingProcessDecidesOnProvisionalTokenOfEndedHandle",
+		skipStatement("protocol/ownership/token_report.go", "l.detachDrainedToken(message.Key)"),
+	},
+	{
 		"H22 a resume overrules an absent process", "ownership.TestRaceResumeMeetsProvisionalTokenOfAbsentProcess",
 		forceFalse("protocol/ownership/withdrawal.go", "l.mayHolderBePaused(p)"),
 	},
