@@ -125,7 +125,9 @@ func TestCongestedVotersBlockNoWriteThatFitsReserve(t *testing.T) {
 			s.incrementValue(s.owner)
 		}
 
-		require.NoError(t, s.awaitResult(s.startOperation(s.owner, &operation{key: s.key, action: actionIncrement})))
+		startedAt := s.now
+		s.incrementValue(s.owner)
+		require.Less(t, s.now-startedAt, 2*tickInterval, "the write must not wait until a repetition has shortened the log")
 		return writeCount + 1
 	})
 }
