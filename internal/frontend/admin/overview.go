@@ -110,9 +110,10 @@ func (s *Server) buildOverview() Overview {
 // if this node was paused or expelled meanwhile, which would make all others seem silent.
 func (s *Server) surveyNodes() (view *monitor.ClusterView, before Status, reports map[string]*monitor.Report) {
 	for isRepeat := false; ; isRepeat = true {
-		self, startedAt := s.node.Self(), time.Now()
+		self := s.node.Self()
 		view = s.monitor.GetClusterView()
 		before = s.describeCluster(s.history.getHistory(s.node), view)
+		startedAt := time.Now() // The description may have awaited a coordinator.
 		reports = s.collectReports(before)
 		if isRepeat || s.node.Self() == self && time.Since(startedAt) < monitor.TrafficInterval+queryTimeout+minPauseDuration {
 			return view, before, reports
