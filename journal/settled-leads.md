@@ -15,6 +15,7 @@ Models tried these, and found the behaviour intended.
 - **Nodes report `unavailable` at 30% loss with a frozen relay.** That is true: the only remaining link between two zones then delivers too late for a lease, so leaders change and members are expelled, while some writes still commit. 54dce99 reported it as well. Within 4 s of the repair, writes were back at their full rate.
 - **The limit of K341 breaks a promise.** It slows reads but blocks none, and the manual states it. With two of six nodes down and 300 connections blocked, a pipeline of 1,000 reads of available keys took 0.8 to 1.0 s in place of 0.04 s, and every reply was right.
 - **A long `TestPromises` with 24 nodes reported 21 handles that ended without a notice.** The test named a process by its node and its pid. The history shows that the kernel gave one node the same pid twice, five minutes apart, so the test asked the second process for the handles of the first. Each process now has a unique id.
+- **A partition fell to one zone in the simulator (seed 940053388 at f072940c).** The cluster had two zones, and both members of that one were being drained for good, so it no longer counted (R19). The check now allows that.
 - **The simulator missed an expiry event (seed 930004468 at 77f3f644).** The event was there, under the token of a later acquire that had asked for it too and was withdrawn before the next commit. The check now accepts that.
 - **Refused trims by key fill a record's request log for good.** They fill half of it, for as long as their token could be accepted, because a forgotten refusal would let a delayed first attempt apply (O15). After 83,875 refusals, further trims by key and repeats on other nodes still got `TRYAGAIN` 75 s later, which is true and safe. The handle's own writes with ids applied throughout. The log has room again after the token's end and a write (`TestRefusalsFillHalfOfLogUntilTheirTokenEnds`). The manual now states the limit.
 - **A short pause makes go-redis apply a write twice.** It does, if the pause includes the client's deadline: with a pause of 2 s that began 3.3 s into a stalled pipeline, all 15 kinds of pipeline incremented twice, and none did if it began after 1 s. The first attempt had applied before the pause, and a paused node cannot reply, so no change of the node prevents it. The guarantees let a resend without a request id apply twice. The manual had excepted only "a long pause", and now names this case.

@@ -61,7 +61,7 @@ func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) 
 		if len(partition.Voters) < min(2, len(previous.Partitions[id].Voters)) {
 			p.failRule("R7", "has a map in which partition %d fell to %+v", id, partition.Voters)
 		}
-		if next.Epoch == previous.Epoch+1 && countZones(partition.Voters) == 1 && slices.ContainsFunc(previous.Partitions[id].Voters, func(voter clustermap.Replica) bool {
+		if next.Epoch == previous.Epoch+1 && countZones(partition.Voters) == 1 && !isZoneGivenUp(next, partition.Voters[0].Zone) && slices.ContainsFunc(previous.Partitions[id].Voters, func(voter clustermap.Replica) bool {
 			return voter.Zone != partition.Voters[0].Zone && isExpectedInZone(previous, voter) && isExpectedInZone(next, voter)
 		}) {
 			p.failRule("R19", "has a map in which partition %d fell to the one zone of %+v", id, partition.Voters)
@@ -78,6 +78,17 @@ func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) 
 	if epoch, isKnown := v.settingsEpochs[after.Configured.MaxRecordBytes]; isKnown && after.ConfiguredEpoch != before.ConfiguredEpoch && epoch < before.ConfiguredEpoch {
 		p.failRule("M11", "applied settings from epoch %d over those of epoch %d", epoch, before.ConfiguredEpoch)
 	}
+}
+
+// isZoneGivenUp reports whether the operator drains all members of zone for good, and only one other has members (R19).
+func isZoneGivenUp(m *clustermap.Map, zone string) bool {
+	keptZones := map[string]bool{}
+	for _, member := range m.Members {
+		if !member.Decommissioning {
+			keptZones[member.Zone] = true
+		}
+	}
+	return len(keptZones) == 1 && !keptZones[zone] && slices.ContainsFunc(m.Members, func(member clustermap.Member) bool { return member.Zone == zone })
 }
 
 // isExpectedInZone is false if an operator has removed the node of voter, or has given it another zone.
