@@ -6,7 +6,7 @@ State: fixed
 
 **Cause.** A survey is repeated if it took longer than its timeout, which shows a pause of the node. That time included the 2 s of the question to the coordinator.
 
-**Fix.** Only the survey itself is timed.
+**Fix.** Only the survey itself is timed. That alone left 7 s, so the question is now asked only after the survey. Only the script shows this second part.
 
 **Cost.** None.
 

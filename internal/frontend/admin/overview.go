@@ -106,14 +106,15 @@ func (s *Server) buildOverview() Overview {
 	return overview
 }
 
-// surveyNodes returns the reports, and the view and status from before them. It asks again
+// surveyNodes returns the reports, and the view and the nodes from before them. It asks again
 // if this node was paused or expelled meanwhile, which would make all others seem silent.
 func (s *Server) surveyNodes() (view *monitor.ClusterView, before Status, reports map[string]*monitor.Report) {
 	for isRepeat := false; ; isRepeat = true {
 		self := s.node.Self()
-		view = s.monitor.GetClusterView()
-		before = s.describeCluster(s.history.getHistory(s.node), view)
-		startedAt := time.Now() // The description may have awaited a coordinator.
+		if view, before = s.monitor.GetClusterView(), (Status{}); view.Map != nil {
+			before.describeNodes(s.history.getHistory(s.node), view, s.node.Status().Coordinators)
+		}
+		startedAt := time.Now()
 		reports = s.collectReports(before)
 		if isRepeat || s.node.Self() == self && time.Since(startedAt) < monitor.TrafficInterval+queryTimeout+minPauseDuration {
 			return view, before, reports

@@ -125,9 +125,8 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 		Nodes: []Member{}, Problems: []monitor.Problem{}, Absent: []Absence{}, Departures: past.Departures, Removed: past.Removed,
 	}
 	if view.Map != nil {
-		status.describeMap(view.Map, local.Coordinators)
+		status.describeNodes(past, view, local.Coordinators)
 		status.FailingPartitions = max(view.CountFailingPartitions(), s.monitor.CountBlockedPartitions(view))
-		status.Absent = listAbsences(past.Absences, view, local.Coordinators)
 	}
 	status.describeClocks(s.node)
 	switch {
@@ -167,6 +166,12 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 		status.addProblems(describeAbsences(otherAbsences, view.Health))
 	}
 	return status
+}
+
+// describeNodes adds the map of view, which must have one, and the absent nodes. It asks no other node.
+func (s *Status) describeNodes(past history, view *monitor.ClusterView, coordinators []clustermap.Coordinator) {
+	s.describeMap(view.Map, coordinators)
+	s.Absent = listAbsences(past.Absences, view, coordinators)
 }
 
 func (s *Status) addProblems(problems ...monitor.Problem) {

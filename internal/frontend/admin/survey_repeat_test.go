@@ -12,7 +12,7 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
-// slowStatusNode delays the description that precedes a survey, as a silent coordinator does, and counts the surveys.
+// slowStatusNode delays the description that precedes a survey, and counts the surveys.
 type slowStatusNode struct {
 	observedNode
 	hasDelayed  bool
