@@ -87,8 +87,11 @@ func (s *virtualStore) Count(ctx context.Context) (int, error) { return 0, s.wai
 
 // WaitForClusterTime releases the connection's mutex, because virtual time stops while a goroutine waits for one.
 func (s *virtualStore) WaitForClusterTime(ctx context.Context) (time.Time, error) {
-	s.connection.mutex.Unlock()
-	defer s.connection.mutex.Lock()
+	// Without a wait it keeps the mutex, as a node does, so that no earlier call completes meanwhile.
+	if ctx.Err() == nil {
+		s.connection.mutex.Unlock()
+		defer s.connection.mutex.Lock()
+	}
 	return time.Time{}, s.waitForTimeout(ctx)
 }
 

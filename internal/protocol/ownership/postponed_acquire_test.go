@@ -78,7 +78,8 @@ func TestPostponedAcquirePrecedesLaterAcquireOfItsNode(t *testing.T) {
 		require.False(t, later.isDone)
 		c.tick(10 * time.Millisecond)
 		// The later lookup is sent while the record is being loaded.
-		for c.step(0) && !stale.isDone {
+		for hasProgress := true; hasProgress && !stale.isDone; {
+			hasProgress = c.step(0)
 		}
 	}
 	c.runFor(time.Second)
