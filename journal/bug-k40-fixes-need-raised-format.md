@@ -27,6 +27,7 @@ Already safe: K14 and K47 refuse what the old format cannot decide, and K291 sto
 | 3 and 4 | K111: the commit resets a cursor from a draft that creates a queue. K43: the status omits a zone without members | The first is an error, and neither changes data |
 | 3 and 4 | K116 and K117: repeated or late events. K28, K33, K34, K83, K85, K92, K215, K216 and K220: delays | No wrong result |
 | 3 and 4 | K376: `roll` waits until its timeout for a node that `roamkv drain` took away | An earlier release keeps no list of such nodes, and an orderly stop looks the same |
+| 3 and 4 | K671, the rest of K600: `drain --force` on a node without a lease ignores the drains of old nodes, so too few nodes may remain | An earlier release shows only that it is not ready, as it does without a leader. Counting that as a drain would refuse `--force` when it is needed |
 | 3 | A removal takes a queue's numbers back, even under a live token | A node of format 3 cannot decode a record that keeps the number. An expiry cannot be refused, and afterwards nothing shows that a queue existed |
 | 3 | The fixes that the third release's changelog marks with format 4 | Their state is in the record's metadata, which any old owner rewrites without it |
 

@@ -56,3 +56,18 @@ func TestBudgetOfLargePipelineIncludesPauseDespiteRecentInput(t *testing.T) {
 
 	client.requireReply("SET key "+strings.Repeat("x", minSplitBytes), errorReply(retryPrefix))
 }
+
+// repeatedPauseStore reports only a short pause that has followed the one of resumingStore.
+type repeatedPauseStore struct{ resumingStore }
+
+func (repeatedPauseStore) GetRecentPauseAge() time.Duration { return minCountedPause }
+
+func TestBudgetOfLargePipelineIncludesPauseBeforeLatestOne(t *testing.T) {
+	t.Parallel()
+	store := repeatedPauseStore{resumingStore{&virtualStore{timeout: defaultNodeTimeout}, 2 * time.Second}}
+	client := connectClient(t, serveStore(t, store))
+	client.requireReply("CLIENT SETINFO LIB-NAME go-redis(read_timeout=1s,go1.26)", okReply)
+	time.Sleep(time.Second) // lets the server find the socket empty
+
+	client.requireReply("SET key "+strings.Repeat("x", minSplitBytes), errorReply(retryPrefix))
+}

@@ -122,7 +122,8 @@ func (c *connection) estimateInputAge(size int) time.Duration {
 	if c.socket.readAhead(); isMeasured && size+c.socket.unreadBytes < minSplitBytes && !c.socket.hasBlockedInput() {
 		return inputAge
 	}
-	return min(c.server.node.GetRecentPauseAge(), time.Since(c.pipeline.stalls.readAt))
+	// inputAge is still a lower bound, and includes earlier pauses, which GetRecentPauseAge omits.
+	return max(inputAge, min(c.server.node.GetRecentPauseAge(), time.Since(c.pipeline.stalls.readAt)))
 }
 
 // recordStall takes the error of a call that has its reply.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 func TestPauseIsCountedOnceAndBeforeNextCheck(t *testing.T) {
@@ -39,4 +41,18 @@ func TestRecentPauseAgeCountsFromStartOfPause(t *testing.T) {
 		require.Equal(t, now-pausedAt, detector.getRecentPauseAge(now))
 	}
 	require.Zero(t, detector.getRecentPauseAge(resumedAt+resumeWindow))
+}
+
+func TestRecentPauseAgeIncludesAdjacentPauses(t *testing.T) {
+	const pausedAt, firstResumedAt = time.Second, 3 * time.Second
+	const secondResumedAt = firstResumedAt + resumeWindow
+	var detector pauseDetector
+	detector.recordCheck(pausedAt)
+	detector.recordCheck(firstResumedAt)
+	detector.recordCheck(secondResumedAt)
+
+	age := detector.getRecentPauseAge(secondResumedAt)
+
+	require.GreaterOrEqual(t, age, secondResumedAt-firstResumedAt)
+	knownissue.ExpectFailure(t, "K574", func(t knownissue.T) { require.Equal(t, secondResumedAt-pausedAt, age) })
 }
