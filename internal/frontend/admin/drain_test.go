@@ -31,7 +31,9 @@ func TestDrainAwaitsThirdCopiesAfterStopOfAnotherNode(t *testing.T) {
 func TestDrainLeavesBeforeItsTimeoutWithoutThirdCopies(t *testing.T) {
 	t.Parallel()
 	const restartingIndex, drainTimeout = 5, 20 * time.Second
-	c := startServedCluster(t, testcluster.Options{Nodes: 6, Partitions: 64, Configure: func(config *roamkv.Config) { config.DrainPeriod = time.Hour }})
+	c := startServedCluster(t, testcluster.Options{Nodes: 6, Partitions: 64, Configure: func(config *roamkv.Config) {
+		config.DrainDelay, config.DrainPeriod = drainTimeout/2+400*time.Millisecond, time.Hour
+	}})
 	c.waitForState(0, admin.StateHealthy)
 	for index := range 100 {
 		_, err := c.Node(restartingIndex).Acquire(t.Context(), fmt.Sprint("key", index))
@@ -44,6 +46,8 @@ func TestDrainLeavesBeforeItsTimeoutWithoutThirdCopies(t *testing.T) {
 	c.Internal(2).SetAwaitsThirdCopies(true)
 	ctx, cancel := context.WithTimeout(t.Context(), drainTimeout)
 	defer cancel()
+	// A second request arrives in the second half of the timeout, just before the delay ends.
+	defer time.AfterFunc(drainTimeout/2+200*time.Millisecond, func() { c.Internal(2).SetAwaitsThirdCopies(true) }).Stop()
 
 	require.NoError(t, c.Node(2).Drain(ctx))
 }

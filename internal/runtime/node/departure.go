@@ -22,14 +22,16 @@ func (n *Node) Drain(ctx context.Context) error {
 	defer cancel()
 	// A node that is still a member at the deadline would count as crashed, which restores no copy sooner.
 	deadline, _ := ctx.Deadline()
-	timeout := time.Until(deadline)
-	defer time.AfterFunc(timeout-min(timeout/2, maxLeaveMargin), func() { n.SetAwaitsThirdCopies(false) }).Stop()
+	marginStart := deadline.Add(-min(time.Until(deadline)/2, maxLeaveMargin))
 	n.logger.Info("draining", "delay", delay, "period", period)
 	delayEnd := time.Now().Add(delay)
 	_ = n.waitUntil(ctx, func() bool { return n.core.IsDraining() || !time.Now().Before(delayEnd) }) // The drain outlasts ctx.
 	n.core.Drain(period)
 	periodEnd, successors := time.Now().Add(period), n.NewSuccessorCheck()
 	err := n.waitUntil(ctx, func() bool {
+		if time.Now().After(marginStart) {
+			n.SetAwaitsThirdCopies(false) // at each poll, since a later request sets it again
+		}
 		return n.core.HasLeft() || successors.LacksSuccessors() && time.Now().After(periodEnd)
 	})
 	if err == nil && !n.core.HasLeft() {
