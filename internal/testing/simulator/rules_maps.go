@@ -80,15 +80,10 @@ func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) 
 	}
 }
 
-// isZoneGivenUp reports whether the operator drains all members of zone for good, and only one other has members (R19).
+// isZoneGivenUp reports whether the operator drains all members of zone for good, and only one other counts (R19).
 func isZoneGivenUp(m *clustermap.Map, zone string) bool {
-	keptZones := map[string]bool{}
-	for _, member := range m.Members {
-		if !member.Decommissioning {
-			keptZones[member.Zone] = true
-		}
-	}
-	return len(keptZones) == 1 && !keptZones[zone] && slices.ContainsFunc(m.Members, func(member clustermap.Member) bool { return member.Zone == zone })
+	isKept := func(member clustermap.Member) bool { return member.Zone == zone && !member.Decommissioning }
+	return m.GetZoneRule() == 1 && !slices.ContainsFunc(m.Members, isKept) && slices.ContainsFunc(m.Members, func(member clustermap.Member) bool { return member.Zone == zone })
 }
 
 // isExpectedInZone is false if an operator has removed the node of voter, or has given it another zone.
