@@ -272,3 +272,14 @@ A model looked up the check of each promise that a history of calls cannot show.
 | Wrong clocks beside timed ids | Repeat of a timed id after a step back, and the random schedules | `TestTimedIDAppliesOnceDespiteWrongClocks` |
 | Records and results at their limits | Record and results at their limits | `TestLargestRecordOutlastsCrashesOfItsOwners` |
 | Memory at its limit | Acquires at the memory limit, and the random schedules | `TestMemoryLimitOutlastsPause`, in `test/knownissues` |
+
+## Long runs on the fixes
+
+| Flags | Commit | Calls | Violations |
+|---|---|---|---|
+| `-run TestPromises -promises 5m` | aaeb4979 | 1,674,984 | 0 |
+| The same, with `-promises-nodes 24` | aaeb4979 | 849,916 | 21, all from [a reused pid](settled-leads.md) |
+| The same | f072940c | 631,679 | 0 |
+| `-run TestSoak -soak 30m` | f072940c | 1,566,401 | 0 |
+
+Of about 160,000 simulator seeds on six commits, those that failed led to K531, K611, the undoing of a change for K34, and three corrections of checks. Seeds 910019910 and 950000518 failed with a late cluster time after clocks had stepped back. The first was traced to K494, and the second only resembles it.

@@ -15,4 +15,4 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - If a record's request log fills between the two entries of a refusal by key, a live handle may still get `ErrFenced` for that id (K644).
 - In the MQTT example, two delayed CONNECTs of a new client from before a forward step get the same generation, so the older could win (K642).
 - After a change of holders without a quorum of voters, writes and repetitions could fill an owner log to 48 MiB, which nothing frees until the voters return (K582). The most seen was 42 MiB.
-- The simulator's R19 check exempts voters in a zone that is drained for good if only one other zone has members (`isZoneGivenUp`). It overlooks a third zone that is down, which still counts, so it would miss a violation in that case.
+- A postponed acquire that cancels a later attempt drops the messages that were deferred for it, so a third node may wait for a retransmission. Each cancelled attempt also counts towards the later acquire's 20 (K533).
