@@ -42,7 +42,7 @@ type Timeline struct {
 	acquirability availability
 	blockedLogs   []clustermap.LogID
 	// exited has the latest processes that are known to have ended.
-	exited   []clustermap.Incarnation
+	exited   Exits
 	revision uint64
 }
 
@@ -72,13 +72,22 @@ func (t *Timeline) WithMap(next *clustermap.Map) *Timeline {
 	return &updated
 }
 
-// WithExit returns the timeline after the removal of a member whose process has ended (M13) or left (M9).
-func (t *Timeline) WithExit(process clustermap.Incarnation) *Timeline {
-	const maxExitCount = 256
+// WithRemoval returns the timeline after the removal of a member of process. reason is 0 if it is unknown.
+func (t *Timeline) WithRemoval(process clustermap.Incarnation, reason clustermap.Reason) *Timeline {
 	updated := *t
-	updated.exited = append(slices.Clone(t.exited[max(0, len(t.exited)+1-maxExitCount):]), process)
+	updated.exited = t.exited.WithRemoval(process, reason)
 	return &updated
 }
+
+// WithExits returns the timeline after another node has reported exits (H22).
+func (t *Timeline) WithExits(exits Exits) *Timeline {
+	updated := *t
+	updated.exited = t.exited.merge(exits)
+	return &updated
+}
+
+// GetExits returns the processes for which HasExited is true.
+func (t *Timeline) GetExits() Exits { return t.exited }
 
 // HasExited reports whether process is known to have ended, so that its absence is no pause.
 func (t *Timeline) HasExited(process clustermap.Incarnation) bool {
@@ -94,7 +103,7 @@ func (t *Timeline) WithGrant(grant Grant) *Timeline {
 	updated := *t
 	if grant.Time < t.confirmedAt-t.maxGap {
 		// Cluster time was stepped back (T8), so the recorded times are in the future.
-		updated = *NewTimeline(time.Duration(t.maxGap) * time.Millisecond).WithMap(t.clusterMap)
+		updated = *NewTimeline(time.Duration(t.maxGap) * time.Millisecond).WithMap(t.clusterMap).WithExits(t.exited)
 	}
 	if t.IsOutdated(grant.Time) {
 		updated.connectedSince = grant.Time

@@ -73,10 +73,7 @@ func (l *Layer) recordExpulsions(next *clustermap.Map, change *mapChange) {
 		if removal.Reason != 0 && removal.Reason != clustermap.ReasonLeft {
 			l.stats.Expulsions++
 		}
-		// A process that has left does not join again (M9).
-		if removal.Reason == clustermap.ReasonExited || removal.Reason == clustermap.ReasonLeft {
-			l.timeline.Store(l.GetTimeline().WithExit(member.GetProcess()))
-		}
+		l.timeline.Store(l.GetTimeline().WithRemoval(member.GetProcess(), removal.Reason))
 		log.entries = append(log.entries, removal)
 	}
 	if len(log.entries) > countBefore && next.Epoch > l.maps.current.Epoch+1 {

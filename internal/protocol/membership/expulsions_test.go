@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/presence"
 )
 
 func TestFullMapRecordsSkippedRemovals(t *testing.T) {
@@ -28,6 +29,7 @@ func TestFullMapRecordsSkippedRemovals(t *testing.T) {
 
 func TestExpulsionsOutsideKnownEpochsAreGaps(t *testing.T) {
 	l := new(Layer)
+	l.timeline.Store(presence.NewTimeline(0))
 	// replaceMember installs a map whose epoch and only member are both number.
 	replaceMember := func(number uint64) {
 		member := clustermap.Incarnation(number)
@@ -56,6 +58,7 @@ func TestExpulsionsOutsideKnownEpochsAreGaps(t *testing.T) {
 func TestCursorAmongSkippedMapsIsGap(t *testing.T) {
 	members := []clustermap.Member{{Incarnation: 1, Name: "stays"}, {Incarnation: 2, Name: "leaves"}}
 	l := new(Layer)
+	l.timeline.Store(presence.NewTimeline(0))
 	for _, next := range []*clustermap.Map{
 		{Epoch: 5, LastIncarnation: 2, Members: members}, {Epoch: 9, LastIncarnation: 2, Members: members[:1]},
 	} {

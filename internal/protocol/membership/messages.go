@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/health"
 )
@@ -161,6 +162,8 @@ type joinReply struct {
 	// HolderAddress is set if a node with the same name keeps renewing.
 	HolderAddress string
 	RequiresZone  bool
+	// Exits accompanies an Incarnation, and is that of Epoch (H22).
+	Exits presence.Exits
 }
 
 func (*joinReply) Kind() wire.Kind { return joinReplyKind }
@@ -172,6 +175,9 @@ func (m *joinReply) Code(c *wire.Codec) {
 	wire.String(c, &m.MapSource)
 	wire.String(c, &m.HolderAddress)
 	wire.Bool(c, &m.RequiresZone)
+	if c.Version() >= 5 {
+		m.Exits.Code(c)
+	}
 }
 
 // syncReport is a member's outcome of one reconfiguration (R5, R8).
@@ -288,6 +294,8 @@ type mapUpdate struct {
 	Changes [][]byte
 	// ForwardTo lists addresses to which the recipient forwards the update.
 	ForwardTo []string
+	// Exits accompanies FullMap, which lacks the reasons of removals (H22).
+	Exits presence.Exits
 }
 
 func (*mapUpdate) Kind() wire.Kind { return mapUpdateKind }
@@ -297,6 +305,9 @@ func (m *mapUpdate) Code(c *wire.Codec) {
 	wire.Bytes(c, &m.FullMap)
 	wire.Slice(c, &m.Changes, wire.Bytes)
 	wire.Slice(c, &m.ForwardTo, wire.String)
+	if c.Version() >= 5 {
+		m.Exits.Code(c)
+	}
 }
 
 // removalRequest is an operator's request to remove a stopped node.

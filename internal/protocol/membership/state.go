@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -33,6 +34,8 @@ type replicatedState struct {
 	// FormerAddresses is oldest first. It decides nothing, so it may differ between
 	// coordinators before the format that stores it.
 	FormerAddresses []formerAddress
+	// Exits is for joining nodes (H22). It may differ likewise, by lacking exits.
+	Exits presence.Exits
 }
 
 func decodeState(snapshot []byte, maxVersion uint32) (*replicatedState, error) {
@@ -66,6 +69,7 @@ func (s *replicatedState) Code(c *wire.Codec) {
 		wire.Slice(c, &s.FormerAddresses, wire.Struct)
 		wire.Int(c, &s.ClockLead)
 		wire.Int(c, &s.TimeCorrection)
+		s.Exits.Code(c)
 	}
 	if s.LeaseScalingSize <= 0 {
 		c.Fail("state has LeaseScalingSize %d, expected a positive value", s.LeaseScalingSize)
@@ -114,8 +118,11 @@ func (s *replicatedState) applyMapChange(change *mapChange) error {
 	if err != nil {
 		return err
 	}
-	for _, incarnation := range change.Delta.Removed {
+	for index, incarnation := range change.Delta.Removed {
 		delete(s.Tokens, incarnation)
+		if member := s.Map.FindMember(incarnation); member != nil {
+			s.Exits = s.Exits.WithRemoval(member.GetProcess(), change.Reasons[index])
+		}
 	}
 	for index, member := range change.Delta.Members {
 		if member.Incarnation > s.Map.LastIncarnation {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 // takeOverWithoutReport returns the handle of nodeA, which has not learned of the takeover by nodeB.
@@ -20,7 +22,7 @@ func takeOverWithoutReport(t *testing.T) (*testCluster, *Handle) {
 
 func TestTakeoverIsReportedAtOnceAfterExitOfNewHolder(t *testing.T) {
 	c, handle := takeOverWithoutReport(t)
-	c.timeline = c.timeline.WithExit(nodeB)
+	c.timeline = c.timeline.WithRemoval(nodeB, clustermap.ReasonExited)
 	c.expel(nodeB)
 
 	c.runFor(100 * time.Millisecond)
@@ -32,7 +34,7 @@ func TestTakeoverIsReportedAtOnceAfterExitOfNewHolder(t *testing.T) {
 func TestExitOfAnotherNodeEndsNoWaitForSilentNewHolder(t *testing.T) {
 	c, handle := takeOverWithoutReport(t)
 	c.expel(nodeB)
-	c.timeline = c.timeline.WithExit(nodeC)
+	c.timeline = c.timeline.WithRemoval(nodeC, clustermap.ReasonExited)
 	c.expel(nodeC)
 
 	c.runFor(DefaultConfig().DeferredTransferTimeout - time.Second)
