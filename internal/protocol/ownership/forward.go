@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 )
 
@@ -132,7 +133,7 @@ func (l *Layer) failUnansweredForward(o *origin) {
 }
 
 // handleExecuted accepts the outcomes of any attempt of the present batch.
-func (l *Layer) handleExecuted(message *answer) {
+func (l *Layer) handleExecuted(from clustermap.Incarnation, message *answer) {
 	o := l.origins[message.Key]
 	if o == nil || o.forward == nil || o.forward.batch.ID != message.BatchID || len(message.Outcomes) > len(o.forward.tasks) {
 		return
@@ -148,6 +149,9 @@ func (l *Layer) handleExecuted(message *answer) {
 			// An answer waits for its sender's map, so this node knows whether the first run can have had labels.
 			if f.lacksLabels && l.clusterMap.GetFormatVersion() >= record.LabelFormatVersion && errors.Is(err, clientapi.ErrRequestIDReused) {
 				err = errFormatRaised
+			}
+			if t.request.Token == clientapi.RepeatOnlyToken && errors.Is(err, clientapi.ErrFenced) && l.mayHaveRunInEarlierRelease(f, from) {
+				err = errUnloggedRefusal
 			}
 			l.completeTask(t, err)
 		}

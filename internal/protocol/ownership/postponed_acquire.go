@@ -9,7 +9,7 @@ const maxPostponedAttempts = 20
 // the provisional token decides within a round trip of its report, so a later attempt gets an answer (H22).
 // The local requests that wait behind t follow it, which keeps their order.
 func (l *Layer) postponeAcquire(p *pipeline, t *task) bool {
-	if t.request.resumed != nil || t.request.AttemptCount >= maxPostponedAttempts || !l.isHolderPresent(p) {
+	if t.postponedCount++; t.request.resumed != nil || t.postponedCount >= maxPostponedAttempts || !l.isHolderPresent(p) {
 		return false
 	}
 	o := l.getOrigin(p.entry.key)
@@ -18,6 +18,7 @@ func (l *Layer) postponeAcquire(p *pipeline, t *task) bool {
 	}
 	if o.lookupID != 0 && (o.purpose != purposeAcquire || o.acquirer != t) {
 		// This cancels the attempt of a later request, as its retry would (O5).
+		// No message is deferred for it, because it began after the record had arrived.
 		o.lookupID, o.deferred = 0, nil
 		o.slot.Release()
 	}

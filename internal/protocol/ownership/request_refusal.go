@@ -2,8 +2,11 @@ package ownership
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 // This file makes the refusal of a live token final for its request id (O15). A node
@@ -48,19 +51,25 @@ func (s *state) mayAcceptToken(token uint64) bool {
 	return token != 0 && (s.checkAcquire(condition, 0).Cause == notRefused || s.mayAcceptLater(condition, 0))
 }
 
-// refuseFencedRequest logs the refusal if token is live. Refusals may outlast
-// Config.RetryWindow, so they are limited like the ids that an outage retains.
 func (l *Layer) refuseFencedRequest(p *pipeline, id idDigest, token uint64) status {
 	if token == clientapi.RepeatOnlyToken {
 		return l.refuseUnderAllTokens(p, id)
 	}
+	return l.refuseUnderToken(p, token, id)
+}
+
+// refuseUnderToken logs the refusal of all ids or none, if token is live. Refusals may outlast
+// Config.RetryWindow, so they are limited like the ids that an outage retains.
+func (l *Layer) refuseUnderToken(p *pipeline, token uint64, ids ...idDigest) status {
 	if !p.latest.mayAcceptToken(token) {
 		return statusFenced
 	}
 	if uint64(len(p.entry.requests.getLatest().Data)) >= l.getMaxRetainedLogBytes() {
 		return statusRequestLogFull
 	}
-	l.logRefusal(p, loggedRequest{id: combineWithToken(id, token), fingerprint: fingerprint{uint32(token >> 32), uint32(token)}})
+	for _, id := range ids {
+		l.logRefusal(p, loggedRequest{id: combineWithToken(id, token), fingerprint: fingerprint{uint32(token >> 32), uint32(token)}})
+	}
 	p.markChanged()
 	return statusFenced
 }
@@ -75,13 +84,21 @@ func (l *Layer) refuseUnderAllTokens(p *pipeline, id idDigest) status {
 		if p.entry.requests.hasRefusal(id, token) {
 			continue
 		}
-		for _, refusedID := range []idDigest{id, getByKeyMarker(id)} {
-			if result := l.refuseFencedRequest(p, refusedID, token); result != statusFenced {
-				return result
-			}
+		if result := l.refuseUnderToken(p, token, id, getByKeyMarker(id)); result != statusFenced {
+			return result
 		}
 	}
 	return statusFenced
+}
+
+var errUnloggedRefusal = fmt.Errorf("%w: this call requires a queue cursor or a token, and an owner of an earlier release cannot refuse its request id for good",
+	clientapi.ErrUnavailable)
+
+// mayHaveRunInEarlierRelease reports whether f may have run at a node without refuseUnderAllTokens.
+// After an unanswered attempt, owner may only have replayed the outcomes of another node.
+func (l *Layer) mayHaveRunInEarlierRelease(f *forward, owner clustermap.Incarnation) bool {
+	member := l.clusterMap.FindMember(owner)
+	return f.lacksLabels && (f.hasUnansweredAttempt || member == nil || member.MaxFormatVersion < record.LabelFormatVersion)
 }
 
 func (l *Layer) logRefusal(p *pipeline, refused loggedRequest) {

@@ -30,6 +30,8 @@ type task struct {
 	newToken uint64
 	// isSkipped is set while an overload lets later requests go first (B2, B3).
 	isSkipped bool
+	// postponedCount counts the attempts of an acquire that have met a provisional token (H22).
+	postponedCount uint8
 	// locate is the outstanding lookup of a Locate, or nil.
 	locate *locateAttempt
 }
