@@ -151,6 +151,10 @@ var tokenMutations = []mutation{
 		skipStatement("protocol/ownership/token_report.go", "l.detachDrainedToken(message.Key)"),
 	},
 	{
+		"H22 a restarted node awaits a process that has left", "membership.TestRestartedNodeKnowsOfEarlierDeparture",
+		replaceText("protocol/membership/joins.go", "d.coordinator.state.Exits", "nil"),
+	},
+	{
 		"H22 a resume overrules an absent process", "ownership.TestRaceResumeMeetsProvisionalTokenOfAbsentProcess",
 		forceFalse("protocol/ownership/withdrawal.go", "l.mayHolderBePaused(p)"),
 	},
