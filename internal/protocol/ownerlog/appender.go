@@ -100,7 +100,22 @@ func (a *appender) hasRoom() bool {
 
 // hasReserve reports whether the log has room for the requests whose voters may lack a quorum.
 func (a *appender) hasReserve() bool {
-	return a.current != nil && a.current.retainedBytes < blockedLogFactor*a.config.MaxLogBytes
+	return a.hasRoom() || a.current != nil && a.current.retainedBytes+a.countClosedBytes() < blockedLogFactor*a.config.MaxLogBytes
+}
+
+// countClosedBytes returns the size of the closed logs' batches whose entries the current log may have to repeat (L7).
+func (a *appender) countClosedBytes() (byteCount int) {
+	for _, log := range a.logs {
+		if log == a.current {
+			continue
+		}
+		for _, batch := range log.retained[log.obsoleteCount:] {
+			if batch.liveCount > 0 {
+				byteCount += batch.byteCount
+			}
+		}
+	}
+	return byteCount
 }
 
 func (a *appender) isStalled() bool { return a.current != nil && a.current.stalledAt != 0 }

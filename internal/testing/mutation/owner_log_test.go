@@ -31,6 +31,10 @@ var ownerLogMutations = []mutation{
 		replaceText("protocol/ownerlog/appender.go", "blockedLogFactor*a.config.MaxLogBytes", "a.config.MaxLogBytes"),
 	},
 	{
+		"L2 writes take the room for the entries of closed logs", "ownerlog.TestWritesLeaveRoomForEntriesOfClosedLog",
+		skipStatement("protocol/ownerlog/appender.go", "byteCount += batch.byteCount"),
+	},
+	{
 		"L2 large records use the reserve", "ownerlog.TestLogHasBoundedReserveWithoutVoters",
 		replaceText("protocol/ownerlog/blocked_writes.go", "largeCopyDivisor && w.appender.hasRoom()", "largeCopyDivisor && fits"),
 	},
