@@ -96,9 +96,10 @@ func (s *Server) removeNode(request *http.Request) (any, error) {
 // forgetNode ends the absence of a removed node, which the map does not record.
 // It replaces the node's own handler of node.RemovalTopic.
 func (s *Server) forgetNode(name string) any {
-	s.history.observeNode(s.node)
-	s.history.recordRemoval(name)
-	s.controller.ReportRemoval(name)
+	if s.controller.ReportRemoval(name) {
+		s.history.observeNode(s.node)
+		s.history.recordRemoval(name)
+	}
 	return Action{name}
 }
 
