@@ -10,4 +10,4 @@ State: open
 - **Rejected:** `netlink.SocketGet`, which compares only ports and misses Java's mapped IPv6 sockets, so only that library's transport is used. `/proc/net/tcp`, which takes a pass over all sockets for each connection.
 - **Not built:** macOS has no such query. Running `lsof` for each connection would work in principle, but no Mac was available to test it.
 - **Cost:** other users' clients need `dev --all-users`. A client that closes its socket before the node has accepted it loses its commands.
-- **Tests:** `TestDevClusterServesOnlyItsUser`, `TestClosedSocketHasNoUser`. `TestUserOfConnectionIsKnownOutsideLinux` is an expected failure.
+- **Tests:** `TestDevClusterServesOnlyItsUser`, `TestClosedSocketHasNoUser`. `TestUserOfConnectionIsKnownOutsideLinux` is an expected failure, which CI runs with the tag `roamkv_portable`.

@@ -1,3 +1,5 @@
+//go:build !roamkv_portable
+
 package daemon
 
 import (

@@ -1,4 +1,4 @@
-//go:build !linux
+//go:build !linux || roamkv_portable
 
 package daemon
 
