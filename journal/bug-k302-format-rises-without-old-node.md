@@ -11,6 +11,6 @@ State: open
 **Cost.** The list has no versions, so the format also awaits an upgraded node that failed before the leader's last start: until it returns or is removed, or for a day.
 
 **What remains.** The earlier releases list no node that left in an orderly way as absent, and their departures do not tell a stop from a decommissioning.
-Waiting for all of those would keep the fixes of format 5 off for a day after each scale-in, which is worse than a refusal with a clear message. A restart of all nodes also loses the list.
+Waiting for all of those would keep the fixes of format 5 off for a day after each scale-in, which is worse than a refusal with a clear message. [K561](bug-k561-format-rises-without-http-port.md) has an attempt with those departures. A restart of all nodes also loses the list.
 
 **Tests.** `TestFormatAwaitsReportedAbsence`, `TestFormatAwaitsNodeThatCrashedBeforeRoll`. `TestFormatAwaitsNodeThatLeftBeforeRoll` is expected to fail.

@@ -5,8 +5,15 @@ State: open
 **Found** by a model, as the rest of K280.
 
 **Cause.** Any of the replies may still be sent, and the event of the last token that is sent must follow. So the record needs every token of the chain, and it stores a bounded number.
+The eighth acquire drops the chain. By the code, so does a write under the seventh token.
 
-**Why it stays.** A fix must refuse or delay the next acquire until the replies before it are sent or dropped. The first client's stalled connection could then keep every other client from taking over the key,
-although a takeover is how a device escapes such a connection. Dropping a token from the middle only moves the loss to the case in which that one is sent.
+**Tried,** in the tests of `ownership`:
+
+| Change | What it broke |
+|---|---|
+| Keep the whole chain, so that a ninth acquire waits (H21) | That acquire did not complete while the replies were unsent (`TestUndeliveredTokensDelayNoAcquireAndAreConfirmedAfterDelivery`). A stalled connection would block the takeover by which a device escapes it |
+| Drop the second token, and keep the holder's | The test below passed. But if a dropped token's reply was sent and the others were not, the fenced holder's event was published although its device had taken over. A false will is worse than a missing one |
+
+Any bounded record has this choice: it must delay the next acquire, or forget a token whose reply may yet be sent or dropped.
 
 **Test.** `TestLongChainOfUndeliveredTokensKeepsEventOfHolder`, expected to fail.

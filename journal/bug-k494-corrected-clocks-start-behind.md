@@ -9,7 +9,10 @@ State: open
 **Partial fix** (T6). If most coordinators return on Linux hosts that neither rebooted nor were paused, the start is no earlier than their boot clocks and one wall clock show. They may share a host. The tester's case now starts at the right time.
 
 **What remains.** Otherwise an outage of at least half the lead starts late by the lead, or by the outage if that is less. No fix is possible beside that of K256. An outage of 25 s with corrected clocks, and one of 5 s with clocks that are still 20 s ahead, give the same disks and readings. Trusting the clocks deletes records early in the second case, which nothing can undo, so the late deadline was chosen. The slew or `step-time` ends it.
-The simulator has no boot clocks, and its seed 910019910 fails T1 for this reason.
+A step back that removes only a part of the lead has the same effect after any outage, and so has one between the last commit of the time and the outage. The start is then late by that step, or by the outage if that is less.
+
+The simulator has no boot clocks, and its seeds 910019910 and 950000518 fail T1 for this reason. In the second, a single node commits a lead of 4 h 57 min. Its clock steps back by 129 s, and it crashes before the next commit.
+The restart subtracts the committed lead, so it starts at the earliest possible time, 1.8 s late.
 
 **Cost.** None.
 
