@@ -136,6 +136,9 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 	case s.isFenced:
 		return l.refuseFencedRequest(p, current.id, s.token), false
 	}
+	if result = l.stopAbandonedUpdate(p, current.id, &s); result != statusApplied {
+		return result, false
+	}
 	if s.isAcquire && l.clusterMap.GetFormatVersion() < record.LabelFormatVersion && l.wouldAbortAcquire(p, labeled) {
 		s.operations = labeled // A view may be what fails, and every release can decode a failure.
 	}

@@ -265,6 +265,10 @@ var ownershipMutations = []mutation{
 		forceTrue("protocol/ownership/request_refusal.go", "!p.latest.mayAcceptToken(token)"),
 	},
 	{
+		"O15 an Update commits after the closure of its repeat has failed", "ownership.TestFailedRepeatOfUpdateStopsDelayedFirstAttempt",
+		skipStatement("protocol/ownership/abandoned_update.go", "l.logRefusal(p, loggedRequest{id: marker})"),
+	},
+	{
 		"O15 a refusal expires before its token", "ownership.TestRaceRepeatOnOtherNodePrecedesFirstAttempt",
 		skipStatement("protocol/ownership/request_retention.go", "l.logRefusal(p, oldest)"),
 	},
