@@ -33,7 +33,8 @@ type logPosition struct {
 
 type sentAppend struct {
 	logPosition
-	step int
+	// packetIndex is that of the batch's first packet in step.sent.
+	step, packetIndex int
 	// awaited has the holders whose acknowledgements the owner has not received.
 	awaited []clustermap.LogHolder
 	// repeatedLogs has the other logs whose entries the batch repeats (L6).
@@ -57,7 +58,7 @@ func newAppendIndex() appendIndex {
 
 // recordAppends indexes the batches that the current step of p has sent.
 func (x *appendIndex) recordAppends(p *process) {
-	for _, sent := range p.step.sent {
+	for packetIndex, sent := range p.step.sent {
 		if sent.getKind() != ownerlog.KindAppend {
 			continue
 		}
@@ -67,7 +68,7 @@ func (x *appendIndex) recordAppends(p *process) {
 		if x.byPosition[at] != nil || log == nil {
 			continue
 		}
-		x.byPosition[at] = &sentAppend{logPosition: at, step: p.step.index, awaited: slices.Clone(log.Holders)}
+		x.byPosition[at] = &sentAppend{logPosition: at, step: p.step.index, packetIndex: packetIndex, awaited: slices.Clone(log.Holders)}
 		decodedEntries, err := ownerlog.DecodeEntries(message.Batch.Payload)
 		if err != nil {
 			p.failRule("L2", "appended a batch that does not decode: %v", err)
@@ -86,10 +87,10 @@ func (x *appendIndex) recordAppends(p *process) {
 	}
 }
 
-// hasFirstEntry reports whether s has logged write, and no earlier step has.
-func (s *step) hasFirstEntry(write replication.KeyVersion) bool {
+// hasFirstEntryAfter reports whether s has sent the first entry of write, and has done so after request.
+func (s *step) hasFirstEntryAfter(request *packet, write replication.KeyVersion) bool {
 	return slices.ContainsFunc(s.logged, func(entry sentEntry) bool {
-		return !entry.isRepeat && entry.Key == write.Key && entry.Copy.Version == write.Version
+		return !entry.isRepeat && entry.Key == write.Key && entry.Copy.Version == write.Version && entry.batch.packetIndex > slices.Index(s.sent, request)
 	})
 }
 

@@ -53,11 +53,11 @@ func (r *entryRules) checkStep(s *step) {
 			r.checkLimits(entry)
 		}
 	}
-	for _, write := range listSent[*replication.WriteRequest](s) {
+	for request, write := range listSent[*replication.WriteRequest](s) {
 		r.checkLoadNumber(s, write)
 		if sent := (replication.KeyVersion{Key: write.Key, Version: write.Copy.Version}); r.cluster.settings.memoryDurability && !write.IsSpare && !write.Options.NeedsSync {
-			// A tick retransmits before it logs the blocked writes.
-			precedesEntry := r.cluster.appends.earlyRequests[sent] && s.hasFirstEntry(sent)
+			// A tick retransmits before it logs the blocked writes. quorumRules does not count the replies to that request.
+			precedesEntry := r.cluster.appends.earlyRequests[sent] && s.hasFirstEntryAfter(request, sent)
 			if r.cluster.appends.isLogged(sent) && !precedesEntry {
 				r.failRule("L4", "sent the logged write %+v without NeedsSync", sent)
 			}

@@ -30,6 +30,9 @@ func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
 			p.failRule("M12", "has a map of format %d with the member %+v", current.GetFormatVersion(), member)
 		}
 	}
+	if zones := findCountedZones(current); int(current.GetZoneRule()) != min(len(zones), clustermap.MaxZoneCount) {
+		p.failRule("R19", "counts %d zones in a map with the zones %q", current.GetZoneRule(), slices.Sorted(maps.Keys(zones)))
+	}
 	for _, log := range current.Logs {
 		for _, holder := range log.Holders {
 			if member := current.FindMember(holder.Incarnation); !log.IsClosed && !current.IsSealed(&log) && (member == nil || member.Demotion.Has(logExclusionReasons)) {
@@ -82,8 +85,32 @@ func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) 
 
 // isZoneGivenUp reports whether the operator drains all members of zone for good, and only one other counts (R19).
 func isZoneGivenUp(m *clustermap.Map, zone string) bool {
+	zones := findCountedZones(m)
 	isKept := func(member clustermap.Member) bool { return member.Zone == zone && !member.Decommissioning }
-	return m.GetZoneRule() == 1 && !slices.ContainsFunc(m.Members, isKept) && slices.ContainsFunc(m.Members, func(member clustermap.Member) bool { return member.Zone == zone })
+	return len(zones) == 1 && !slices.ContainsFunc(m.Members, isKept) && slices.ContainsFunc(m.Members, func(member clustermap.Member) bool { return member.Zone == zone })
+}
+
+// findCountedZones returns the zones that count under R19. It calls no method of m, so that it can check GetZoneRule.
+func findCountedZones(m *clustermap.Map) map[string]bool {
+	zones, memberNames := map[string]bool{}, map[string]bool{}
+	for _, member := range m.Members {
+		if memberNames[member.Name] = true; !member.Decommissioning {
+			zones[member.Zone] = true
+		}
+	}
+	for _, absent := range m.Settings.AbsentZones {
+		if absent.LastNode != "" {
+			zones[absent.Zone] = true
+		}
+	}
+	for _, partition := range m.Partitions {
+		for _, voter := range partition.Voters {
+			if !memberNames[voter.Name] && !voter.DiskLost {
+				zones[voter.Zone] = true
+			}
+		}
+	}
+	return zones
 }
 
 // isExpectedInZone is false if an operator has removed the node of voter, or has given it another zone.

@@ -166,8 +166,9 @@ func (r *quorumRules) addReply(id quorumRequestID, reply quorumReply) {
 		(len(configuration.Next) == 0 || request.hasMajority(configuration.Next, number, isWrite)) &&
 		(!isWrite || request.formatVersion < 5 || countZones(request.listReplied(slices.Concat(configuration.Voters, configuration.Next), number)) >= min(2, countMemberZones(r.step.before.installed), countMemberZones(r.step.after.installed)))
 	if isWrite && r.cluster.settings.memoryDurability && request.formatVersion >= 5 {
-		request.hasQuorum = request.hasQuorum && request.survivesCrashAndLostDisk(configuration.Voters, number) &&
-			(len(configuration.Next) == 0 || request.survivesCrashAndLostDisk(configuration.Next, number))
+		isLogged := r.cluster.appends.isLogged(replication.KeyVersion{Key: id.key, Version: id.version})
+		request.hasQuorum = request.hasQuorum && request.survivesCrashAndLostDisk(configuration.Voters, number, isLogged) &&
+			(len(configuration.Next) == 0 || request.survivesCrashAndLostDisk(configuration.Next, number, isLogged))
 	}
 	switch {
 	case !request.hasQuorum:
@@ -182,9 +183,10 @@ func (r *quorumRules) addReply(id quorumRequestID, reply quorumReply) {
 }
 
 // survivesCrashAndLostDisk reports whether three of replicas have a write, or a majority has synced it (R3).
-func (q *quorumRequest) survivesCrashAndLostDisk(replicas []clustermap.Replica, number uint64) bool {
+// If isLogged is set, only syncs count, because the write makes a synced entry obsolete (L4).
+func (q *quorumRequest) survivesCrashAndLostDisk(replicas []clustermap.Replica, number uint64, isLogged bool) bool {
 	synced := quorumRequest{replies: q.synced}
-	return len(q.listReplied(replicas, number)) == fullCopyCount || synced.hasMajority(replicas, number, true)
+	return !isLogged && len(q.listReplied(replicas, number)) == fullCopyCount || synced.hasMajority(replicas, number, true)
 }
 
 func (q *quorumRequest) listReplied(replicas []clustermap.Replica, number uint64) []clustermap.Replica {
