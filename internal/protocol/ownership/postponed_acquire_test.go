@@ -13,8 +13,11 @@ import (
 
 // callWithTicks is call for a request that completes only as time passes.
 func (c *testCluster) callWithTicks(id clustermap.Incarnation, request Request) *testRequest {
-	r := c.submit(id, request)
+	c.t.Helper()
+	timeout := c.nodes[id].config.GetTimeout(&request)
+	r, deadline := c.submit(id, request), c.now.Add(timeout)
 	for c.runUntilIdle(); !r.isDone; {
+		require.True(c.t, c.now.Before(deadline), "the request has not completed within its timeout of %v", timeout)
 		c.runFor(10 * time.Millisecond)
 	}
 	return r
@@ -74,7 +77,8 @@ func TestPostponedAcquirePrecedesLaterAcquireOfItsNode(t *testing.T) {
 	c.rejoin(nodeB)
 
 	stale, later := c.submit(nodeC, makeConditionalAcquire(replaced)), c.submit(nodeC, makeAcquire(0))
-	for !stale.isDone {
+	for deadline := c.now.Add(DefaultConfig().RequestTimeout); !stale.isDone; {
+		require.True(t, c.now.Before(deadline), "the acquire has not completed within RequestTimeout")
 		require.False(t, later.isDone)
 		c.tick(10 * time.Millisecond)
 		// The later lookup is sent while the record is being loaded.

@@ -125,8 +125,14 @@ func TestRaceConditionMeetsProvisionalTokenOfPresentProcess(t *testing.T) {
 	require.ErrorIs(t, c.callWithTicks(nodeC, stale).Err, errProvisionalToken, "ErrFenced would say that the token has ended")
 	c.nodes[rejoined].config.MaxHints = 1
 	c.rejoin(rejoined)
+	require.NotEmpty(t, c.packets, "the withdrawal has begun")
+	c.packets = nil
+
+	raced := c.submit(nodeC, makeConditionalAcquire(c.handle))
+	c.runUntilIdle()
+	require.False(t, raced.isDone, "the acquire must wait for the retransmission of the withdrawal")
 	c.runFor(3 * time.Second)
-	c.requireSuccess(c.call(nodeC, makeConditionalAcquire(c.handle)))
+	c.requireSuccess(raced)
 }
 
 func TestRaceConditionMeetsProvisionalTokenOfAbsentProcess(t *testing.T) {
