@@ -12,4 +12,5 @@ State: fixed
 - **Cost:** while only two zones run, the crash of a partition's only voter in one of them stops its writes until another node has copied it. With one zone left, writes wait.
   In a cluster of two zones `safe-to-stop` therefore refuses most nodes. `roll` asks for a stop with a drain, which it allows if the node's zone has another.
 - **Tests:** `TestPartitionNeverShrinksOntoOneZone`, `TestWriteWaitsWhileVotersAreInOneOfSeveralZones`, `TestOnlyOperatorReducesClusterToOneZone`, `TestGuardsKeepSecondZone`. Every simulated write and map is checked against R19.
-  One tester's script waited for `healthy` while a zone was down, which K43 ends. A copy that neither waits nor obeys `safe-to-stop` passes.
+  One tester's script waited for `healthy` while a zone was down, which K43 ends. A copy that goes on after 60 s, and does not obey `safe-to-stop`, passes: all 400 acknowledged writes outlast the zone.
+  On 54dce99 that copy loses 113 of them.

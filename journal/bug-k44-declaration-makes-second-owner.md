@@ -22,3 +22,4 @@ Rejected:
 
 **Tests.** `TestCutOffVotersCommitNothingAfterDeclaration`, `TestCutOffHoldersCommitNothingAfterDeclaration`, `TestMostMembersKeepCommittingAndCannotBeDeclaredLost`, `TestPeakMemberCountFallsOnceNoReplicaIsAwaited`.
 The tester's script passes. Its variant with voters was run with 12 nodes in place of six, which now have only one member that is no coordinator.
+It passes too: the isolated owner acknowledges no write after the declaration. On 54dce99 it acknowledges 1,000, and all 50 keys lose their last one.

@@ -21,7 +21,8 @@ After a read, no node can tell a recomputed argument from a mistaken id, so such
 
 **Cost.** A client that reads the watched key on another connection gets `request id reused` for a recomputed repeat. That error says that the first run stands (K15).
 
-Since the fix of K12, both scripts of this bug need cursors in place of plain numbers. So adapted, they pass.
+Since the fix of K12, both scripts of this bug need cursors in place of plain numbers. In the adapted copies, the first trims all entries in place of three, and also repeats with `WITHMISSED`, since `WITHCURSORS` is now the default.
+The second stores the cursor that its read returns. Both pass. On 54dce99 the first still crashes nodes, and the second still gets the false `QUEUERESET`.
 
 **Tests.** `TestRepeatReturnsFirstReplyOrIsRejected` (all pairs of 27 commands), `TestRepeatWithRecomputedCursorReturnsFirstPage`, `TestWatchWithoutReadAllowsNoOtherArguments`,
 `TestDerivedArgumentsDoNotCoverResultFormat`, `TestFingerprintOfFormat4IsUnchanged`. `TestRepeatOfWatchedTransactionMayComputeOtherValues` now reads the key, as a client that computes values does.
