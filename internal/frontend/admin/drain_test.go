@@ -30,24 +30,33 @@ func TestDrainAwaitsThirdCopiesAfterStopOfAnotherNode(t *testing.T) {
 // The slots of a node that still drains stay reserved for 30 s, which exceeds the timeout.
 func TestDrainLeavesBeforeItsTimeoutWithoutThirdCopies(t *testing.T) {
 	t.Parallel()
-	const restartingIndex, drainTimeout = 5, 20 * time.Second
-	c := startServedCluster(t, testcluster.Options{Nodes: 6, Partitions: 64, Configure: func(config *roamkv.Config) {
-		config.DrainDelay, config.DrainPeriod = drainTimeout/2+400*time.Millisecond, time.Hour
-	}})
+	const leavingIndex, restartingIndex, drainTimeout = 2, 5, 20 * time.Second
+	c := startServedCluster(t, testcluster.Options{Nodes: 6, Partitions: 64, Configure: func(config *roamkv.Config) { config.DrainPeriod = time.Hour }})
 	c.waitForState(0, admin.StateHealthy)
-	for index := range 100 {
-		_, err := c.Node(restartingIndex).Acquire(t.Context(), fmt.Sprint("key", index))
-		require.NoError(t, err)
-	}
+	c.acquireKeys(restartingIndex, "restarting", 100)
+	c.acquireKeys(leavingIndex, "leaving", 3) // The node stays a member until these are taken over.
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, c.Node(restartingIndex).Drain(cancelled), context.Canceled) // The drain outlasts its context.
-	c.Internal(2).Decommission()
-	c.Internal(2).SetAwaitsThirdCopies(true)
+	c.Internal(leavingIndex).Decommission()
+	c.Internal(leavingIndex).SetAwaitsThirdCopies(true)
 	ctx, cancel := context.WithTimeout(t.Context(), drainTimeout)
 	defer cancel()
-	// A second request arrives in the second half of the timeout, just before the delay ends.
-	defer time.AfterFunc(drainTimeout/2+200*time.Millisecond, func() { c.Internal(2).SetAwaitsThirdCopies(true) }).Stop()
+	drainResult := make(chan error, 1)
+	go func() { drainResult <- c.Node(leavingIndex).Drain(ctx) }()
 
-	require.NoError(t, c.Node(2).Drain(ctx))
+	// The drain has ended its wait at each poll since half of the timeout. A second request begins it again.
+	time.Sleep(drainTimeout/2 + 2*time.Second)
+	require.Empty(t, drainResult, "the drain has ended before the second request")
+	c.Internal(leavingIndex).SetAwaitsThirdCopies(true)
+	c.acquireKeys(0, "leaving", 3)
+
+	require.NoError(t, <-drainResult)
+}
+
+func (c *servedCluster) acquireKeys(nodeIndex int, keyPrefix string, keyCount int) {
+	for index := range keyCount {
+		_, err := c.Node(nodeIndex).Acquire(c.t.Context(), fmt.Sprint(keyPrefix, index))
+		require.NoError(c.t, err)
+	}
 }
