@@ -6,7 +6,7 @@ State: fixed
 
 **Cause.** Their generation was the time after the step minus the socket's age, which exceeds every generation from before the step.
 
-**Fix.** A broker compares each reading of cluster time with the previous one and its monotonic clock. A delayed connection from before it saw a forward step gets the lowest generation of its epoch.
+**Fix.** A broker compares each reading of cluster time with the previous one and its monotonic clock. A delayed connection from before it saw a forward step got the lowest generation of its epoch, and since [K730](bug-k730-equal-generations-after-forward-step.md) is refused.
 
 **Cost.** Such a connection of a known client is refused even if it is the latest, and the client must reconnect.
 

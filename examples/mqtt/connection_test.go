@@ -83,7 +83,7 @@ func (c rawClient) isAcceptedAs(clientID string) bool {
 
 func TestConnectionFromBeforeForwardStepReplacesNoLaterOne(t *testing.T) {
 	b := startLocalBroker(t)
-	acrossStep, newClient := b.dialAndWait(), b.dialAndWait()
+	acrossStep, earlier, later := b.dialAndWait(), b.dialAndWait(), b.dialAndWait()
 	beforeStep := time.Now().Add(-time.Hour).Round(0)
 	_, err := b.node.Acquire(t.Context(), sessionPrefix+"returning", roamkv.WithGeneration(uint64(beforeStep.UnixMilli())))
 	require.NoError(t, err)
@@ -92,8 +92,10 @@ func TestConnectionFromBeforeForwardStepReplacesNoLaterOne(t *testing.T) {
 	b.epochs.mutex.Unlock()
 
 	require.False(t, acrossStep.isAcceptedAs("returning"))
-	require.True(t, newClient.isAcceptedAs("new"))
+	require.False(t, later.isAcceptedAs("new"), "its generation could not exceed that of the earlier connection")
+	require.False(t, earlier.isAcceptedAs("new"))
 	time.Sleep(clockTolerance)
+	require.True(t, b.dialAndWait().isAcceptedAs("new"))
 	require.True(t, b.dialAndWait().isAcceptedAs("returning"))
 }
 

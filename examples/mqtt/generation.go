@@ -2,11 +2,17 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"time"
+
+	"github.com/roamkv/roamkv"
 )
 
 // clockTolerance covers the resolution of a socket's age and the error of cluster time.
 const clockTolerance = 100 * time.Millisecond
+
+// errPrecedesForwardStep makes the client reconnect. Its connection may have begun before or after the step, so no generation orders it correctly.
+var errPrecedesForwardStep = fmt.Errorf("%w: the connection may precede a forward step of cluster time", roamkv.ErrStaleGeneration)
 
 // computeGeneration orders a client's connections, which MQTT does not number. The kernel
 // of a paused broker still accepts them, so a CONNECT can be read long after its client has
@@ -23,7 +29,7 @@ func (s *session) computeGeneration() (generation uint64, isDelayed bool, err er
 		connectedAt = connectedAt.Add(-age - clockTolerance)
 	}
 	if isDelayed && s.epochs.mayPrecedeForwardStep(age) {
-		connectedAt = time.UnixMilli(1) // The step would put it after later connections. A generation of 0 is not compared.
+		return 0, true, errPrecedesForwardStep
 	}
 	return joinGeneration(s.epochs.getEpoch(age), connectedAt), isDelayed, err
 }
