@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** The measurement is a lower bound, so the budget uses the maximum of both.
 
-**Limit.** Without a usable measurement, the first pause is still omitted ([K574](bug-k574-unmeasured-input-omits-earlier-pause.md)).
+Input without a measurement needed another fix ([K574](bug-k574-unmeasured-input-omits-earlier-pause.md)).
 
 **Cost.** None.
 

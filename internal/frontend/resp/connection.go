@@ -113,6 +113,7 @@ func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *conne
 // serveClient runs the connection until it has closed.
 func (c *connection) serveClient() {
 	defer c.server.openConnections.Add(-1)
+	defer c.server.poller.removeSocket(c.socket)
 	defer context.AfterFunc(c.server.ctx, c.abortCalls)()
 	stopResponder := make(chan struct{})
 	var responder sync.WaitGroup

@@ -22,6 +22,7 @@ func (c *connection) adaptToLibrary() (err error) {
 		}
 		now := time.Now()
 		*stalls, c.output.reportRetryReason = stallBudget{startedAt: now, readAt: now}, c.server.logRetryReason
+		c.server.poller.addSocket(c.socket)
 	}
 	stalls.readTimeout, err = getGoRedisReadTimeout(c.libraryName, c.libraryVersion)
 	return err

@@ -40,6 +40,8 @@ type virtualStore struct {
 	timeout, pauseAge        time.Duration
 	probeCount, limitedCount atomic.Int64
 	connection               *connection
+	seriesAge                time.Duration
+	pauseEnds                chan struct{}
 }
 
 func (*virtualStore) PublishClientAddress(string)            {}
@@ -52,7 +54,9 @@ func (*virtualStore) CheckIsolation() error                  { return nil }
 func (*virtualStore) ReadLocal(string) (record.Record, bool) { return "", false }
 func (s *virtualStore) GetTimeout() time.Duration            { return s.timeout }
 
-func (s *virtualStore) GetRecentPauseAge() time.Duration { return s.pauseAge }
+func (s *virtualStore) GetRecentPauseAge() time.Duration     { return s.pauseAge }
+func (s *virtualStore) GetPauseSeriesAge() time.Duration     { return s.seriesAge }
+func (s *virtualStore) SubscribeToPauseEnd() <-chan struct{} { return s.pauseEnds }
 
 func (s *virtualStore) HasJustResumed(minPause time.Duration) bool {
 	return s.pauseAge != 0 && minPause == minCountedPause

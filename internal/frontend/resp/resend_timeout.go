@@ -91,8 +91,7 @@ func (c *connection) updateStallBudget(size int, followsEmptySocket, hasPartialC
 	}
 	hasExpired := !stalls.exhaustedAt.IsZero() && now.Sub(stalls.exhaustedAt) >= stalls.readTimeout
 	if hasExpired || followsEmptySocket && !c.mayContinuePipeline(hasPartialCommand) {
-		inputAge := c.estimateInputAge(size)
-		*stalls = stallBudget{readTimeout: stalls.readTimeout, startedAt: time.Now().Add(-inputAge), wroteAt: stalls.wroteAt}
+		*stalls = stallBudget{readTimeout: stalls.readTimeout, startedAt: c.estimateArrivalTime(size, now), wroteAt: stalls.wroteAt}
 	}
 	stalls.readAt, stalls.inputBytes = time.Now(), stalls.inputBytes+size
 	if stalls.exhaustedAt.IsZero() && stalls.getMaxTimeout() < minStallTime {
@@ -110,20 +109,25 @@ func (c *connection) mayContinuePipeline(hasPartialCommand bool) bool {
 		stalls.inputBytes >= minSplitBytes && max(time.Since(stalls.delayedAt), stalls.idleTime) < goRedisReadTimeout && time.Since(stalls.startedAt) < stalls.readTimeout
 }
 
-// estimateInputAge returns the time for which the size bytes of a read may have waited in the kernel during a pause of the process.
-func (c *connection) estimateInputAge(size int) time.Duration {
-	if !c.server.node.HasJustResumed(minCountedPause) {
-		return 0
+// estimateArrivalTime returns the time since which the size bytes of a read at readAt may have waited in the kernel during pauses of the process.
+func (c *connection) estimateArrivalTime(size int, readAt time.Time) time.Time {
+	if !c.server.node.HasJustResumed(minCountedPause) && c.server.node.GetPauseSeriesAge() == 0 {
+		return readAt
 	}
+	// The time is read before the ages, so that another pause in this function cannot lengthen the budget.
+	now, pauseAge, seriesAge := time.Now(), c.server.node.GetRecentPauseAge(), c.server.node.GetPauseSeriesAge()
 	var inputAge time.Duration
 	var isMeasured bool
 	_ = c.socket.raw.Control(func(descriptor uintptr) { inputAge, isMeasured = getInputAge(descriptor) }) // fails only if closed
 	// The kernel measures only the latest input, and the read may have unblocked the sender of a large pipeline.
 	if c.socket.readAhead(); isMeasured && size+c.socket.unreadBytes < minSplitBytes && !c.socket.hasBlockedInput() {
-		return inputAge
+		return now.Add(-inputAge)
 	}
-	// inputAge is still a lower bound, and includes earlier pauses, which GetRecentPauseAge omits.
-	return max(inputAge, min(c.server.node.GetRecentPauseAge(), time.Since(c.pipeline.stalls.readAt)))
+	if arrivedAfter := c.socket.reading.arrivedAfter; arrivedAfter != nil {
+		seriesAge = min(seriesAge, now.Sub(*arrivedAfter))
+	}
+	// inputAge is still a lower bound. pauseAge counts despite a poll, because a paused kernel receives its input late.
+	return now.Add(-max(inputAge, min(max(pauseAge, seriesAge), now.Sub(c.pipeline.stalls.readAt))))
 }
 
 // recordStall takes the error of a call that has its reply.

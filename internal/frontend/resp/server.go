@@ -36,6 +36,7 @@ type Server struct {
 	notices   noticeQueues
 	leases    leaseTable
 	budget    *budget
+	poller    socketPoller
 
 	refusalWarnings, slowClientWarnings, retryWarnings rate.Sometimes
 
@@ -85,6 +86,7 @@ func Listen(config Config, served Store) (*Server, error) {
 	}
 	s.throttle = &acceptThrottle{origin: time.Now(), callCount: &s.budget.callCount}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.goroutines.Go(s.pollSocketsAfterPauses)
 	if config.Address != "" {
 		listener, tlsConfig, err := config.Access.ListenTCP(config.Address)
 		if err != nil {

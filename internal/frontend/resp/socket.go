@@ -38,7 +38,7 @@ type socket struct {
 	progress wakeup.Signal
 
 	// reading belongs to the one goroutine that reads. receiveCallback is
-	// reading.receiveInput, bound once so that a read allocates no closure.
+	// receiveInput, bound once so that a read allocates no closure.
 	reading         readAttempt
 	receiveCallback func(descriptor uintptr) bool
 	// unread has the input that the same goroutine has read ahead.
@@ -55,6 +55,8 @@ type socket struct {
 	emptyReadCount uint64
 	// isDrained is set from a readAhead that has taken all input until the next read from the kernel.
 	isDrained bool
+	// polledEmptyAt is the latest time at which socketPoller found no input, or nil.
+	polledEmptyAt atomic.Pointer[time.Time]
 
 	// acceptedBytes counts the output that Write has got, and sentBytes what the kernel has got of it.
 	acceptedBytes, sentBytes atomic.Int64
@@ -79,7 +81,7 @@ func newSocket(accepted net.Conn, maxBacklogBytes int, shared *budget) (*socket,
 	}
 	connlimit.LimitUnsentBytes(accepted, maxKernelBacklogBytes)
 	s := &socket{Conn: accepted, raw: raw, maxBacklogBytes: maxBacklogBytes, usage: &usage{budget: shared}, progress: wakeup.NewSignal()}
-	s.sendCallback, s.receiveCallback = s.sendUnsent, s.reading.receiveInput
+	s.sendCallback, s.receiveCallback = s.sendUnsent, s.receiveInput
 	return s, nil
 }
 
@@ -90,10 +92,13 @@ type readAttempt struct {
 	err    error
 	// hasWaited is set if an earlier system call of the same Read found no input.
 	hasWaited bool
+	// arrivedAfter is the socket's polledEmptyAt from before the system call. A later poll could have missed this input.
+	arrivedAfter *time.Time
 }
 
-func (r *readAttempt) receiveInput(descriptor uintptr) (isDone bool) {
-	r.hasWaited = r.err != nil
+func (s *socket) receiveInput(descriptor uintptr) (isDone bool) {
+	r := &s.reading
+	r.hasWaited, r.arrivedAfter = r.err != nil, s.polledEmptyAt.Load()
 	r.size, r.err = nonblocking.Read(descriptor, r.buffer)
 	return !errors.Is(r.err, syscall.EAGAIN)
 }

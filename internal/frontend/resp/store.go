@@ -55,4 +55,6 @@ type clusterMember interface {
 	CountPauses() uint64
 	HasJustResumed(minPause time.Duration) bool
 	GetRecentPauseAge() time.Duration
+	GetPauseSeriesAge() time.Duration
+	SubscribeToPauseEnd() <-chan struct{}
 }

@@ -14,14 +14,21 @@ type pauseDetector struct {
 	checkedAt  atomic.Int64
 	// longest is the longest pause that has ended within resumeWindow, or else an earlier one.
 	longest atomic.Pointer[pause]
+	// series spans the latest pause and the earlier ones that less than resumeWindow separates from their successors.
+	series    atomic.Pointer[pause]
+	pauseEnds broadcast
 }
 
 type pause struct{ duration, endedAt time.Duration }
 
 func (d *pauseDetector) recordCheck(now time.Duration) {
 	checkedAt := time.Duration(d.checkedAt.Load())
-	if duration := now - checkedAt; checkedAt != 0 && duration > maxCheckInterval && !d.hasRecordedPause(now, duration) {
-		d.longest.Store(&pause{duration, now})
+	if duration := now - checkedAt; checkedAt != 0 && duration > maxCheckInterval {
+		if !d.hasRecordedPause(now, duration) {
+			d.longest.Store(&pause{duration, now})
+		}
+		d.series.Store(&pause{d.getPauseSeriesAge(now), now})
+		defer d.pauseEnds.notify()
 	}
 	d.pauseCount.Store(d.countPauses(now))
 	d.checkedAt.Store(int64(now))
@@ -53,6 +60,26 @@ func (d *pauseDetector) getRecentPauseAge(now time.Duration) (age time.Duration)
 	}
 	return age
 }
+
+func (d *pauseDetector) getPauseSeriesAge(now time.Duration) time.Duration {
+	startedAt := now
+	if checkedAt := time.Duration(d.checkedAt.Load()); now-checkedAt >= maxCheckInterval {
+		startedAt = checkedAt
+	}
+	if series := d.series.Load(); series != nil && startedAt-series.endedAt < resumeWindow {
+		startedAt = min(startedAt, series.endedAt-series.duration)
+	}
+	return now - startedAt
+}
+
+// GetPauseSeriesAge is GetRecentPauseAge for a series of pauses that are less than resumeWindow apart.
+// On starved cores a series need not end, so the result has no upper bound.
+func (n *Node) GetPauseSeriesAge() time.Duration {
+	return n.watchdog.pauses.getPauseSeriesAge(n.clock.getElapsed())
+}
+
+// SubscribeToPauseEnd returns a channel that is closed after the next pause of the process.
+func (n *Node) SubscribeToPauseEnd() <-chan struct{} { return n.watchdog.pauses.pauseEnds.subscribe() }
 
 // GetRecentPauseAge returns the time since the start of a pause of the process that has ended within resumeWindow, or 0.
 func (n *Node) GetRecentPauseAge() time.Duration {

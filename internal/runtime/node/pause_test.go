@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 func TestPauseIsCountedOnceAndBeforeNextCheck(t *testing.T) {
@@ -43,16 +41,30 @@ func TestRecentPauseAgeCountsFromStartOfPause(t *testing.T) {
 	require.Zero(t, detector.getRecentPauseAge(resumedAt+resumeWindow))
 }
 
-func TestRecentPauseAgeIncludesAdjacentPauses(t *testing.T) {
-	const pausedAt, firstResumedAt = time.Second, 3 * time.Second
-	const secondResumedAt = firstResumedAt + resumeWindow
+func TestPauseSeriesAgeIncludesAdjacentPauses(t *testing.T) {
+	const pausedAt = time.Second
 	var detector pauseDetector
 	detector.recordCheck(pausedAt)
-	detector.recordCheck(firstResumedAt)
-	detector.recordCheck(secondResumedAt)
+	require.Zero(t, detector.getPauseSeriesAge(pausedAt+idleTickInterval))
+	now := pausedAt
+	runFor := func(duration time.Duration) {
+		for end := now + duration; now < end; {
+			now += idleTickInterval
+			detector.recordCheck(now)
+		}
+	}
+	for index, duration := range []time.Duration{2 * time.Second, resumeWindow, maxCheckInterval + 1, time.Minute, resumeWindow} {
+		pauseEnd := detector.pauseEnds.subscribe()
+		now += duration
+		require.Equal(t, now-pausedAt, detector.getPauseSeriesAge(now), "before the check")
+		detector.recordCheck(now)
+		require.NotEqual(t, pauseEnd, detector.pauseEnds.subscribe(), "the check must notify subscribers")
+		runFor(time.Duration(index) * idleTickInterval)
+		require.Equal(t, now-pausedAt, detector.getPauseSeriesAge(now))
+	}
 
-	age := detector.getRecentPauseAge(secondResumedAt)
+	runFor(idleTickInterval)
 
-	require.GreaterOrEqual(t, age, secondResumedAt-firstResumedAt)
-	knownissue.ExpectFailure(t, "K574", func(t knownissue.T) { require.Equal(t, secondResumedAt-pausedAt, age) })
+	require.Zero(t, detector.getPauseSeriesAge(now))
+	require.Equal(t, time.Second, detector.getPauseSeriesAge(now+time.Second), "a later pause starts a new series")
 }
