@@ -9,4 +9,3 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## From the code
 
-- In the MQTT example, two delayed CONNECTs of a new client from before a forward step get the same generation, so the older could win (K642).
