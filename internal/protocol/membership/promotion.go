@@ -73,15 +73,16 @@ func (d *leader) isUnfitToLead(entry clustermap.Coordinator) bool {
 	return d.isResigning(entry) || member != nil && d.leases.detector.LacksMostLinks(member.Incarnation)
 }
 
-// transferLeadership hands over if this node is unfit to lead, and reports
+// transferLeadership hands over if this node is unfit to lead or its clock keeps jumping, and reports
 // whether it has just begun to.
 func (d *leader) transferLeadership() bool {
 	l, c := d.layer, d.coordinator
-	if !d.isUnfitToLead(clustermap.Coordinator{ID: c.identity.ID, Name: l.config.Name}) || l.now.Monotonic < d.nextTransferAt {
+	isUnfit := d.isUnfitToLead(clustermap.Coordinator{ID: c.identity.ID, Name: l.config.Name})
+	if !isUnfit && d.time.jumpCount == 0 || l.now.Monotonic < d.nextTransferAt {
 		return false
 	}
 	successor := findFunc(c.state.Coordinators.Current, func(entry clustermap.Coordinator) bool {
-		return entry.IsRaftVoter && !d.isUnfitToLead(entry) && !d.isSuspect(entry) && c.hasMatched(entry.ID, c.applied)
+		return entry.IsRaftVoter && (isUnfit || d.hasSteadierClock(entry)) && !d.isUnfitToLead(entry) && !d.isSuspect(entry) && c.hasMatched(entry.ID, c.applied)
 	})
 	if successor == nil {
 		return false

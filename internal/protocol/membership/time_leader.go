@@ -19,6 +19,8 @@ const (
 	timeCommitInterval = time.Second
 	// timeFormatVersion is the first format that stores cluster time.
 	timeFormatVersion = 3
+	// maxJumpsPerRecovery is the number of jumps of its wall clock, without cluster time in between, at which a leader hands over (T4).
+	maxJumpsPerRecovery = 4
 )
 
 // timeSource is the leader's cluster time.
@@ -32,6 +34,8 @@ type timeSource struct {
 	lastPolled    clustermap.Incarnation
 	// polledVoters has the Raft voters at pollStartedAt, whose clocks count even if they are replaced (T6).
 	polledVoters coordinatorList
+	// jumpCount counts the jumps of the wall clock since the leader last had cluster time. Each restarts the poll.
+	jumpCount int
 	// pendingStep is an operator's step that waits for the members (T8), or 0.
 	pendingStep time.Duration
 	// requiredCommit is the last time that came from wall clocks. No grant has a time
@@ -116,6 +120,7 @@ func (d *leader) advanceTime() {
 	switch {
 	case hasJumped:
 		t.pendingStep = 0
+		t.jumpCount++
 		d.startTimePoll()
 	case !t.current.IsSynchronized():
 		t.correction = d.coordinator.state.TimeCorrection
@@ -125,6 +130,13 @@ func (d *leader) advanceTime() {
 	default:
 		d.slewTime()
 	}
+}
+
+// hasSteadierClock reports whether another coordinator has cluster time, while jumps keep this leader from recovering it (T4).
+func (d *leader) hasSteadierClock(entry clustermap.Coordinator) bool {
+	member := d.getMap().FindMemberByName(entry.Name)
+	return d.time.jumpCount >= maxJumpsPerRecovery && entry.Name != d.layer.config.Name &&
+		member != nil && d.leases.members[member.Incarnation].time.IsSynchronized
 }
 
 // recoverTime continues from the members' estimates (T4), or else from the
@@ -183,7 +195,7 @@ func (d *leader) stepTime(clusterTime time.Duration, source string) {
 }
 
 func (d *leader) setTime(clusterTime time.Duration, source string) {
-	d.time.current.Cluster = clusterTime
+	d.time.current.Cluster, d.time.jumpCount = clusterTime, 0
 	d.layer.logger.Info("cluster time is set", "time", time.Unix(0, int64(clusterTime)).UTC(), "source", source)
 	d.surveyClocks()
 }

@@ -61,6 +61,14 @@ var timeMutations = []mutation{
 		replaceText("protocol/membership/time_leader.go", "hasJumped := ", "t.current.Wall = d.layer.now.Wall - d.layer.now.Monotonic + t.current.Monotonic; hasJumped := "),
 	},
 	{
+		"T4 a leader whose clock keeps jumping stays", "membership.TestLeaderWhoseClockKeepsJumpingHandsOver",
+		skipStatement("protocol/membership/time_leader.go", "t.jumpCount++"),
+	},
+	{
+		"T4 a leader hands over to an unsynchronized coordinator", "membership.TestLeaderStaysIfAllClocksKeepJumping",
+		forceTrue("protocol/membership/time_leader.go", "d.leases.members[member.Incarnation].time.IsSynchronized"),
+	},
+	{
 		"T4 the first synchronized estimate decides", "membership.TestNewLeaderOutvotesOneWrongEstimate",
 		forceTrue("protocol/membership/time_leader.go", "len(answers) > missingCount"),
 	},
