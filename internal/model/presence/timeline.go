@@ -127,6 +127,12 @@ func (t *Timeline) GetConfirmedTime() int64 { return t.confirmedAt }
 // GetConnectedSince returns since when this process has received grants without a gap.
 func (t *Timeline) GetConnectedSince() int64 { return t.connectedSince }
 
+// FollowsLastGap reports whether instant is after the last gap between grants, or after the start of this process.
+// A process can serve for a moment before a grant confirms its map, so the last part of the gap counts too.
+func (t *Timeline) FollowsLastGap(instant int64) bool {
+	return instant > max(0, t.connectedSince-t.maxGap/2)
+}
+
 // IsOutdated reports whether the last grant is so long before now that an outage may have followed it.
 func (t *Timeline) IsOutdated(now int64) bool {
 	return max(now-t.confirmedAt, t.confirmedAt-now) > t.maxGap

@@ -29,6 +29,13 @@ func (r *loggedRequest) getRefusedToken() uint64 {
 	return uint64(r.fingerprint.shape)<<32 | uint64(r.fingerprint.arguments)
 }
 
+// countRefusal follows the addition or removal of logged, which has changed the log's length by addedBytes.
+func (r *requestLog) countRefusal(logged *loggedRequest, addedBytes int) {
+	if logged.getRefusedToken() != 0 {
+		r.refusalBytes += addedBytes
+	}
+}
+
 func (r *requestLog) hasRefusal(id idDigest, token uint64) bool {
 	_, _, found := r.findRequest(combineWithToken(id, token))
 	return found
@@ -64,7 +71,7 @@ func (l *Layer) refuseUnderToken(p *pipeline, token uint64, ids ...idDigest) sta
 	if !p.latest.mayAcceptToken(token) {
 		return statusFenced
 	}
-	if uint64(len(p.entry.requests.getLatest().Data)) >= l.getMaxRetainedLogBytes() {
+	if r := p.entry.requests; !r.isEmpty() && (uint64(r.refusalBytes) >= l.getMaxRetainedLogBytes() || len(r.data) >= l.getMaxLogBytes(p, p.latest.record)) {
 		return statusRequestLogFull
 	}
 	for _, id := range ids {

@@ -37,23 +37,42 @@ func TestRefusalByKeyThatFillsLogDoesNotFenceHandle(t *testing.T) {
 	}
 }
 
-func TestHalfFullLogAnswersRepeatsAndPostponesRefusals(t *testing.T) {
+func TestAppliedIDsLeaveRefusalsFinalUntilLogIsFull(t *testing.T) {
 	const maxLogBytes = 1000
 	c := newTestCluster(t, func(config *Config) { config.MaxRequestLogBytes = maxLogBytes })
-	token := c.acquire(nodeA).Token()
-	require.ErrorIs(t, c.incrementWithToken(nodeB, "fenced", token), clientapi.ErrFenced)
-	appliedCount := 0
-	for ; len(c.stored[testKey].Log.Data) < maxLogBytes/2; appliedCount++ {
+	token, appliedCount := c.acquire(nodeA).Token(), 0
+	for ; len(c.stored[testKey].Log.Data) < maxLogBytes*3/4; appliedCount++ {
 		require.NoError(t, c.incrementWithToken(nodeA, strconv.Itoa(appliedCount), token))
 	}
 
-	require.ErrorIs(t, c.incrementWithToken(nodeB, "late", token), clientapi.ErrUnavailable)
-	require.NoError(t, c.incrementWithToken(nodeA, "late", token))
+	require.ErrorIs(t, c.incrementWithToken(nodeB, "fenced", token), clientapi.ErrFenced)
+	var err error
+	for id := "fenced"; !errors.Is(err, clientapi.ErrUnavailable); id += "+" {
+		require.Less(t, len(id), 100)
+		err = c.incrementWithToken(nodeB, id, token)
+	}
+
+	require.InDelta(t, maxLogBytes, len(c.stored[testKey].Log.Data), 50)
 	for _, node := range []clustermap.Incarnation{nodeA, nodeB} {
-		require.NoError(t, c.incrementWithToken(node, "late", token))
+		require.NoError(t, c.incrementWithToken(node, "0", token))
 		require.ErrorIs(t, c.incrementWithToken(node, "fenced", token), clientapi.ErrFenced)
 	}
-	require.Equal(t, strconv.Itoa(appliedCount+1), c.execute(nodeA, record.Get()).Value)
+	require.Equal(t, strconv.Itoa(appliedCount), c.execute(nodeA, record.Get()).Value)
+}
+
+func TestLimitOfRefusalsOutlastsMove(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxRequestLogBytes = 1000 })
+	token := c.acquire(nodeA).Token()
+	for index := 0; errors.Is(c.incrementWithToken(nodeB, strconv.Itoa(index), token), clientapi.ErrFenced); index++ {
+		require.Less(t, index, 100)
+	}
+
+	token = c.acquire(nodeC).Token()
+
+	require.ErrorIs(t, c.incrementWithToken(nodeB, "late", token), clientapi.ErrUnavailable)
+	require.NoError(t, c.incrementWithToken(nodeC, "late", token))
+	require.NoError(t, c.incrementWithToken(nodeB, "late", token))
+	require.Equal(t, "1", c.execute(nodeC, record.Get()).Value)
 }
 
 func TestRefusalByKeyIsRetryableIfEarlierReleaseMayHaveDecided(t *testing.T) {

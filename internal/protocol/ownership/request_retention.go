@@ -76,7 +76,12 @@ func (l *Layer) getRequestRetention(e *entry, storedExpiry int64) requestRetenti
 		return requestRetention{}
 	}
 	expiresAt := max(storedExpiry, l.getOutageExpiry(e))
-	return requestRetention{requiredUntil: expiresAt, preferredUntil: l.getRetentionEnd(expiresAt)}
+	retention := requestRetention{requiredUntil: expiresAt, preferredUntil: l.getRetentionEnd(expiresAt)}
+	if e.requests != nil && l.host.GetTimeline().FollowsLastGap(e.requests.ownedSince) {
+		// The absence of this node kept no repeat from a record that it did not own.
+		retention.requiredUntil = max(storedExpiry, l.getPartitionOutageExpiry(e))
+	}
+	return retention
 }
 
 // getSpareLogBytes returns the length up to which a log keeps expired entries.
@@ -103,6 +108,12 @@ func (l *Layer) getMaxRetainedLogBytes() uint64 { return uint64(l.config.MaxRequ
 // getOutageExpiry returns the expiry of a request that ran at the end of the last outage of
 // this node or of the partition of e.
 func (l *Layer) getOutageExpiry(e *entry) int64 {
+	connectedSince := min(l.host.GetTimeline().GetConnectedSince(), l.now.UnixMilli())
+	return max(l.getPartitionOutageExpiry(e), connectedSince+l.config.RetryWindow.Milliseconds())
+}
+
+// getPartitionOutageExpiry is getOutageExpiry without the outages of only this node that have ended.
+func (l *Layer) getPartitionOutageExpiry(e *entry) int64 {
 	timeline, now := l.host.GetTimeline(), l.now.UnixMilli()
 	availableSince := now
 	if !timeline.IsOutdated(now) {
@@ -111,7 +122,6 @@ func (l *Layer) getOutageExpiry(e *entry) int64 {
 			// A blocked log delays only grants (L10), so repeats have reached the record since it got this owner.
 			availableSince = max(timeline.GetAcquirableSince(e.partition), e.requests.ownedSince)
 		}
-		availableSince = max(availableSince, timeline.GetConnectedSince())
 	}
 	return min(availableSince, now) + l.config.RetryWindow.Milliseconds()
 }

@@ -65,11 +65,7 @@ func (l *Layer) checkGrowth(p *pipeline, s *step, next record.Record) status {
 	if s.hasRequestID && !record.HasFailedGuard(s.results) {
 		requests := p.entry.requests
 		logBytes, resultBytes := len(requests.getLatest().Data), record.MeasureResults(s.results)
-		maxLogBytes := l.config.MaxRequestLogBytes
-		if requests.needsUndo() {
-			maxLogBytes -= max(len(p.latest.record), len(next)) // room for a lastUndo
-		}
-		if logBytes > 0 && logBytes+resultBytes > maxLogBytes {
+		if logBytes > 0 && logBytes+resultBytes > l.getMaxLogBytes(p, next) {
 			return statusRequestLogFull
 		}
 		expiredBytes := max(0, len(requests.getCommitted().Data)-logBytes)
@@ -80,6 +76,14 @@ func (l *Layer) checkGrowth(p *pipeline, s *step, next record.Record) status {
 		return statusMemoryFull
 	}
 	return statusApplied
+}
+
+// getMaxLogBytes returns the limit of the request log of p, for a step that leads to next.
+func (l *Layer) getMaxLogBytes(p *pipeline, next record.Record) int {
+	if p.entry.requests.needsUndo() {
+		return l.config.MaxRequestLogBytes - max(len(p.latest.record), len(next)) // room for a lastUndo
+	}
+	return l.config.MaxRequestLogBytes
 }
 
 func hasFailure(results []record.Result) bool {
