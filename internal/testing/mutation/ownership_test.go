@@ -298,7 +298,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O20 a request id expires in an outage", "ownership.TestRequestIDIsRetainedAgainAfterOutage simulator.TestRequestIDOutlastsOutage",
-		replaceText("protocol/ownership/request_retention.go", "l.getOutageExpiry(e)", "int64(0)"),
+		replaceText("protocol/ownership/request_retention.go", "return retention\n", "return requestRetention{storedExpiry, l.getRetentionEnd(storedExpiry)}\n"),
 	},
 	{
 		"O20 no request id expires beside a blocked log", "simulator.TestRequestIDsExpireBesideBlockedLog",
