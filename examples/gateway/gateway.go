@@ -21,6 +21,7 @@ import (
 //	SEND message_id            ACK message_count        counts a message once
 //	                           BYE reason               the gateway hangs up
 //
+// Spaces or tabs separate the arguments, which may contain any other bytes.
 // A device raises its generation with every connection. A real gateway would
 // authenticate the device before it acquires the session. A session remembers the ids of its
 // last maxRememberedIDs messages, so a device must have no more than that without an ACK.
@@ -113,10 +114,24 @@ func readHello(connection net.Conn, lines *bufio.Scanner) (device string, genera
 		return "", 0, err
 	}
 	lines.Scan()
-	if _, err := fmt.Sscanf(lines.Text(), "HELLO %s %d", &device, &generation); err != nil {
+	arguments, isValid := parseCommand(lines.Text(), "HELLO", 2)
+	if isValid {
+		generation, err = strconv.ParseUint(arguments[1], 10, 64)
+	}
+	if !isValid || err != nil {
 		return "", 0, errors.New("expected HELLO device generation")
 	}
-	return device, generation, connection.SetReadDeadline(time.Time{})
+	return arguments[0], generation, connection.SetReadDeadline(time.Time{})
+}
+
+// parseCommand keeps every byte of the arguments. fmt.Sscanf would map distinct ids to one:
+// it replaces invalid UTF-8, and ignores the rest of the line.
+func parseCommand(line, name string, argumentCount int) (arguments []string, isValid bool) {
+	words := strings.FieldsFunc(line, func(character rune) bool { return character == ' ' || character == '\t' })
+	if len(words) != 1+argumentCount || words[0] != name {
+		return nil, false
+	}
+	return words[1:], true
 }
 
 // resumeSession creates the session if it is new, and returns its message count.
@@ -138,10 +153,11 @@ type sessionRecord interface {
 // countMessage runs a SEND command. A device that missed the ACK sends the
 // message again, possibly to another gateway, and it still counts once.
 func countMessage(ctx context.Context, session sessionRecord, line string) (int64, error) {
-	var messageID string
-	if _, err := fmt.Sscanf(line, "SEND %s", &messageID); err != nil {
+	arguments, isValid := parseCommand(line, "SEND", 1)
+	if !isValid {
 		return 0, errors.New("expected SEND message_id")
 	}
+	messageID := arguments[0]
 	// The request id recognizes a message that a gateway of another version has counted.
 	messageCount, err := countMessageID(ctx, session, messageID, roamkv.WithRequestID(messageID))
 	if errors.Is(err, roamkv.ErrRequestIDExpired) { // The queue alone decides.

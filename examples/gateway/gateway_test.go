@@ -96,6 +96,23 @@ func TestSessionFollowsDeviceThroughMoveAndCrash(t *testing.T) {
 	require.Equal(t, "ACK 3", third.sendCommand("SEND c"))
 }
 
+func TestDistinctIDsAreNeverMerged(t *testing.T) {
+	address := startGateway(t, roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0))
+	for _, name := range []string{"m\xe4x", "m\xf6x"} {
+		connected := connectDevice(t, address)
+		require.Equal(t, "WELCOME 0", connected.sendCommand("HELLO "+name+" 1"))
+		for range 2 {
+			for index, messageID := range []string{"m\x80", "m\x81", "order\u00a01", "order\u00a02"} {
+				require.Equal(t, fmt.Sprint("ACK ", index+1), connected.sendCommand("SEND "+messageID))
+			}
+		}
+		require.Equal(t, "BYE expected SEND message_id", connected.sendCommand("SEND order 1"))
+	}
+	for _, line := range []string{"HELLO phone 1 2", "HELLO phone 1x", "HELLO phone", ""} {
+		require.Equal(t, "BYE expected HELLO device generation", connectDevice(t, address).sendCommand(line))
+	}
+}
+
 func TestMessageThatEarlierVersionCountedIsAcknowledged(t *testing.T) {
 	node := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0)
 	earlier, err := node.Acquire(t.Context(), "device:phone")
