@@ -73,6 +73,8 @@ type connection struct {
 	role                              access.Role
 	name, libraryName, libraryVersion string
 	transaction                       transaction
+	// sentLibraryName is the latest lib-name, even if it was refused.
+	sentLibraryName string
 	// autoReleased holds the handles that end with the connection.
 	autoReleased map[*acquisition]struct{}
 	unsentTokens []unsentToken

@@ -11,20 +11,29 @@ import (
 
 const retryPrefix = "TRYAGAIN"
 
-// adaptToLibrary follows a change of libraryVersion or of libraryName, which go-redis sets to "go-redis(SUFFIX,GO_VERSION)".
+// recordLibraryName also takes a name that is refused, because go-redis ignores that error and still resends.
+// It omits the suffix of an oversized name, whose truncation could change a declared timeout.
+func (c *connection) recordLibraryName(name string) {
+	if len(name) > maxClientNameBytes {
+		name, _, _ = strings.Cut(name[:maxClientNameBytes], "(")
+	}
+	c.sentLibraryName = strings.Clone(name)
+}
+
+// adaptToLibrary follows a change of libraryVersion or of sentLibraryName, which go-redis sets to "go-redis(SUFFIX,GO_VERSION)".
 // A later name does not change how the client resends, and neither change restarts the budget of the current pipeline.
 func (c *connection) adaptToLibrary() (err error) {
 	c.waitUntilIdle()
 	stalls := &c.pipeline.stalls
 	if stalls.readTimeout == 0 {
-		if !strings.HasPrefix(c.libraryName, "go-redis") {
+		if !strings.HasPrefix(c.sentLibraryName, "go-redis") {
 			return nil
 		}
 		now := time.Now()
 		*stalls, c.output.reportRetryReason = stallBudget{startedAt: now, readAt: now}, c.server.logRetryReason
 		c.server.poller.addSocket(c.socket)
 	}
-	stalls.readTimeout, err = getGoRedisReadTimeout(c.libraryName, c.libraryVersion)
+	stalls.readTimeout, err = getGoRedisReadTimeout(c.sentLibraryName, c.libraryVersion)
 	return err
 }
 
