@@ -52,6 +52,7 @@ func (*virtualStore) Map() *clustermap.Map                   { return nil }
 func (*virtualStore) CountPauses() uint64                    { return 0 }
 func (*virtualStore) CheckIsolation() error                  { return nil }
 func (*virtualStore) ReadLocal(string) (record.Record, bool) { return "", false }
+func (*virtualStore) ReadMonotonicTime() time.Duration       { return 0 }
 func (s *virtualStore) GetTimeout() time.Duration            { return s.timeout }
 
 func (s *virtualStore) GetRecentPauseAge() time.Duration     { return s.pauseAge }

@@ -214,7 +214,7 @@ func TestWaitForMemoryEndsWithBudgetOfGoRedisPipeline(t *testing.T) {
 }
 
 func TestCommandsAfterBudgetAreRefusedWithoutCalls(t *testing.T) {
-	c := &connection{socket: new(socket)}
+	c := &connection{socket: new(socket), server: &Server{node: new(virtualStore)}}
 	c.pipeline.stalls = stallBudget{readTimeout: goRedisReadTimeout, startedAt: time.Now().Add(-goRedisReadTimeout)}
 	require.Equal(t, errPipelineStalled, c.limitRequestTimeout(new(call)))
 

@@ -111,7 +111,7 @@ func (c *connection) mayContinuePipeline(hasPartialCommand bool) bool {
 
 // estimateArrivalTime returns the time since which the size bytes of a read at readAt may have waited in the kernel during pauses of the process.
 func (c *connection) estimateArrivalTime(size int, readAt time.Time) time.Time {
-	if !c.server.node.HasJustResumed(minCountedPause) && c.server.node.GetPauseSeriesAge() == 0 {
+	if !c.server.node.HasJustResumed(minCountedPause) {
 		return readAt
 	}
 	// The time is read before the ages, so that another pause in this function cannot lengthen the budget.
@@ -204,13 +204,18 @@ func (c *connection) checkPipelineTime() (err error) {
 	return err
 }
 
-// limitRequestTimeout sets the Timeout of a call's request, or returns the error with which it must not start.
+// limitRequestTimeout sets the Timeout and the Deadline of a call's request, or returns the error with which it must not start.
 func (c *connection) limitRequestTimeout(pending *call) error {
+	if c.pipeline.stalls.readTimeout == 0 {
+		return nil
+	}
+	// The time is read first, so that a pause cannot postpone the deadline.
+	now := c.server.node.ReadMonotonicTime()
 	maxTimeout, err := c.getCallTimeout()
-	if maxTimeout == 0 {
+	if err != nil {
 		return err
 	}
-	pending.request.Timeout = min(maxTimeout, c.server.node.GetTimeout())
+	pending.request.Timeout, pending.request.Deadline = min(maxTimeout, c.server.node.GetTimeout()), now+maxTimeout
 	if !pending.isPureRead() {
 		c.pipeline.stalls.wroteAt = pending.startedAt
 	}

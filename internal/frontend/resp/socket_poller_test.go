@@ -23,10 +23,9 @@ func (s *virtualStore) endPause() {
 
 func TestBudgetIncludesPausesSinceSocketWasLastEmpty(t *testing.T) {
 	for name, test := range map[string]struct{ latestPauseAge, waitTime, expectedTimeout time.Duration }{
-		"fresh input":                    {500 * time.Millisecond, 0, 3200 * time.Millisecond},
-		"several pauses":                 {500 * time.Millisecond, 2500 * time.Millisecond, 1600 * time.Millisecond},
-		"short pause after a longer one": {0, 2500 * time.Millisecond, 1600 * time.Millisecond},
-		"exhausted":                      {500 * time.Millisecond, 10 * time.Second, 0},
+		"fresh input":    {500 * time.Millisecond, 0, 3200 * time.Millisecond},
+		"several pauses": {500 * time.Millisecond, 2500 * time.Millisecond, 1600 * time.Millisecond},
+		"exhausted":      {500 * time.Millisecond, 10 * time.Second, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -59,7 +58,7 @@ func TestBudgetOfUnpolledSocketIncludesWholePauseSeries(t *testing.T) {
 
 func TestPollerRemovesClosedSocket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, store := connectInPauseSeries(t, 0)
+		_, store := connectInPauseSeries(t, minCountedPause)
 		server, socket := store.connection.server, store.connection.socket
 		_, isRegistered := server.poller.sockets.Load(socket)
 		require.True(t, isRegistered)

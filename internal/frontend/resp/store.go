@@ -27,6 +27,7 @@ type recordStore interface {
 	WithdrawHandle(key string, token uint64)
 	Flush()
 	GetTimeout() time.Duration
+	ReadMonotonicTime() time.Duration
 	FindAppliedChanges(ctx context.Context, failed *node.Request, cause error) ([]record.Result, error)
 	BeginScan(ctx context.Context) (err error)
 	Scan(ctx context.Context, partition clustermap.PartitionID, afterKey string, options node.ScanOptions) (node.ScanPage, error)

@@ -226,7 +226,7 @@ func (l *Layer) startWork(work admission.Work, class admission.Class) {
 // It then still waits for its deadline, because its caller would only retry sooner.
 func (l *Layer) skipLateTask(t *task, class admission.Class) bool {
 	t.isSkipped = t.isDone() ||
-		t.request.Action != clientapi.Release && !l.scheduler.CheckDeadline(class, t.deadline-l.now.Monotonic, t.getTimeout())
+		t.request.Action != clientapi.Release && !l.scheduler.CheckDeadline(class, t.deadline-l.now.Monotonic, l.config.GetTimeout(t.request))
 	return t.isSkipped
 }
 

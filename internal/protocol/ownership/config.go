@@ -187,6 +187,15 @@ func (c *Config) GetTimeout(request *Request) time.Duration {
 	return min(cmp.Or(request.Timeout, c.RequestTimeout), clientapi.MaxDuration)
 }
 
+// GetDeadline returns the monotonic time at which request fails if it starts at now. The result is later than now.
+func (c *Config) GetDeadline(request *Request, now time.Duration) time.Duration {
+	deadline := now + c.GetTimeout(request)
+	if request.Deadline != 0 {
+		return min(deadline, max(request.Deadline, now+1))
+	}
+	return deadline
+}
+
 // getRetryPause returns the back-off before an origin repeats an attempt that was turned away.
 func (c *Config) getRetryPause() time.Duration { return c.RetryInterval / 4 }
 

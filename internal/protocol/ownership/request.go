@@ -64,6 +64,8 @@ type Request struct {
 	Turn      clientapi.Turn
 	// Timeout is Config.RequestTimeout if 0.
 	Timeout time.Duration
+	// Deadline, if not 0, is the monotonic time at which Timeout ends at the latest. Unlike Timeout, it counts any delay before Submit.
+	Deadline time.Duration
 	// FinishTimeout extends Timeout for a write that has run or an acquire that has been sent.
 	FinishTimeout time.Duration
 	// Trace, if not nil, gets the stages of an Acquire.

@@ -38,8 +38,6 @@ type task struct {
 
 func (t *task) isDone() bool { return t.request == nil }
 
-func (t *task) getTimeout() time.Duration { return t.deadline - t.submittedAt }
-
 // getFailureTime returns the deadline, or a later time if work has been done for t (B3).
 func (t *task) getFailureTime() time.Duration {
 	if t.inDoubt || t.request.AttemptCount > 0 && t.request.Action == clientapi.Acquire {
@@ -68,7 +66,7 @@ func (l *Layer) addTask(request *Request) *task {
 	count := len(request.Operations)
 	request.Results = slices.Grow(request.Results[:0], count)[:count]
 	request.task = &task{
-		request: request, serial: l.lastSerial, submittedAt: l.now.Monotonic, deadline: l.now.Monotonic + l.config.GetTimeout(request),
+		request: request, serial: l.lastSerial, submittedAt: l.now.Monotonic, deadline: l.config.GetDeadline(request, l.now.Monotonic),
 	}
 	l.tasks.add(request.task)
 	l.taskTimers = append(l.taskTimers, request.task.deadline)

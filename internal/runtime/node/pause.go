@@ -14,6 +14,8 @@ type pauseDetector struct {
 	checkedAt  atomic.Int64
 	// longest is the longest pause that has ended within resumeWindow, or else an earlier one.
 	longest atomic.Pointer[pause]
+	// latest can be shorter than longest, and still recent when that is not.
+	latest atomic.Pointer[pause]
 	// series spans the latest pause and the earlier ones that less than resumeWindow separates from their successors.
 	series    atomic.Pointer[pause]
 	pauseEnds broadcast
@@ -24,9 +26,10 @@ type pause struct{ duration, endedAt time.Duration }
 func (d *pauseDetector) recordCheck(now time.Duration) {
 	checkedAt := time.Duration(d.checkedAt.Load())
 	if duration := now - checkedAt; checkedAt != 0 && duration > maxCheckInterval {
-		if !d.hasRecordedPause(now, duration) {
+		if !d.longest.Load().isRecent(now, duration) {
 			d.longest.Store(&pause{duration, now})
 		}
+		d.latest.Store(&pause{duration, now})
 		d.series.Store(&pause{d.getPauseSeriesAge(now), now})
 		defer d.pauseEnds.notify()
 	}
@@ -42,21 +45,23 @@ func (d *pauseDetector) countPauses(now time.Duration) uint64 {
 	return d.pauseCount.Load()
 }
 
-func (d *pauseDetector) hasRecordedPause(now, minPause time.Duration) bool {
-	longest := d.longest.Load()
-	return longest != nil && longest.duration >= minPause && now-longest.endedAt < resumeWindow
+// isRecent reports whether p, which may be nil, has lasted at least minPause and ended within resumeWindow.
+func (p *pause) isRecent(now, minPause time.Duration) bool {
+	return p != nil && p.duration >= minPause && now-p.endedAt < resumeWindow
 }
 
 func (d *pauseDetector) hasJustResumed(now, minPause time.Duration) bool {
-	return now-time.Duration(d.checkedAt.Load()) >= minPause || d.hasRecordedPause(now, minPause)
+	return now-time.Duration(d.checkedAt.Load()) >= minPause || d.longest.Load().isRecent(now, minPause) || d.latest.Load().isRecent(now, minPause)
 }
 
 func (d *pauseDetector) getRecentPauseAge(now time.Duration) (age time.Duration) {
 	if uncheckedTime := now - time.Duration(d.checkedAt.Load()); uncheckedTime >= maxCheckInterval {
 		age = uncheckedTime
 	}
-	if longest := d.longest.Load(); longest != nil && now-longest.endedAt < resumeWindow {
-		age = max(age, now-longest.endedAt+longest.duration)
+	for _, recorded := range [...]*pause{d.longest.Load(), d.latest.Load()} {
+		if recorded.isRecent(now, 0) {
+			age = max(age, now-recorded.endedAt+recorded.duration)
+		}
 	}
 	return age
 }

@@ -68,3 +68,16 @@ func TestPauseSeriesAgeIncludesAdjacentPauses(t *testing.T) {
 	require.Zero(t, detector.getPauseSeriesAge(now))
 	require.Equal(t, time.Second, detector.getPauseSeriesAge(now+time.Second), "a later pause starts a new series")
 }
+
+func TestShortPauseIsReportedAfterWindowOfLongerOne(t *testing.T) {
+	const firstResumedAt, secondPause = 3 * time.Second, resumeWindow - time.Millisecond
+	const now = firstResumedAt + secondPause + idleTickInterval
+	var detector pauseDetector
+	detector.recordCheck(time.Second)
+	detector.recordCheck(firstResumedAt)
+	detector.recordCheck(firstResumedAt + secondPause)
+
+	require.True(t, detector.hasJustResumed(now, maxCheckInterval))
+	require.False(t, detector.hasJustResumed(now, time.Second))
+	require.Equal(t, now-firstResumedAt, detector.getRecentPauseAge(now))
+}

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -44,5 +45,26 @@ func TestCallersDoNotWaitForBusyCore(t *testing.T) {
 	for index := range requests {
 		require.NoError(t, requests[index].Err)
 		require.EqualValues(t, index+1, requests[index].Results[0].Number)
+	}
+}
+
+func TestDeadlineCountsTimeBeforeSubmission(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	internal, done := cluster.Internal(0), make(chan struct{})
+	request := ownership.Request{
+		Key: "key", Operations: []record.Operation{record.Increment(1)}, Timeout: time.Hour, Deadline: internal.ReadMonotonicTime(),
+		Done: func(*ownership.Request) { close(done) },
+	}
+	cluster.Stop(1)
+	cluster.Stop(2)
+
+	internal.Submit(&request)
+	internal.Flush()
+
+	select {
+	case <-done:
+		require.Error(t, request.Err)
+	case <-time.After(testcluster.Timeout):
+		t.Fatal("the request has outlasted its Deadline")
 	}
 }

@@ -27,6 +27,9 @@ func (n *Node) waitUntil(ctx context.Context, isMet func() bool) error {
 // GetTimeout returns the default timeout of a request.
 func (n *Node) GetTimeout() time.Duration { return n.timeout }
 
+// ReadMonotonicTime returns the time to which the Deadline of a request refers.
+func (n *Node) ReadMonotonicTime() time.Duration { return n.clock.Now().Monotonic }
+
 // WithDefaultTimeout gives ctx the node's default timeout if it has no deadline.
 func (n *Node) WithDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	return withDefaultTimeout(ctx, n.timeout)
