@@ -81,16 +81,12 @@ func listConfigurationProblems(report *monitor.Report, memberCount int) (problem
 
 // listRotationProblems names the nodes that have missed a step of a rotation which others have made.
 func listRotationProblems(reports map[string]*monitor.Report) []monitor.Problem {
-	var authorities []string
 	var maxPasswordCount int
 	names := slices.Sorted(maps.Keys(reports))
 	for _, name := range names {
-		if trusted := reports[name].Certificate.TrustedAuthorities; len(trusted) > len(authorities) {
-			authorities = trusted
-		}
 		maxPasswordCount = max(maxPasswordCount, reports[name].PasswordCount)
 	}
-	newest := authorities[len(authorities)-1]
+	newest := findNewestAuthority(reports)
 	var isNewestInUse, isOldRemoved bool
 	for _, report := range reports {
 		isNewestInUse = isNewestInUse || report.Certificate.Authority == newest
@@ -124,6 +120,28 @@ func listRotationProblems(reports map[string]*monitor.Report) []monitor.Problem 
 	return problems.List()
 }
 
+// findNewestAuthority returns the authority that ends the most nodes' ca.crt, and that none has before another.
+func findNewestAuthority(reports map[string]*monitor.Report) (newest string) {
+	lastCounts, isSuperseded := map[string]int{}, map[string]bool{}
+	for _, report := range reports {
+		trusted := report.Certificate.TrustedAuthorities
+		for index, authority := range trusted {
+			if index == len(trusted)-1 {
+				lastCounts[authority]++
+			} else {
+				isSuperseded[authority] = true
+			}
+		}
+	}
+	for _, authority := range slices.Sorted(maps.Keys(lastCounts)) {
+		if newest == "" || isSuperseded[newest] && !isSuperseded[authority] ||
+			isSuperseded[newest] == isSuperseded[authority] && lastCounts[authority] > lastCounts[newest] {
+			newest = authority
+		}
+	}
+	return newest
+}
+
 // findNewestSharedCertificate returns the fingerprint of the newest node certificate, or "" if
 // each of three or more nodes has its own from an external authority.
 func findNewestSharedCertificate(reports map[string]*monitor.Report) string {
@@ -139,8 +157,8 @@ func findNewestSharedCertificate(reports map[string]*monitor.Report) string {
 	if len(nodeCounts) < 2 || hasExternal && len(nodeCounts) == len(certificates) && len(certificates) > 2 {
 		return ""
 	}
-	// ValidFrom has a resolution of one second.
+	// IssuedAt has a resolution of one second.
 	return slices.MaxFunc(certificates, func(a, b credentials.Summary) int {
-		return cmp.Or(a.ValidFrom.Compare(b.ValidFrom), nodeCounts[a.Fingerprint]-nodeCounts[b.Fingerprint], cmp.Compare(a.Fingerprint, b.Fingerprint))
+		return cmp.Or(a.IssuedAt.Compare(b.IssuedAt), nodeCounts[a.Fingerprint]-nodeCounts[b.Fingerprint], cmp.Compare(a.Fingerprint, b.Fingerprint))
 	}).Fingerprint
 }

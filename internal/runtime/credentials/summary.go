@@ -14,9 +14,9 @@ type Summary struct {
 	ExpiresAt time.Time `json:"expires_at"`
 	// AuthorityExpiresFirst is set if that is the expiry of an authority, which a new node certificate cannot postpone.
 	AuthorityExpiresFirst bool `json:"authority_expires_first,omitempty"`
-	// Fingerprint and ValidFrom are those of the node certificate. Earlier releases omit them.
+	// Fingerprint and IssuedAt are those of the node certificate. Earlier releases omit them.
 	Fingerprint string    `json:"fingerprint,omitempty"`
-	ValidFrom   time.Time `json:"valid_from,omitzero"`
+	IssuedAt    time.Time `json:"issued_at,omitzero"`
 	// IsShared is set if 'roamkv credentials' has issued the node certificate, which is then meant for all nodes.
 	IsShared bool `json:"shared,omitempty"`
 	// Authority is the root of that chain.
@@ -32,7 +32,7 @@ func (c *Credentials) GetSummary() Summary { return c.current.Load().summary }
 func newSummary(path, trusted []*x509.Certificate) Summary {
 	summary := Summary{
 		ExpiresAt: slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
-		Authority: formatFingerprint(path[len(path)-1]), Fingerprint: formatFingerprint(path[0]), ValidFrom: path[0].NotBefore,
+		Authority: formatFingerprint(path[len(path)-1]), Fingerprint: formatFingerprint(path[0]), IssuedAt: estimateIssueTime(path[0]),
 		IsShared: path[0].Subject.CommonName == nodeCommonName,
 	}
 	summary.AuthorityExpiresFirst = slices.ContainsFunc(path[1:], func(issuer *x509.Certificate) bool { return issuer.NotAfter.Equal(summary.ExpiresAt) })
@@ -40,6 +40,14 @@ func newSummary(path, trusted []*x509.Certificate) Summary {
 		summary.TrustedAuthorities = append(summary.TrustedAuthorities, formatFingerprint(authority))
 	}
 	return summary
+}
+
+// estimateIssueTime undoes the backdating of issueCertificate, whose certificates it knows by their period of validity.
+func estimateIssueTime(certificate *x509.Certificate) time.Time {
+	if certificate.NotAfter.Sub(certificate.NotBefore) == clockSkewMargin+validity {
+		return certificate.NotBefore.Add(clockSkewMargin)
+	}
+	return certificate.NotBefore
 }
 
 // formatFingerprint returns the first four bytes of the SHA-256 fingerprint.
