@@ -3,6 +3,7 @@ package compatibility
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +13,12 @@ import (
 
 // The programs are unchanged, in a module that imports this checkout, and must pass their own tests.
 func TestProgramsOfEveryReleaseWork(t *testing.T) {
+	// The compilers and clusters of another release would make HAProxy's health checks time out. It then closes connections, which causes wills.
+	const processorsPerRelease = 4
+	semaphore := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/processorsPerRelease))
 	release.RunOnEach(t, func(t *testing.T, commit, sourceDirectory string) {
+		semaphore <- struct{}{}
+		defer func() { <-semaphore }()
 		moduleDirectory := filepath.Join(sourceDirectory, "examples/mqtt")
 		require.NoError(t, os.MkdirAll(filepath.Join(moduleDirectory, "reference"), 0o700))
 		for source, destination := range map[string]string{
