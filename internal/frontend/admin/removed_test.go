@@ -43,7 +43,8 @@ func TestStatusTellsRemovalFromOrderlyStop(t *testing.T) {
 func TestMemberWhoseDiskIsDeclaredLostIsNotRemoved(t *testing.T) {
 	t.Parallel()
 	// With so many partitions, some have two voters that are no coordinators.
-	c := &servedCluster{testcluster.Start(t, testcluster.Options{Nodes: 8, Partitions: 128}), t, map[int]string{}}
+	// The leader restarts the 5 s of a declaration whenever its request is late by a lease.
+	c := &servedCluster{testcluster.Start(t, testcluster.Options{Nodes: 8, Partitions: 128, Settings: testcluster.LongLease}), t, map[int]string{}}
 	coordinators, others := c.splitByRole()
 	c.StopAll()
 	for _, index := range others {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
@@ -16,9 +17,9 @@ import (
 )
 
 // startClusterWithDrainDelay returns a healthy cluster whose drains never get beyond their delay.
-func startClusterWithDrainDelay(t *testing.T, nodeCount int) *servedCluster {
+func startClusterWithDrainDelay(t *testing.T, nodeCount int, settings roamkv.ClusterSettings) *servedCluster {
 	t.Parallel()
-	c := startServedCluster(t, testcluster.Options{Nodes: nodeCount, Configure: func(config *roamkv.Config) { config.DrainDelay = time.Hour }})
+	c := startServedCluster(t, testcluster.Options{Nodes: nodeCount, Settings: settings, Configure: func(config *roamkv.Config) { config.DrainDelay = time.Hour }})
 	c.waitForState(0, admin.StateHealthy)
 	return c
 }
@@ -51,11 +52,17 @@ func (c *servedCluster) requireDrainRefused(index int, isForced bool) {
 }
 
 func TestNodeInDrainDelayCountsAsLeaving(t *testing.T) {
-	c := startClusterWithDrainDelay(t, 4)
+	// A node without a lease accepts a forced drain if the other nodes' reports are late.
+	c := startClusterWithDrainDelay(t, 4, roamkv.ClusterSettings{LeaseDuration: testcluster.Timeout})
 	c.beginDrainDelay(3)
 
-	overview, err := c.getClient(0).GetOverview(t.Context())
-	require.NoError(t, err)
+	// Only the report of the node shows its delay, and an overview omits a late one.
+	overview := c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) {
+		member := overview.Status.FindMember(c.Config(3).Name)
+		require.NotNil(t, member)
+		require.NotNil(t, member.Report)
+	})
+	require.True(t, overview.Status.FindMember(c.Config(3).Name).IsDraining)
 	require.NotEqual(t, admin.StateHealthy, overview.Status.State)
 	status, err := c.getClient(3).GetStatus(t.Context())
 	require.NoError(t, err)
@@ -67,13 +74,13 @@ func TestNodeInDrainDelayCountsAsLeaving(t *testing.T) {
 
 // Of four nodes, a second may really be safe to stop, once a demotion has taken its roles.
 func TestStopIsUnsafeBesideNodeInDrainDelay(t *testing.T) {
-	c := startClusterWithDrainDelay(t, 3)
+	c := startClusterWithDrainDelay(t, 3, roamkv.ClusterSettings{})
 	c.beginDrainDelay(2)
 	c.requireUnsafeToStop(0, 1, "already leaving: node-2")
 }
 
 func TestConcurrentDrainsKeepThreeNodes(t *testing.T) {
-	c := startClusterWithDrainDelay(t, 4)
+	c := startClusterWithDrainDelay(t, 4, roamkv.ClusterSettings{})
 	ctx, cancel := context.WithCancel(t.Context())
 	var requests sync.WaitGroup
 	defer requests.Wait()

@@ -269,7 +269,12 @@ func TestRestoreSurvivesCrashOfAnotherNode(t *testing.T) {
 	source := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
 	expected := loadRecords(t, source, 3000, 10)
 	file := createBackup(t, source, backuptest.IgnoreProgress)
-	target := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.FormatID())
+	// A batch shows progress only when it ends, so the receiving node needs its default timeout, far below the connection's.
+	target := backuptest.StartCluster(t, testcluster.Options{Configure: func(config *roamkv.Config) {
+		if config.Name == "node-0" {
+			config.Timeout = 0
+		}
+	}}, file.Summary.FormatID())
 	must(file.Restore(t.Context(), backuptest.Connect(t, target.Node(0)), func(string, int64, int64) { target.Isolate(2) }))(t)
 	requireValues(t, target.Node(1), expected)
 }
