@@ -12,7 +12,7 @@ Commit 4f7521d, which has about 100 fixes, against 54dce99: three alternating ru
 | Resume after a voter's crash, s | 0.28, 0.22, 0.25 | 0.29, 0.26, 0.25 |
 
 The fixes were not measured one by one. An earlier measurement of `ConfirmReads` alone on 54dce99 lost 16% of the operations per CPU-second, so [confirmed reads](bug-k4-stale-read-after-stopped-clocks.md) probably explain all of the 13% here.
-The peak rate, `lease_reads` and `memory` durability were not measured. [Performance](../docs/performance.md#cost-of-confirmed-reads) has the commands.
+The peak rate, `lease_reads` and `memory` durability were not measured.
 
 ## The later fixes
 
@@ -39,3 +39,25 @@ The second series compares the last 80 or so fixes with the commit before them. 
 | Resume after a voter's crash, s | 0.32, 0.29, 0.28, 0.30 | 0.30, 0.28, 0.26, 0.26 |
 
 With confirmed reads, 400,000 operations/s is near this guest's limit, so its p99 varies from 41 to 203 ms between series, and one run collapsed.
+
+## All tables
+
+`scripts/bench-figures` without its Valkey workloads, in three alternating runs of each commit on such a guest. c68ee08 has about 270 fixes, and the 20 or so that followed were not measured.
+The samples are in [samples-54dce99.txt](reports/samples-54dce99.txt) and [samples-c68ee08.txt](reports/samples-c68ee08.txt), and [performance](../docs/performance.md) has the commands.
+
+| Median (range) | 54dce99 | c68ee08 |
+|---|---|---|
+| 50,000 operations/s: cores | 8.7 (8.1 to 9.5) | 10.8 (9.9 to 11.1) |
+| A write's latency, p99, ms | 10.7 (10.5 to 11.6) | 11.7 (10.9 to 12.6) |
+| Peak operations per second | 500,000 (400,000 to 500,000) | 400,000 (250,000 to 400,000) |
+| Peak takeovers per second | 120,000 (80,000 to 120,000) | 100,000 |
+| Resume after a voter's crash, s | 0.28 (0.27 to 0.59) | 0.28 (0.25 to 0.29) |
+| After a zone's loss, s | 2.3 (2.0 to 3.3) | 2.3 (2.3 to 2.5) |
+| Completed per second in a burst on 6 cores | 227,000 (223,000 to 227,000) | 119,000 (62,500 to 119,000) |
+| Thousand `GET` per second, 64 in a pipeline | 898 (828 to 960) | 62 (46 to 69) |
+| 240 nodes on nearly saturated cores: a write's p99, ms | 923 (596 to 1,750) | 2,820 (2,770 to 2,870) |
+| Their resume after a voter's crash, s | 2.8 (2.3 to 3.4) | 6.6 (6.2 to 6.9) |
+
+Confirmed reads probably cause most of this, but c68ee08 was not measured with `lease_reads`.
+The hypervisor withheld up to 19 cores during c68ee08's third run of the last four rows, and up to 8 during 54dce99's first run of the others. In that third run, 240 nodes did not finish within their 2 minutes.
+No finished run had a violation, a false expulsion, a lost handle or an unfinished operation.
