@@ -61,8 +61,12 @@ func (c *Client) handleBaseMissing(from clustermap.Incarnation, refusal *BaseMis
 	}
 	if whole.IsSpare {
 		c.sendSpareCopy(from, &whole)
-	} else {
-		c.sender.Send(from, wire.DataLane, &whole)
+		return
+	}
+	c.sender.Send(from, wire.DataLane, &whole)
+	if write.number == refusal.ConfigNumber {
+		// Only a marker behind this transmission can show that the write is lost (B4).
+		write.getRetransmission(from).sentAt = c.sender.Now().Monotonic
 	}
 }
 

@@ -132,3 +132,26 @@ func TestSpareOfLongLogCatchesUpAlthoughEachRefusalIsLate(t *testing.T) {
 	require.Positive(t, c.getNode("o").client.Stats().RefusedPatches)
 	c.requireHeld("abc", "key", makeLogCopy(lastCounter))
 }
+
+// B4: a marker that was sent before the whole value does not show that the value is lost.
+func TestWholeValueRestartsRetransmissionTimeout(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	c.write("abc", "key", makeLargeCopy(1, 1))
+	c.write("ab", "key", makeLargeCopy(1, 2))
+	owner := c.getNode("o")
+	owner.overwrite("key", makeLargeCopy(1, 2), makeLargeCopy(1, 3))
+	c.takePackets()
+	c.getNode("a").isCongested, c.getNode("b").isCongested = true, true
+	c.runFor(c.config.RetransmitTimeout/2, allPackets)
+
+	write := owner.client.writesAndLoads["key"]
+	refusal := &BaseMissing{ConfigNumber: write.number, KeyVersion: KeyVersion{Key: "key", Version: write.copied.Version}}
+	owner.client.handleBaseMissing(c.getNode("c").member.Incarnation, refusal)
+	require.Len(t, c.takePackets(), 1)
+	c.runFor(c.config.RetransmitTimeout*3/4, allPackets)
+	require.Zero(t, owner.client.Stats().Retransmissions)
+
+	c.getNode("a").isCongested = false
+	c.runFor(4*c.config.RetransmitTimeout, allPackets)
+	require.Equal(t, makeLargeCopy(1, 3).Version, owner.committed["key"])
+}
