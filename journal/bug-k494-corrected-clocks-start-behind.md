@@ -13,6 +13,7 @@ A step back that removes only a part of the lead has the same effect after any o
 
 The simulator has no boot clocks, and its seeds 910019910 and 950000518 fail T1 for this reason. In the second, a single node commits a lead of 4 h 57 min. Its clock steps back by 129 s, and it crashes before the next commit.
 The restart subtracts the committed lead, so it starts at the earliest possible time, 1.8 s late.
+Seed 900004826 is alike: the last commit has a lead of 3 h 36 min, all clocks are 3 h 7 min ahead at the power loss 0.6 s later, and the start is 1.9 s late.
 
 **Cost.** None.
 

@@ -7,7 +7,10 @@ Nothing is early or lost, and the delay is less than the token's limit (H14).
 
 **Cause.** A process counts an absence that it has not seen begin from its own start (H15), and the owner alone decides.
 
-**Why it stays.** The list of [K680](bug-k680-restarted-node-awaits-departed-process.md) has no times, and lacks silent nodes. The leader could send its own counts with a grant of the same epoch, although a leader that has just restarted has none either.
-That was not built: a count that is too high ends the session of a connected device, which is worse than a late event.
+**Attempt.** The leader sent its own counts for the list of [K680](bug-k680-restarted-node-awaits-departed-process.md) with its acceptance of a join. The node adopted them only if its map showed no other join since, because a process may have rejoined and left again.
+That passed the test below. But the count still started 14 s late after a silent crash, which the list lacks, and when two nodes restarted together.
+
+**Why it stays.** The attempt was dropped: it covers only a single restart after a noticed exit, changes the wire format, and was not run under faults. A count that is too high ends the session of a connected device, which is worse than a late event.
+Counts for all absent processes, sent with a grant of the same epoch, could cover the other cases, and were not tried.
 
 **Test.** `TestRestartedNodeCountsEarlierAbsence`, an expected failure.
