@@ -55,16 +55,17 @@ func TestStatusIsDegradedUntilEveryZoneHasCopies(t *testing.T) {
 var lateAnswerPattern = regexp.MustCompile(`has no lease|map is older|not answering`)
 
 // checkUntilUndisturbed repeats check only on evidence of a disturbance, so that a single wrong verdict is returned.
-func checkUntilUndisturbed(t *testing.T, cluster *testcluster.Cluster, check func(context.Context, []string) (admin.Safety, error), index int) admin.Safety {
+// isDemoted is set if a demotion has outlasted the timeout, as it does after a relapse (D3).
+func checkUntilUndisturbed(t *testing.T, cluster *testcluster.Cluster, check func(context.Context, []string) (admin.Safety, error), index int) (_ admin.Safety, isDemoted bool) {
 	for deadline := time.Now().Add(testcluster.Timeout); ; time.Sleep(testcluster.PollInterval) {
 		cluster.WaitUntilSettled()
 		before := cluster.Internal(0).Map()
 		safety, err := check(t.Context(), []string{cluster.Config(index).Name})
 		require.NoError(t, err)
-		isDisturbed := cluster.Internal(0).Map().Epoch != before.Epoch || lateAnswerPattern.MatchString(safety.Reason) ||
-			slices.ContainsFunc(before.Members, func(member clustermap.Member) bool { return member.Demotion != 0 })
+		isDemoted = slices.ContainsFunc(before.Members, func(member clustermap.Member) bool { return member.Demotion != 0 })
+		isDisturbed := isDemoted || cluster.Internal(0).Map().Epoch != before.Epoch || lateAnswerPattern.MatchString(safety.Reason)
 		if !isDisturbed || time.Now().After(deadline) {
-			return safety
+			return safety, isDemoted
 		}
 	}
 }
@@ -73,10 +74,23 @@ func TestClusterOfTwoZonesCanRestartOnlyWithDrain(t *testing.T) {
 	t.Parallel()
 	cluster, client := startZonedCluster(t, "abab")
 	var stops []admin.Safety
-	for index := range cluster.Len() {
-		stops = append(stops, checkUntilUndisturbed(t, cluster, client.CheckSafeToStop, index))
-		restart := checkUntilUndisturbed(t, cluster, client.CheckSafeToRestart, index)
+	for replacementCount := 0; len(stops) < cluster.Len(); {
+		stop, isDemoted := checkUntilUndisturbed(t, cluster, client.CheckSafeToStop, len(stops))
+		var restart admin.Safety
+		if !isDemoted {
+			restart, isDemoted = checkUntilUndisturbed(t, cluster, client.CheckSafeToRestart, len(stops))
+		}
+		if isDemoted {
+			// The demotion can last for 256 s, in which a refusal is correct. All checks begin again on a new cluster.
+			replacementCount++
+			require.LessOrEqual(t, replacementCount, 3, "a member of every cluster stayed demoted")
+			cluster.StopAll()
+			cluster, client = startZonedCluster(t, "abab")
+			stops = nil
+			continue
+		}
 		require.True(t, restart.IsSafe, restart.Reason)
+		stops = append(stops, stop)
 	}
 	require.Contains(t, fmt.Sprint(stops), "copies in only one zone")
 }
