@@ -21,3 +21,5 @@ Models tried these, and found the behaviour intended.
 - **A short pause makes go-redis apply a write twice.** It does, if the pause includes the client's deadline: with a pause of 2 s that began 3.3 s into a stalled pipeline, all 15 kinds of pipeline incremented twice, and none did if it began after 1 s. The first attempt had applied before the pause, and a paused node cannot reply, so no change of the node prevents it. The guarantees let a resend without a request id apply twice. The manual had excepted only "a long pause", and now names this case.
 - **Refusals that are retryable in place of final break the promises about request ids.** They do not. Those say that repeats apply once with one result, and that no attempt applies once a repeat is fenced. A retryable error is neither a result nor a fence, and the promises let a full log refuse new ids so. With no room for refusals, an applied id still returned its result on both nodes, a fenced one stayed fenced, and one that got the retryable error applied once (`TestLimitOfRefusalsOutlastsMove`, `TestRefusalsFillHalfOfLogUntilTheirTokenEnds`). 54dce99 has the same limit, and passes the latter test. That applied ids counted towards it was [K703](bug-k703-busy-record-delays-fenced.md).
 - **A postponed acquire drops the messages that were deferred for the attempt that it cancels.** There are none. A message is deferred only while the node lacks the record, and that attempt began after the record had arrived. A third node's acquire or read, sent at each step of the load, completed without a retransmission (`TestCancelledAttemptDelaysNoOtherNode`). The other half of that lead was [K741](bug-k741-cancelled-attempts-shorten-wait.md).
+- **A drain that outlasts `drain_timeout` reports success, or leaves a wrong status.** It does not. With 200 MB and a timeout of 300 ms, `roamkv drain` exited with 5, the status listed the node as not running and advised `roamkv remove`, and all values were intact. The process exits with 0, since no acknowledged write depends on a drain.
+- **`serve --check` accepts a `drain_timeout` that is too short for a drain with handles.** It does, if the timeout exceeds the period by less than leaving takes, which depends on the data and the network. With a period of 5 s, a drain finished within 5.05 s and timed out at 5.001 s. The node then stops regardless, as documented, and the command and the status report that as above.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/roamkv/roamkv/internal/runtime/node"
@@ -36,12 +37,17 @@ func (s *Server) drainNode(request *http.Request) (any, error) {
 		return nil, err
 	}
 	s.config.Logger.Info("an operator requested a drain", "force", isForced, "remote_address", request.RemoteAddr)
+	wasDraining := s.monitor.IsDraining()
 	s.controller.Decommission()
 	s.controller.SetAwaitsThirdCopies(!isForced)
 	if err := s.config.Drain(request.Context()); err != nil {
 		return nil, newError(CodeOutcomeUnknown, "%v", err)
 	}
 	result := DrainResult{Node: s.node.Name()}
+	if wasDraining && s.isExpectedToReturn() {
+		return nil, newError(CodeOutcomeUnknown, "node %q has left by an earlier drain, as for a restart, so the cluster may expect it back; run 'roamkv status' at another node, and remove it if the status says so",
+			result.Node)
+	}
 	if last := s.node.Map(); last != nil {
 		result.Copies = node.CountCopiesWithout(last, result.Node)
 	}
@@ -50,6 +56,22 @@ func (s *Server) drainNode(request *http.Request) (any, error) {
 			result.Node, result.Copies)
 	}
 	return result, nil
+}
+
+// isExpectedToReturn reports whether the latest membership that this node knows of itself is not decommissioning.
+func (s *Server) isExpectedToReturn() bool {
+	name := s.node.Name()
+	if current := s.node.Map(); current != nil {
+		if member := current.FindMemberByName(name); member != nil {
+			return !member.Decommissioning
+		}
+	}
+	for _, expulsion := range slices.Backward(s.node.Status().Expulsions) {
+		if expulsion.Name == name {
+			return !expulsion.Decommissioning
+		}
+	}
+	return false
 }
 
 func (s *Server) checkDrain(expectedName string, isForced bool) error {
@@ -69,6 +91,8 @@ func (s *Server) checkDrain(expectedName string, isForced bool) error {
 		return survey.explainRefusal(newError(CodeRefused, "too few other nodes remain to take over from %q; add a node, or send SIGTERM to stop it anyway", name))
 	case isForced:
 		return nil
+	case err != nil && s.monitor.IsDraining():
+		return newError(CodeUnavailable, "node %q is already draining and may have just left: %v; run 'roamkv status' at another node", name, err)
 	case err != nil:
 		return newError(CodeUnavailable, "node %q reaches no leader that could move its replicas: %v; retry, or pass --force", name, err)
 	default:

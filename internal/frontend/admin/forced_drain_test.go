@@ -2,6 +2,9 @@ package admin
 
 import (
 	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -35,4 +38,27 @@ func TestForcedDrainWithoutLeaseCountsNodesInDrainDelay(t *testing.T) {
 
 	require.ErrorContains(t, err, "too few other nodes remain")
 	require.ErrorContains(t, err, "already leaving")
+}
+
+func TestDrainRequestAfterDepartureSucceedsOnlyIfNodeWasDecommissioned(t *testing.T) {
+	for _, isDecommissioned := range []bool{false, true} {
+		cluster := testcluster.Start(t, testcluster.Options{Nodes: 4, Settings: testcluster.LongLease, Configure: func(config *roamkv.Config) { config.DrainPeriod = time.Millisecond }})
+		listening, _ := startServerWithSmallBudget(t, cluster)
+		config := Config{Drain: cluster.Node(0).Drain, Logger: slog.New(slog.DiscardHandler)}
+		server := &Server{config: config, node: listening.node, monitor: listening.monitor, controller: listening.controller}
+		if isDecommissioned {
+			cluster.Internal(0).Decommission()
+		}
+		require.NoError(t, cluster.Node(0).Drain(t.Context()))
+
+		_, err := server.drainNode(httptest.NewRequest(http.MethodPost, "/v1/drain?force=true", nil))
+
+		if isDecommissioned {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "may expect it back")
+		}
+		require.ErrorContains(t, server.checkDrain("", false), "already draining")
+		cluster.StopAll()
+	}
 }
