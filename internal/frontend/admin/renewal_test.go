@@ -54,30 +54,70 @@ func TestOutdatedAuthoritiesAreReportedWhateverTheNodeIsNamed(t *testing.T) {
 	}
 }
 
-// Unlike 'roamkv credentials', other tools do not backdate a certificate by a day.
-func TestMissedRenewalOfRecentExternalCertificateIsReported(t *testing.T) {
-	directory := filepath.Join(t.TempDir(), "credentials")
-	_, err := credentials.Create(directory)
+func loadCertificateReport(t *testing.T, directory string) *monitor.Report {
+	loaded, err := credentials.Load(directory)
 	require.NoError(t, err)
-	loadReport := func() *monitor.Report {
-		loaded, err := credentials.Load(directory)
-		require.NoError(t, err)
-		return &monitor.Report{Certificate: loaded.GetSummary()}
-	}
+	return &monitor.Report{Certificate: loaded.GetSummary()}
+}
+
+// issueExternalCertificate keeps the subject of node.crt. Unlike 'roamkv credentials', other tools do not backdate by a day.
+func issueExternalCertificate(t *testing.T, directory string) {
 	certificatePath := filepath.Join(directory, credentials.NodeCertificateFile)
 	authority, err := tls.LoadX509KeyPair(filepath.Join(directory, credentials.AuthorityCertificateFile), filepath.Join(directory, credentials.AuthorityKeyFile))
 	require.NoError(t, err)
 	node, err := tls.LoadX509KeyPair(certificatePath, filepath.Join(directory, credentials.NodeKeyFile))
 	require.NoError(t, err)
 	node.Leaf.NotBefore = time.Now().Add(-time.Minute)
+	node.Leaf.SerialNumber = nil // selects a random one
 	encoded, err := x509.CreateCertificate(rand.Reader, node.Leaf, authority.Leaf, node.Leaf.PublicKey, authority.PrivateKey)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
-	outdated := loadReport()
+}
+
+func TestExternalCertificateForEachNodeIsNoProblem(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "credentials")
+	_, err := credentials.Create(directory)
+	require.NoError(t, err)
+	reports := map[string]*monitor.Report{}
+	for index := range 3 {
+		issueExternalCertificate(t, directory)
+		reports[fmt.Sprint("node-", index)] = loadCertificateReport(t, directory)
+	}
+
+	require.Empty(t, listRotationProblems(reports))
+}
+
+func TestMissedRenewalOfRecentExternalCertificateIsReported(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "credentials")
+	_, err := credentials.Create(directory)
+	require.NoError(t, err)
+	issueExternalCertificate(t, directory)
+	outdated := loadCertificateReport(t, directory)
 
 	require.NoError(t, credentials.Renew(directory))
 
-	problems := listRotationProblems(map[string]*monitor.Report{"outdated": outdated, "renewed": loadReport()})
+	problems := listRotationProblems(map[string]*monitor.Report{"outdated": outdated, "renewed": loadCertificateReport(t, directory)})
 	require.Len(t, problems, 1)
 	require.Equal(t, []string{"outdated"}, problems[0].Nodes)
+}
+
+func TestMissingAuthorityIsReportedIfAnotherNodeListsItTwice(t *testing.T) {
+	directory, otherDirectory := filepath.Join(t.TempDir(), "credentials"), filepath.Join(t.TempDir(), "credentials")
+	var authorities []string
+	for _, path := range []string{directory, otherDirectory} {
+		_, err := credentials.Create(path)
+		require.NoError(t, err)
+		encoded, err := os.ReadFile(filepath.Join(path, credentials.AuthorityCertificateFile))
+		require.NoError(t, err)
+		authorities = append(authorities, string(encoded))
+	}
+	outdated := loadCertificateReport(t, directory)
+	for _, suffix := range []string{authorities[1], authorities[0] + authorities[1], authorities[0]} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, credentials.AuthorityCertificateFile), []byte(authorities[0]+authorities[1]+suffix), 0o600))
+
+		problems := listRotationProblems(map[string]*monitor.Report{"node-0": outdated, "node-1": loadCertificateReport(t, directory), "node-2": outdated})
+
+		require.Len(t, problems, 1)
+		require.Equal(t, []string{"node-0", "node-2"}, problems[0].Nodes)
+	}
 }

@@ -21,7 +21,7 @@ type Summary struct {
 	IsShared bool `json:"shared,omitempty"`
 	// Authority is the root of that chain.
 	Authority string `json:"authority"`
-	// TrustedAuthorities are those of ca.crt, in its order. A rotation appends its new one, whose dates may be earlier.
+	// TrustedAuthorities are those of ca.crt, in its order and without repeats. A rotation appends its new one, whose dates may be earlier.
 	TrustedAuthorities []string `json:"trusted_authorities"`
 }
 
@@ -33,18 +33,25 @@ func newSummary(path, trusted []*x509.Certificate) Summary {
 	summary := Summary{
 		ExpiresAt: slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
 		Authority: formatFingerprint(path[len(path)-1]), Fingerprint: formatFingerprint(path[0]), IssuedAt: estimateIssueTime(path[0]),
-		IsShared: path[0].Subject.CommonName == nodeCommonName,
+		IsShared: path[0].Subject.CommonName == nodeCommonName && hasDefaultValidity(path[0]),
 	}
 	summary.AuthorityExpiresFirst = slices.ContainsFunc(path[1:], func(issuer *x509.Certificate) bool { return issuer.NotAfter.Equal(summary.ExpiresAt) })
 	for _, authority := range trusted {
-		summary.TrustedAuthorities = append(summary.TrustedAuthorities, formatFingerprint(authority))
+		if fingerprint := formatFingerprint(authority); !slices.Contains(summary.TrustedAuthorities, fingerprint) {
+			summary.TrustedAuthorities = append(summary.TrustedAuthorities, fingerprint)
+		}
 	}
 	return summary
 }
 
-// estimateIssueTime undoes the backdating of issueCertificate, whose certificates it knows by their period of validity.
+// hasDefaultValidity recognizes the certificates of issueCertificate by their period of validity.
+func hasDefaultValidity(certificate *x509.Certificate) bool {
+	return certificate.NotAfter.Sub(certificate.NotBefore) == clockSkewMargin+validity
+}
+
+// estimateIssueTime undoes the backdating of issueCertificate.
 func estimateIssueTime(certificate *x509.Certificate) time.Time {
-	if certificate.NotAfter.Sub(certificate.NotBefore) == clockSkewMargin+validity {
+	if hasDefaultValidity(certificate) {
 		return certificate.NotBefore.Add(clockSkewMargin)
 	}
 	return certificate.NotBefore
