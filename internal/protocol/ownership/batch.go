@@ -82,10 +82,13 @@ func (m *recordMetadata) discardResults(kept clustermap.Incarnation, maxBytes in
 	}
 }
 
-// isOutdatedBatch reports whether later operations of the origin of message may have run without being
-// forwarded, because it has owned the record since. The batch could then overwrite their writes (O10).
+// isOutdatedBatch reports whether later operations of the origin of message may have run, because it has
+// owned the record since, or its incarnation has ended. The batch could then overwrite their writes (O10).
 func (l *Layer) isOutdatedBatch(e *entry, message *forwardedBatch) bool {
 	if message.Claim.Sequence < e.sequence {
+		return true
+	}
+	if origin := message.Attempt.Origin; origin <= l.clusterMap.LastIncarnation && !l.clusterMap.IsMember(origin) {
 		return true
 	}
 	if message.Attempt.Origin != l.self {

@@ -202,6 +202,10 @@ var ownershipMutations = []mutation{
 		forceFalse("protocol/ownership/batch.go", "message.Claim.Sequence < e.sequence"),
 	},
 	{
+		"O10 a batch runs after its origin's incarnation has ended", "ownership.TestBatchOfEarlierIncarnationPrecedesLaterWrite",
+		forceFalse("protocol/ownership/batch.go", "origin <= l.clusterMap.LastIncarnation && !l.clusterMap.IsMember(origin)"),
+	},
+	{
 		"O10 a batch runs at its origin after its timeout", "ownership.TestRaceTimedOutBatchArrivesAtItsOwnOrigin",
 		forceTrue("protocol/ownership/batch.go", "message.Attempt.Origin != l.self"),
 	},
