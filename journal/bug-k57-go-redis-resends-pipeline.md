@@ -9,6 +9,6 @@
 **Fix.** A connection that names go-redis in `CLIENT SETINFO` gets `TRYAGAIN` with no text, and the node logs the reason. Tests for the prefix, and for the first word, still match.
 Another separator would break the second kind of test. Keeping the text for single commands is unsafe, because the server cannot tell whether more of a pipeline is on its way.
 
-**Cost.** go-redis no longer repeats a refused command by itself, `redis.IsTryAgainError` is false, and the error has no reason. A client with `DisableIdentity` must set `MaxRetries` to -1.
+**Cost.** go-redis no longer repeats a refused command by itself, `redis.IsTryAgainError` is false, and the error has no reason. K711 covers the clients that send no `CLIENT SETINFO`.
 
 **Tests.** `TestOnlyGoRedisGetsTryAgainWithoutReason`, `TestClientLibrariesAtDefaultsSurviveFaults`.

@@ -28,7 +28,10 @@ func newConnection(socket net.Conn, isEmbedded bool, timeout time.Duration) conn
 	defer socket.Close()
 	return redisConnection{redis.NewClient(&redis.Options{
 		Addr: socket.RemoteAddr().String(), MaxRetries: -1, DialerRetries: 1, PoolSize: 128, ReadTimeout: timeout,
-		DisableIdentity: true, // A node omits the reason of TRYAGAIN for a client that names go-redis.
+		DisableIdentity: true, // A node omits the reason of TRYAGAIN for go-redis, unless it names another library.
+		OnConnect: func(ctx context.Context, connection *redis.Conn) error {
+			return connection.Do(ctx, "CLIENT", "SETINFO", "LIB-NAME", "faulttest").Err()
+		},
 	})}
 }
 

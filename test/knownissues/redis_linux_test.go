@@ -1,6 +1,7 @@
 package knownissues
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"regexp"
@@ -22,6 +23,9 @@ type client struct {
 func (n *node) connect() client {
 	connected := redis.NewClient(&redis.Options{
 		Addr: n.clientAddress, Protocol: 2, DisableIdentity: true, MaxRetries: -1, ReadTimeout: waitTimeout, WriteTimeout: waitTimeout, PoolSize: 256,
+		OnConnect: func(ctx context.Context, connection *redis.Conn) error {
+			return connection.Do(ctx, "CLIENT", "SETINFO", "LIB-NAME", "knownissues").Err()
+		},
 	})
 	n.cluster.t.Cleanup(func() { connected.Close() })
 	return client{connected, n.cluster}

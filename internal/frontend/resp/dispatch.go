@@ -38,7 +38,9 @@ func (c *connection) dispatchCommand(line []string) {
 	case found.answer != nil:
 		found.answer(c, c.getWriter(), arguments)
 	default:
-		err = found.run(c, arguments, options)
+		if err = found.run(c, arguments, options); err == nil {
+			c.adaptToHello(line)
+		}
 	}
 	if err != nil {
 		c.transaction.handleError(found)

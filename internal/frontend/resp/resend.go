@@ -11,6 +11,15 @@ import (
 
 const retryPrefix = "TRYAGAIN"
 
+// adaptToHello recognizes go-redis 9.0, 9.1 and any version with DisableIdentity, which send no CLIENT SETINFO,
+// by the lower-case name of their HELLO. They get no stall budget, because they cannot declare a ReadTimeout.
+func (c *connection) adaptToHello(line []string) {
+	if line[0] == "hello" && len(line) > 1 && c.sentLibraryName == "" {
+		c.waitUntilIdle()
+		c.output.reportRetryReason = c.server.logRetryReason
+	}
+}
+
 // recordLibraryName also takes a name that is refused, because go-redis ignores that error and still resends.
 // It omits the suffix of an oversized name, whose truncation could change a declared timeout.
 func (c *connection) recordLibraryName(name string) {
@@ -27,6 +36,9 @@ func (c *connection) adaptToLibrary() (err error) {
 	stalls := &c.pipeline.stalls
 	if stalls.readTimeout == 0 {
 		if !strings.HasPrefix(c.sentLibraryName, "go-redis") {
+			if c.sentLibraryName != "" {
+				c.output.reportRetryReason = nil // undoes adaptToHello
+			}
 			return nil
 		}
 		now := time.Now()

@@ -32,6 +32,28 @@ func TestOnlyGoRedisGetsTryAgainWithoutReason(t *testing.T) {
 	}
 }
 
+func TestHelloOfGoRedisOmitsReasonUnlessAnotherLibraryIsNamed(t *testing.T) {
+	const withoutReason, withReason = "^TRYAGAIN$", "^TRYAGAIN unavailable: "
+	server := startSingleNode(t, Config{})
+	refused := fmt.Sprintf("ROAM.ONCE once@%d:id INCR key", time.Now().Add(time.Hour).UnixMilli())
+	for handshake, expected := range map[string]string{
+		"hello 2":                          withoutReason,
+		"hello 3":                          withoutReason,
+		"hello 3,CLIENT SETINFO LIB-VER 1": withoutReason,
+		"hello 3,CLIENT SETINFO LIB-NAME go-redis": withoutReason,
+		"HELLO 3": withReason,
+		"hello":   withReason,
+		"hello 3,CLIENT SETINFO LIB-NAME ioredis": withReason,
+		"CLIENT SETINFO LIB-NAME ioredis,hello 3": withReason,
+	} {
+		client := connectClient(t, server)
+		for command := range strings.SplitSeq(handshake, ",") {
+			client.callCommand(command)
+		}
+		require.Regexp(t, expected, client.callCommand(refused), handshake)
+	}
+}
+
 // timeoutRecorder fails each request for blockedKey once its timeout has passed, and starts one for slowKey after slowLatency.
 type timeoutRecorder struct {
 	Store
