@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/roamkvtest"
 	"github.com/roamkv/roamkv/server"
 )
@@ -169,6 +170,19 @@ func TestMessageWhoseRequestIDHasExpiredCountsOnce(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 1, messageCount)
 	}
+}
+
+// A node also answers ErrRequestIDExpired for a request id that data directory format 2 has stored.
+func TestMessageThatFirstReleaseCountedCountsOnce(t *testing.T) {
+	handle, err := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0).Acquire(t.Context(), "device:phone")
+	require.NoError(t, err)
+	_, err = handle.Increment(t.Context(), "messages", 1, roamkv.WithRequestID("a"))
+	require.NoError(t, err)
+
+	messageCount, err := countMessage(t.Context(), expiredIDSession{handle}, "SEND a")
+
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, "K720", func(t knownissue.T) { require.EqualValues(t, 1, messageCount) })
 }
 
 func TestGatewayRejectsMalformedCommands(t *testing.T) {
