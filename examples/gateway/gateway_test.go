@@ -185,6 +185,19 @@ func TestMessageThatFirstReleaseCountedCountsOnce(t *testing.T) {
 	knownissue.ExpectFailure(t, "K720", func(t knownissue.T) { require.EqualValues(t, 1, messageCount) })
 }
 
+func TestInvalidUTF8IDThatEarlierVersionCountedCountsOnce(t *testing.T) {
+	handle, err := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0).Acquire(t.Context(), "device:phone")
+	require.NoError(t, err)
+	// An earlier version replaced each invalid byte of the message id.
+	_, err = handle.Increment(t.Context(), "messages", 1, roamkv.WithRequestID("m\ufffd"))
+	require.NoError(t, err)
+
+	messageCount, err := countMessage(t.Context(), handle, "SEND m\xe4")
+
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, "K781", func(t knownissue.T) { require.EqualValues(t, 1, messageCount) })
+}
+
 func TestGatewayRejectsMalformedCommands(t *testing.T) {
 	cluster := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1})
 	address := startGateway(t, cluster.Node(0))
