@@ -16,7 +16,7 @@ For one that had no input, the series counts only from that poll. The budget nev
 **Cost.** One system call for each go-redis connection after each pause. A node that ran for 10 ms in every 310 refused none of 600 pipelines on idle connections.
 With 2 ms in every 302, replies took up to 46 s, and 107 and 296 of 600 got an error in two runs, against 16 and 317 before the fix.
 
-**Limit.** A node that does not read a connection for 0.5 s after its last pause still omits that pause.
+**Limit.** A node that does not read a connection for 0.5 s after its last pause still omitted that pause, which is [K780](bug-k780-short-pauses-hide-long-one.md).
 
 **Tests.** `TestPauseSeriesAgeIncludesAdjacentPauses`, `TestBudgetIncludesPausesSinceSocketWasLastEmpty`, `TestBudgetOfUnpolledSocketIncludesWholePauseSeries`.
 `TestGoRedisAtDefaultsResendsNoBlockedPipeline` covers the budget on processes, with one pause.

@@ -6,6 +6,12 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 - After random faults had ended, one node's acquires timed out for over 15 s, on overloaded cores. It did not repeat after 59 bursts of kills, pauses, cuts and packet loss, with 5, 6 and 24 processes on four shared cores: no acquire failed later than 0.9 s after a burst.
 - A slow node that could not receive and had no watcher was expelled after 5.1 s, against a stated 4 s, on saturated cores. Twenty repeats took at most 2.4 s.
+- Two runs of d015576's MQTT example on this library refused connections on overloaded cores. No logs were kept, and four repeats passed.
 
 ## From the code
 
+- Without the kernel's measurement, as on the Unix socket, a go-redis budget omits a delay that consists only of pauses under 200 ms (K780).
+- go-redis 9.0 and 9.1, or any with `DisableIdentity`, have no pipeline budget, so they resend after their own `ReadTimeout`, as other clients do (K711).
+- A certificate from `openssl -days 3651` has roamkv's own period of validity, so the status would misdate its issue by a day (K722).
+- Each move of a record carries its request log. With frequent acquires and a growing log, their rate fell from 455 to about 200 a second in 10 s.
+- With most clocks behind, the slew of 5% made a deadline 5.26% late in one run.

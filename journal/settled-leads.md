@@ -23,3 +23,4 @@ Models tried these, and found the behaviour intended.
 - **A postponed acquire drops the messages that were deferred for the attempt that it cancels.** There are none. A message is deferred only while the node lacks the record, and that attempt began after the record had arrived. A third node's acquire or read, sent at each step of the load, completed without a retransmission (`TestCancelledAttemptDelaysNoOtherNode`). The other half of that lead was [K741](bug-k741-cancelled-attempts-shorten-wait.md).
 - **A drain that outlasts `drain_timeout` reports success, or leaves a wrong status.** It does not. With 200 MB and a timeout of 300 ms, `roamkv drain` exited with 5, the status listed the node as not running and advised `roamkv remove`, and all values were intact. The process exits with 0, since no acknowledged write depends on a drain.
 - **`serve --check` accepts a `drain_timeout` that is too short for a drain with handles.** It does, if the timeout exceeds the period by less than leaving takes, which depends on the data and the network. With a period of 5 s, a drain finished within 5.05 s and timed out at 5.001 s. The node then stops regardless, as documented, and the command and the status report that as above.
+- **A cluster of c68ee08 cannot roll to later commits, and its coordinators' snapshots do not open in them.** That is so, because the fix of K680 added a field to format 5. That format was unreleased and still changing; the formats of all three releases are unaffected.

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -70,4 +71,26 @@ func TestBudgetOfLargePipelineIncludesPauseBeforeLatestOne(t *testing.T) {
 	time.Sleep(time.Second) // lets the server find the socket empty
 
 	client.requireReply("SET key "+strings.Repeat("x", minSplitBytes), errorReply(retryPrefix))
+}
+
+// starvedStore delays one read before its budget starts, and detects no pause.
+type starvedStore struct {
+	*virtualStore
+	nextDelay atomic.Int64
+}
+
+func (s *starvedStore) CountPauses() uint64 {
+	time.Sleep(time.Duration(s.nextDelay.Swap(0)))
+	return 0
+}
+
+func TestBudgetIncludesInputAgeWithoutDetectedPause(t *testing.T) {
+	t.Parallel()
+	store := &starvedStore{virtualStore: &virtualStore{timeout: defaultNodeTimeout}}
+	client := connectClient(t, serveStore(t, store))
+	client.requireReply("CLIENT SETINFO LIB-NAME go-redis(read_timeout=1s,go1.26)", okReply)
+	time.Sleep(time.Second) // lets the server find the socket empty
+	store.nextDelay.Store(int64(2 * time.Second))
+
+	client.requireReply("INCR counter", errorReply(retryPrefix))
 }

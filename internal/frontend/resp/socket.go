@@ -57,6 +57,8 @@ type socket struct {
 	isDrained bool
 	// polledEmptyAt is the latest time at which socketPoller found no input, or nil.
 	polledEmptyAt atomic.Pointer[time.Time]
+	// inputPoll is the latest poll that found input, or nil.
+	inputPoll atomic.Pointer[socketPoll]
 
 	// acceptedBytes counts the output that Write has got, and sentBytes what the kernel has got of it.
 	acceptedBytes, sentBytes atomic.Int64

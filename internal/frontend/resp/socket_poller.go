@@ -17,29 +17,35 @@ type socketPoller struct {
 func (p *socketPoller) addSocket(s *socket)    { p.sockets.Store(s, nil) }
 func (p *socketPoller) removeSocket(s *socket) { p.sockets.Delete(s) }
 
-func (p *socketPoller) pollSockets() {
-	startedAt := time.Now()
+// socketPoll is one pass over the sockets, after a series of pauses that began at seriesStartedAt.
+type socketPoll struct{ startedAt, seriesStartedAt time.Time }
+
+func (p *socketPoller) pollSockets(seriesAge time.Duration) {
+	now := time.Now()
+	poll := &socketPoll{startedAt: now, seriesStartedAt: now.Add(-seriesAge)}
 	for key := range p.sockets.Range {
-		if s := key.(*socket); s.isInputEmpty() {
-			s.polledEmptyAt.Store(&startedAt)
-		}
+		key.(*socket).pollInput(poll)
 	}
 }
 
-// isInputEmpty does not peek, because that would take a pending error from the goroutine that reads.
-func (s *socket) isInputEmpty() (isEmpty bool) {
+// pollInput does not peek, because that would take a pending error from the goroutine that reads.
+func (s *socket) pollInput(poll *socketPoll) {
 	_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed
-		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
-		isEmpty = readyCount == 0 && err == nil
+		switch readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0); {
+		case err != nil:
+		case readyCount == 0:
+			s.polledEmptyAt.Store(&poll.startedAt)
+		default:
+			s.inputPoll.Store(poll)
+		}
 	})
-	return isEmpty
 }
 
 // pollSocketsAfterPauses runs until the server closes.
 func (s *Server) pollSocketsAfterPauses() {
 	for {
 		pauseEnd := s.node.SubscribeToPauseEnd()
-		s.poller.pollSockets()
+		s.poller.pollSockets(s.node.GetPauseSeriesAge())
 		select {
 		case <-pauseEnd:
 		case <-s.ctx.Done():

@@ -69,3 +69,28 @@ func TestPollerRemovesClosedSocket(t *testing.T) {
 		require.False(t, isRegistered)
 	})
 }
+
+func TestBudgetIncludesPauseSeriesIfPolledInputIsReadAfterResumeWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, store := connectInPauseSeries(t, minCountedPause)
+		store.endPause()
+		socket := client.Conn.(*virtualConn)
+		_, err := socket.UnixConn.Write([]byte(encodeCommand("INCR", blockedKey))) // does not wake the reader
+		require.NoError(t, err)
+		time.Sleep(1500 * time.Millisecond)
+		store.pauseAge, store.seriesAge = 1500*time.Millisecond, 1500*time.Millisecond
+		store.endPause()
+		time.Sleep(time.Second)
+		store.pauseAge, store.seriesAge = 0, 0
+
+		for _, expectedTimeout := range []time.Duration{1600 * time.Millisecond, 3600 * time.Millisecond} {
+			readAt := time.Now()
+			socket.peer.readable.Raise()
+			requireErrorReply(t, client.receiveReply(), retryPrefix)
+			require.Equal(t, expectedTimeout, time.Since(readAt))
+
+			time.Sleep(time.Minute)
+			client.sendCommands("INCR " + blockedKey) // has not waited in the series
+		}
+	})
+}
