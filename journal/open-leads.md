@@ -14,4 +14,3 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - go-redis 9.0 and 9.1, or any with `DisableIdentity`, have no pipeline budget, so they resend after their own `ReadTimeout`, as other clients do (K711).
 - A certificate from `openssl -days 3651` has roamkv's own period of validity, so the status would misdate its issue by a day (K722).
 - Each move of a record carries its request log. With frequent acquires and a growing log, their rate fell from 455 to about 200 a second in 10 s.
-- With most clocks behind, the slew of 5% made a deadline 5.26% late in one run.

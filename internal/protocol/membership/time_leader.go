@@ -211,7 +211,9 @@ func (d *leader) slewTime() {
 	if t.survey.HasAgreement {
 		correction := time.Duration(float64(t.survey.MedianOffset) * float64(elapsed) / float64(slewTimeConstantLeases*leaseDuration))
 		limit := elapsed / maxSlewDivisor
-		slew := min(max(correction, -limit), limit)
+		// A rate of 20/21 lengthens a duration by 5%, and one of 19/20 would lengthen it by more.
+		backwardLimit := limit - limit/(maxSlewDivisor+1)
+		slew := min(max(correction, -backwardLimit), limit)
 		t.current.Cluster += slew
 		d.recordCorrection(slew)
 	}

@@ -440,3 +440,16 @@ func TestMessageDelayAddsNoTimeError(t *testing.T) {
 		leader.restartWithDisk(leader.disk)
 	}
 }
+
+// T1: a rate of 95% would lengthen a duration by 5.26%.
+func TestSlewBackDelaysDeadlineByAtMostFivePercent(t *testing.T) {
+	const duration = 100 * time.Second
+	c := startSynchronizedCluster(t, 3)
+	setWallErrors(c.nodes, -time.Hour)
+	c.run(10 * time.Second)
+	initialError := c.findLeader().getTimeError()
+
+	c.run(duration + duration/20)
+
+	require.InDelta(t, -duration/20, c.findLeader().getTimeError()-initialError, float64(50*time.Millisecond))
+}
