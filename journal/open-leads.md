@@ -10,7 +10,11 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## From the code
 
-- Without the kernel's measurement, as on the Unix socket, a go-redis budget omits a delay that consists only of pauses under 200 ms (K780).
+- A second failed closure does not renew its logged marker, so a plain id that is reused just before the marker is dropped could still commit late (K700).
+- Merging lists of exits removes no entry. After a false exit notice, a node that skips maps might take a paused process for exited (K680).
+- A member that is expelled during the wait for a removal's map is recorded as removed (K751).
+- A later poll of a Unix socket replaces an earlier one, and could so omit an earlier series of pauses (K780).
+- K731, K740, K741, K743 and K752 have tests, but no directed run on real processes.
 - go-redis 9.0 and 9.1, or any with `DisableIdentity`, have no pipeline budget, so they resend after their own `ReadTimeout`, as other clients do (K711).
 - A certificate from `openssl -days 3651` has roamkv's own period of validity, so the status would misdate its issue by a day (K722).
 - Each move of a record carries its request log. With frequent acquires and a growing log, their rate fell from 455 to about 200 a second in 10 s.

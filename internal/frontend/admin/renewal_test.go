@@ -16,6 +16,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 func TestMissedRenewalsAreReportedIfEveryNodeHasAnotherCertificate(t *testing.T) {
@@ -85,6 +86,21 @@ func TestExternalCertificateForEachNodeIsNoProblem(t *testing.T) {
 	}
 
 	require.Empty(t, listRotationProblems(reports))
+}
+
+func TestExternalCertificateForEachHostIsNoProblem(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "credentials")
+	_, err := credentials.Create(directory)
+	require.NoError(t, err)
+	reports := map[string]*monitor.Report{}
+	for index := range 6 {
+		if index%2 == 0 {
+			issueExternalCertificate(t, directory)
+		}
+		reports[fmt.Sprint("node-", index)] = loadCertificateReport(t, directory)
+	}
+
+	knownissue.ExpectFailure(t, "K792", func(t knownissue.T) { require.Empty(t, listRotationProblems(reports)) })
 }
 
 func TestMissedRenewalOfRecentExternalCertificateIsReported(t *testing.T) {

@@ -83,6 +83,7 @@ func TestClusterOfTwoZonesCanRestartOnlyWithDrain(t *testing.T) {
 		if isDemoted {
 			// The demotion can last for 256 s, in which a refusal is correct. All checks begin again on a new cluster.
 			replacementCount++
+			t.Logf("a member stayed demoted in cluster %d", replacementCount)
 			require.LessOrEqual(t, replacementCount, 3, "a member of every cluster stayed demoted")
 			cluster.StopAll()
 			cluster, client = startZonedCluster(t, "abab")

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // connectInPauseSeries returns a connection that has been idle for the whole series.
@@ -93,4 +95,22 @@ func TestBudgetIncludesPauseSeriesIfPolledInputIsReadAfterResumeWindow(t *testin
 			client.sendCommands("INCR " + blockedKey) // has not waited in the series
 		}
 	})
+}
+
+func TestBudgetOnUnixSocketIncludesDelayWithoutDetectedPause(t *testing.T) {
+	var replyTime time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		client := connectInVirtualTime(t, &virtualStore{timeout: defaultNodeTimeout}, "go-redis(read_timeout=5s,go1.26)")
+		time.Sleep(time.Minute)
+		socket, sentAt := client.Conn.(*virtualConn), time.Now()
+		_, err := socket.UnixConn.Write([]byte(encodeCommand("INCR", blockedKey))) // does not wake the reader
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+
+		socket.peer.readable.Raise()
+		requireErrorReply(t, client.receiveReply(), retryPrefix)
+		replyTime = time.Since(sentAt)
+	})
+
+	knownissue.ExpectFailure(t, "K791", func(t knownissue.T) { require.Less(t, replyTime, goRedisReadTimeout) })
 }

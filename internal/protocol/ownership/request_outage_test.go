@@ -9,6 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // reconnectTimeline gives the timeline the first grant of a node that was absent from an available cluster.
@@ -37,6 +38,31 @@ func TestRecordThatMovesToRestartedNodeKeepsAcceptingIDs(t *testing.T) {
 		require.EqualValues(t, earlier+1, c.requireSuccess(c.incrementOnce(earlier)).Results[0].Number)
 		c.runFor(time.Second)
 	}
+}
+
+func TestRestartedNodeIgnoresOutageOfOtherPartition(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxRequestLogBytes = 2000 })
+	c.acquire(nodeA)
+	for id := range 60 {
+		c.requireSuccess(c.incrementOnce(id))
+		c.runFor(time.Second)
+	}
+	c.acquire(nodeB)
+	// The leader's grant names only the end of the latest outage of any partition.
+	c.timeline = presence.NewTimeline(maxGrantGap).WithMap(addLiveVoter(c.clusterMap))
+	c.grantLeases(c.now.UnixMilli())
+	c.acquire(nodeA)
+
+	var refusalCount int
+	for id := 60; id < 150; id++ {
+		if err := c.incrementOnce(id).Err; err != nil {
+			require.ErrorContains(t, err, "the record remembers")
+			refusalCount++
+		}
+		c.runFor(time.Second)
+	}
+
+	knownissue.ExpectFailure(t, "K770", func(t knownissue.T) { require.Zero(t, refusalCount) })
 }
 
 func TestAbsenceOfNodeRenewsIDsOfItsRecordsAndOfLogsWithRoom(t *testing.T) {
