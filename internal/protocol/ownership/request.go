@@ -66,6 +66,9 @@ type Request struct {
 	Timeout time.Duration
 	// Deadline, if not 0, is the monotonic time at which Timeout ends at the latest. Unlike Timeout, it counts any delay before Submit.
 	Deadline time.Duration
+	// MaxInputAge is an upper bound on how long an Acquire has waited in this node before it was
+	// submitted, as in a socket's buffer, a pipeline or a pause.
+	MaxInputAge time.Duration
 	// FinishTimeout extends Timeout for a write that has run or an acquire that has been sent.
 	FinishTimeout time.Duration
 	// Trace, if not nil, gets the stages of an Acquire.
