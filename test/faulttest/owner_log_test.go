@@ -23,11 +23,11 @@ const logHolderCount = 3
 
 // setMinLogMemberCount gives owner logs to a cluster that is small enough for a test.
 func setMinLogMemberCount(count int) mutation.Patch {
-	return mutation.Patch{Path: "protocol/placement/logs.go", Old: "p.config.MinLogMemberCount", New: fmt.Sprint(count)}
+	return mutation.Patch{Scope: "protocol/placement", Old: "p.config.MinLogMemberCount", New: fmt.Sprint(count)}
 }
 
 // logLoneWrites keeps a light load in the logs (L2).
-var logLoneWrites = mutation.Patch{Path: "protocol/ownerlog/writer.go", Old: "w.config.OverlapTimeout", New: "0"}
+var logLoneWrites = mutation.Patch{Scope: "protocol/ownerlog", Old: "w.config.OverlapTimeout", New: "0"}
 
 // newLoggingOptions describes a cluster of three zones.
 func newLoggingOptions(nodeCount int, durability roamkv.Durability) clusterOptions {

@@ -39,7 +39,7 @@ const hangSuffix = ".hang"
 
 // dropUnsyncedWrites makes each kill of a node a power loss of its machine.
 var dropUnsyncedWrites = mutation.Patch{
-	Path: "runtime/node/node.go",
+	Scope: "runtime/node",
 	Old:  "startOnFileSystem(config, storage.OSFileSystem{}) }",
 	New:  "startOnFileSystem(config, volatileFileSystem{hangPath: config.DataDir + `" + hangSuffix + "`}) }\n" + volatileFilesSource,
 }

@@ -10,8 +10,8 @@ import (
 
 // proxyingPatches make the second release proxy its writes (R13) in a cluster of any size, under any load.
 var proxyingPatches = []mutation.Patch{
-	{Path: "protocol/replication/proxy.go", Old: "c.config.MinProxyMemberCount", New: "0"},
-	{Path: "protocol/replication/proxy.go", Old: "c.config.MinProxyRequestCount", New: "0"},
+	{Scope: "protocol/replication", Old: "c.config.MinProxyMemberCount", New: "0"},
+	{Scope: "protocol/replication", Old: "c.config.MinProxyRequestCount", New: "0"},
 }
 
 // Three nodes run the second release. Each fault strikes while a partner's acknowledgement

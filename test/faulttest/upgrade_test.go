@@ -14,14 +14,14 @@ import (
 // nextReleasePatches make a release whose format adds a field to a stored value and
 // to a message, and that raises the cluster's format after a second.
 var nextReleasePatches = []mutation.Patch{
-	{Path: "model/wire/version.go", Old: "\tVersion = ", New: "\tVersion = 1 + "},
-	{Path: "protocol/membership/format_timer.go", Old: "config.FormatRaiseDelay", New: "config.FormatRaiseDelay/60"},
-	addField("model/clustermap/encoding.go", "wire.Uint(c, &m.MaxFormatVersion)"),
-	addField("protocol/replication/load.go", "wire.Bool(c, &m.OmitsValue)"),
+	{Scope: "model/wire", Old: "\tVersion = ", New: "\tVersion = 1 + "},
+	{Scope: "protocol/membership", Old: "config.FormatRaiseDelay", New: "config.FormatRaiseDelay/60"},
+	addField("model/clustermap", "wire.Uint(c, &m.MaxFormatVersion)"),
+	addField("protocol/replication", "wire.Bool(c, &m.OmitsValue)"),
 }
 
-func addField(path, followingStatement string) mutation.Patch {
-	return mutation.Patch{Path: path, Old: followingStatement, New: "if c.Version() >= wire.Version { wire.Uint(c, new(uint64(1000))) }\n" + followingStatement}
+func addField(scope, followingStatement string) mutation.Patch {
+	return mutation.Patch{Scope: scope, Old: followingStatement, New: "if c.Version() >= wire.Version { wire.Uint(c, new(uint64(1000))) }\n" + followingStatement}
 }
 
 // M12. The timeout is long, as in TestRollingRestartWithDrain.

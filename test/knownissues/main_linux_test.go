@@ -36,8 +36,8 @@ var (
 	defaultExecutable = defineExecutable()
 	// loggingExecutable has owner logs from three members, and logs lone writes too (L2).
 	loggingExecutable = defineExecutable(
-		mutation.Patch{Path: "protocol/placement/logs.go", Old: "p.config.MinLogMemberCount", New: "3"},
-		mutation.Patch{Path: "protocol/ownerlog/writer.go", Old: "w.config.OverlapTimeout", New: "0"})
+		mutation.Patch{Scope: "protocol/placement", Old: "p.config.MinLogMemberCount", New: "3"},
+		mutation.Patch{Scope: "protocol/ownerlog", Old: "w.config.OverlapTimeout", New: "0"})
 )
 
 func defineExecutable(patches ...mutation.Patch) executable {

@@ -127,7 +127,7 @@ func TestOneRepairPurgesAllDueTombstones(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	c := createCluster(t, clusterOptions{
-		executable: defineExecutable(mutation.Patch{Path: "protocol/placement/planner.go", Old: "10 * time.Minute", New: fmt.Sprint(int64(repairInterval))}),
+		executable: defineExecutable(mutation.Patch{Scope: "protocol/placement", Old: "10 * time.Minute", New: fmt.Sprint(int64(repairInterval))}),
 		initFlags:  []string{"--partitions", "4"}, serveFlags: []string{"--idle-release", "1s"},
 	})
 	// The repairs keep changing the map.

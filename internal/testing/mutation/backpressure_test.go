@@ -4,166 +4,166 @@ package mutation
 var backPressureMutations = []mutation{
 	{
 		"B1 a caller queues on the core's mutex", "node.TestCallersDoNotWaitForBusyCore",
-		replaceText("runtime/node/submission_queue.go", "hasRun = q.isClosed ||", "hasRun = true ||"),
+		replaceText("runtime/node", "hasRun = q.isClosed ||", "hasRun = true ||"),
 	},
 	{
 		"B2 a backlog of writes takes the share of acquires", "admission.TestWindowOfAcquiresWidensOnlyDuringBacklogOfWrites",
-		forceFalse("protocol/admission/window.go", "len(c.groups) > 0"),
+		forceFalse("protocol/admission#getLimit", "len(c.groups) > 0"),
 	},
 	{
 		"B2 the load of an acquire leaves at its grant", "ownership.TestBacklogOfLoadsHoldsBackLookups",
-		forceTrue("protocol/ownership/admission.go", "o.purpose != purposeAcquire"),
+		forceTrue("protocol/ownership#admitLoad", "o.purpose != purposeAcquire"),
 	},
 	{
 		"B2 any number of loads wait", "ownership.TestBacklogOfLoadsHoldsBackLookups",
-		forceFalse("protocol/admission/window.go", "next.memberCount >= successorQueueFactor*next.limit"),
+		forceFalse("protocol/admission", "next.memberCount >= successorQueueFactor*next.limit"),
 	},
 	{
 		"B5 unblocked work joins the tail of its queue", "admission.TestUnblockedWorkStartsFirst",
-		replaceText("protocol/admission/queue.go", "target.groups, 0,", "target.groups, len(target.groups),"),
+		replaceText("protocol/admission", "target.groups, 0,", "target.groups, len(target.groups),"),
 	},
 	{
 		"O3 an origin sends superseded acquires first", "ownership.TestNewestGenerationOvertakesOnlyUnorderedAcquiresOfItsNode",
-		replaceText("protocol/ownership/origin.go", "o.selectAcquirer()", "o.queue[0]"),
+		replaceText("protocol/ownership", "o.selectAcquirer()", "o.queue[0]"),
 	},
 	{
 		"B2 a window has no limit", "ownership.TestForwardsAreBounded ownership.TestLoadsOfLateGrantsArePaced",
-		forceTrue("protocol/admission/window.go", "w.heldWeight < w.getLimit()"),
+		forceTrue("protocol/admission", "w.heldWeight < w.getLimit()"),
 	},
 	{
 		"B2 a window of slow work stays wide", "admission.TestWindowNarrowsWhileWorkIsSlow",
-		forceTrue("protocol/admission/window.go", "w.medianLatency <= target"),
+		forceTrue("protocol/admission", "w.medianLatency <= target"),
 	},
 	{
 		"B2 the waiting requests of a key do not share a commit", "ownership.TestWaitingWritesOfOneKeyShareOneCommit",
-		forceFalse("protocol/ownership/owner.go", "e == l.batchedEntry"),
+		forceFalse("protocol/ownership", "e == l.batchedEntry"),
 	},
 	{
 		"B3 a request begins just before its deadline", "ownership.TestWriteNearItsDeadlineNeverRuns",
-		forceTrue("protocol/admission/scheduler.go", "remaining >= min(latencyMargin*c.medianLatency, timeout/2)"),
+		forceTrue("protocol/admission", "remaining >= min(latencyMargin*c.medianLatency, timeout/2)"),
 	},
 	{
 		"B2 a window ignores short timeouts", "admission.TestWindowNarrowsForShortTimeouts",
-		forceFalse("protocol/admission/window.go", "allowed != 0"),
+		forceFalse("protocol/admission", "allowed != 0"),
 	},
 	{
 		"B2 an ordered acquire joins the backlog", "ownership.TestOrderedAcquireIsNotOvertaken",
-		replaceText("protocol/ownership/admission.go", " || !t.request.Unordered", ""),
+		replaceText("protocol/ownership", " || !t.request.Unordered", ""),
 	},
 	{
 		"B3 work that has begun fails at its deadline", "ownership.TestFinishTimeoutExtendsOnlyWorkThatHasBegun",
-		replaceText("protocol/ownership/task.go", " + t.request.FinishTimeout", ""),
+		replaceText("protocol/ownership", " + t.request.FinishTimeout", ""),
 	},
 	{
 		"B4 a queued write is sent again", "replication.TestRequestIsRetransmittedOnlyToReplicasThatConsumedIt",
-		forceTrue("protocol/replication/retransmission.go", "c.sender.HasConsumed(replica, state.sentAt)"),
+		forceTrue("protocol/replication", "c.sender.HasConsumed(replica, state.sentAt)"),
 	},
 	{
 		"B4 a lookup is repeated while it holds its slot", "ownership.TestLookupInOverloadIsRepeatedWhenItsSlotExpires",
-		forceFalse("protocol/ownership/origin.go", "o.slot.IsHeld()"),
+		forceFalse("protocol/ownership#isLookupOverdue", "o.slot.IsHeld()"),
 	},
 	{
 		"B4 a queued lookup is sent again", "ownership.TestLookupWaitsForCongestedHome",
-		forceTrue("protocol/ownership/config.go", "host.HasConsumed(receiver, t.sentAt)"),
+		forceTrue("protocol/ownership", "host.HasConsumed(receiver, t.sentAt)"),
 	},
 	{
 		"B5 a congested voter gets third copies", "replication.TestCongestedVoterGetsNoWrites",
-		forceFalse("protocol/replication/hedge.go", "c.sender.IsCongested(spare)"),
+		forceFalse("protocol/replication", "c.sender.IsCongested(spare)"),
 	},
 	{
 		"B5 a write that fits the log's reserve waits for voters", "simulator.TestCongestedVotersBlockNoWriteThatFitsReserve",
-		replaceText("protocol/ownerlog/writer.go", "return w.hasRoomFor(key) && !w.appender.isStalled()", "return w.IsLogging()"),
+		replaceText("protocol/ownerlog", "return w.hasRoomFor(key) && !w.appender.isStalled()", "return w.IsLogging()"),
 	},
 	{
 		"B5 a write stays blocked after a stall", "simulator.TestEndOfStallUnblocksWriteWithCongestedVoters",
-		forceFalse("protocol/ownership/admission.go", "l.replicator.CanLog(work.(*origin).key)"),
+		forceFalse("protocol/ownership", "l.replicator.CanLog(work.(*origin).key)"),
 	},
 	{
 		"B6 a commit has any number of operations", "ownership.TestLargeRecordRunsFewOperationsForEachCommit",
-		forceFalse("protocol/ownership/owner.go", "p.processedBytes >= l.config.MaxBytesPerCommit"),
+		forceFalse("protocol/ownership", "p.processedBytes >= l.config.MaxBytesPerCommit"),
 	},
 	{
 		"B6 a step has any amount of work", "ownership.TestStepAboveWorkLimitIsRefusedOnEveryRoute",
-		forceFalse("model/record/work.go", "m.Total > MaxStepWork"),
+		forceFalse("model/record", "m.Total > MaxStepWork"),
 	},
 	{
 		"B6 a batch ignores the work budget", "ownership.TestWorkBudgetDefersOnlyExpensiveRequests",
-		forceFalse("protocol/ownership/batch.go", "len(outcomes) > 0"),
+		forceFalse("protocol/ownership", "len(outcomes) > 0"),
 	},
 	{
 		"B6 a job ignores the work budget", "ownership.TestWorkBudgetDefersOnlyExpensiveRequests",
-		forceFalse("protocol/ownership/owner.go", "l.deferJob(p, &j)"),
+		forceFalse("protocol/ownership#runJob", "l.deferJob(p, &j)"),
 	},
 	{
 		"B7 failures return at once", "node.TestFailuresArePacedAfterABurst",
-		forceTrue("runtime/node/failures.go", "p.takeCredit()"),
+		forceTrue("runtime/node", "p.takeCredit()"),
 	},
 	{
 		"B7 failures take all of the time in an overload", "node.TestFailuresGetHalfOfTheTimeOnlyInBacklog",
-		forceFalse("runtime/node/failures.go", "p.isOverloaded()"),
+		forceFalse("runtime/node", "p.isOverloaded()"),
 	},
 	{
 		"B8 a node scans its own voter on the data lane", "node.TestScanOfOwnVoterBypassesDataLane",
-		forceFalse("runtime/node/host.go", "lane == wire.BulkLane"),
+		forceFalse("runtime/node", "lane == wire.BulkLane"),
 	},
 	{
 		"B8 slow scans follow each other without a pause", "replication.TestSlowScansTakeHalfOfVoterTime",
-		forceTrue("protocol/replication/scan_queue.go", "now >= q.nextRefillAt"),
+		forceTrue("protocol/replication", "now >= q.nextRefillAt"),
 	},
 	{
 		"B8 a voter serves every scan at once", "replication.TestVoterServesScansWithinItsBudget",
-		forceFalse("protocol/replication/scan_queue.go", "queue.budget.isExhausted()"),
+		forceFalse("protocol/replication", "queue.budget.isExhausted()"),
 	},
 	{
 		"B10 a saturated voter is not made the spare", "replication.TestSaturatedVoterBecomesSpare",
-		forceFalse("protocol/replication/hedge.go", "member.Demotion.Has(clustermap.Saturated)"),
+		forceFalse("protocol/replication", "member.Demotion.Has(clustermap.Saturated)"),
 	},
 	{
 		"B10 a load reads the value from a saturated voter", "replication.TestLoadAvoidsSaturatedOneOfTwoVoters",
-		forceFalse("protocol/replication/load.go", "first != second"),
+		forceFalse("protocol/replication", "first != second"),
 	},
 	{
 		"B10 a saturated member keeps its homes", "simulator.TestSaturatedMemberShedsWorkWithinOneSecondInOverload",
-		replaceText("model/clustermap/demotion.go", "BrokenLink | Flapping | Saturated", "BrokenLink | Flapping"),
+		replaceText("model/clustermap", "BrokenLink | Flapping | Saturated", "BrokenLink | Flapping"),
 	},
 	{
 		"B10 a saturated member holds logs", "simulator.TestSaturatedMemberShedsWorkWithinOneSecondInOverload",
-		forceFalse("model/clustermap/demotion.go", "d.Has(Saturated)"),
+		forceFalse("model/clustermap", "d.Has(Saturated)"),
 	},
 	{
 		"B10 any number of members shed work", "membership.TestOnlySlowestQuarterShedsWork",
-		replaceText("protocol/health/saturation.go", "len(d.members) / saturationDivisor", "len(d.members)"),
+		replaceText("protocol/health", "len(d.members) / saturationDivisor", "len(d.members)"),
 	},
 	{
 		"B11 reconnects are not throttled", "resp.TestConnectionsAreThrottledWhileClientsAbandonBacklog",
-		skipStatement("frontend/resp/connection.go", "c.server.throttle.activateIfBacklogged()"),
+		skipStatement("frontend/resp", "c.server.throttle.activateIfBacklogged()"),
 	},
 	{
 		"B12 copies ignore a burst of loads", "replication.TestBurstOfLoadsSlowsCopiesForLimitedTime",
-		skipStatement("protocol/replication/load.go", "v.copies.loadCount++"),
+		skipStatement("protocol/replication", "v.copies.loadCount++"),
 	},
 	{
 		"B12 loads slow copies for ever", "replication.TestBurstOfLoadsSlowsCopiesForLimitedTime",
-		skipStatement("protocol/replication/copy_scheduler.go", "copies.burstTickCount++"),
+		skipStatement("protocol/replication", "copies.burstTickCount++"),
 	},
 	{
 		"B12 hints ignore waiting acquires", "ownership.TestWaitingAcquiresSlowHints",
-		forceFalse("protocol/ownership/hints.go", "l.scheduler.CountWaiting(admission.Acquires)+l.scheduler.CountWaiting(admission.Loads) > 0"),
+		forceFalse("protocol/ownership", "l.scheduler.CountWaiting(admission.Acquires)+l.scheduler.CountWaiting(admission.Loads) > 0"),
 	},
 	{
 		"B13 an accept loop never waits", "node.TestWaitForCapacityWaitsOnlyWhileAcquiresAreQueued",
-		forceTrue("runtime/node/capacity.go", "n.submissions.acquireCount.Load() < maxPendingAcquires"),
+		forceTrue("runtime/node", "n.submissions.acquireCount.Load() < maxPendingAcquires"),
 	},
 	{
 		"B2 a load for a blocked partition keeps its slot", "ownership.TestWorkOfBlockedPartitionHoldsNoSlot",
-		skipStatement("protocol/ownership/blocked_work.go", "p.slot.Release()"),
+		skipStatement("protocol/ownership#expireSlots", "p.slot.Release()"),
 	},
 	{
 		"B2 windows back off while a log is blocked", "ownership.TestBlockedLogCausesNoBackOff",
-		skipStatement("protocol/ownership/blocked_work.go", "l.scheduler.ResetBackOff()"),
+		skipStatement("protocol/ownership", "l.scheduler.ResetBackOff()"),
 	},
 	{
 		"B2 a load outlasts its callers for ever", "ownership.TestAbandonedLoadsAreReleased",
-		forceFalse("protocol/ownership/owner.go", "l.isLoadAbandoned(p)"),
+		forceFalse("protocol/ownership", "l.isLoadAbandoned(p)"),
 	},
 }

@@ -22,14 +22,14 @@ var benchMutations = []struct {
 	{
 		"replaced handles still write",
 		[]Patch{
-			{"protocol/ownership/task.go", "return needsHandle &&", "return false && needsHandle &&"},
-			{"protocol/ownership/forward.go", "Fenced: request.Token != 0", "Fenced: false"},
+			{"protocol/ownership", "return needsHandle &&", "return false && needsHandle &&"},
+			{"protocol/ownership", "Fenced: request.Token != 0", "Fenced: false"},
 		},
 		history.AppliedThoughFenced,
 	},
 	{
 		"voters acknowledge writes without storing them",
-		[]Patch{{"protocol/replication/voter.go", "!found || held.Version != version", "found && !found"}},
+		[]Patch{{"protocol/replication", "!found || held.Version != version", "found && !found"}},
 		history.Lost,
 	},
 	{
@@ -45,19 +45,19 @@ var benchMutations = []struct {
 	{
 		"every lock is granted and every unlock succeeds",
 		[]Patch{
-			{"model/record/lock.go", "if found && lock.Holder != holder {", "if found = found && lock.Holder == holder; false {"},
-			{"../operations.go", "(unlocked bool, err error) {", "(unlocked bool, err error) { defer func() { unlocked = true }()"},
+			{"model/record", "if found && lock.Holder != holder {", "if found = found && lock.Holder == holder; false {"},
+			{"..#Unlock", `if token == "" {`, `defer func() { unlocked = true }(); if token == "" {`},
 		},
 		history.LockNotExclusive,
 	},
 	{
 		"every lock is granted",
-		[]Patch{{"model/record/lock.go", "if found && lock.Holder != holder {", "if found = found && lock.Holder == holder; false {"}},
+		[]Patch{{"model/record", "if found && lock.Holder != holder {", "if found = found && lock.Holder == holder; false {"}},
 		history.LockNotExclusive,
 	},
 	{
 		"any token releases a lock",
-		[]Patch{{"model/record/lock.go", `(token == "" || token == lock.Token())`, "true"}},
+		[]Patch{{"model/record", `(token == "" || token == lock.Token())`, "true"}},
 		history.LostLock,
 	},
 	{
@@ -70,7 +70,7 @@ var benchMutations = []struct {
 // insertBeforeExecution returns patches that run statement before each request of the Go API.
 func insertBeforeExecution(statement string) []Patch {
 	const signature = "func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {"
-	return []Patch{{"runtime/node/execute.go", signature, signature + statement}}
+	return []Patch{{"runtime/node", signature, signature + statement}}
 }
 
 func refuseRequests(condition, errorName string) []Patch {

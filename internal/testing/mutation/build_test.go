@@ -7,8 +7,11 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -23,13 +26,31 @@ func getRootDirectory(t *testing.T) string {
 	return rootDirectory
 }
 
-// findPackage returns the path of the only package named packageName, such as "protocol/core".
-func findPackage(t *testing.T, packageName string) string {
-	t.Helper()
-	paths, err := fs.Glob(os.DirFS(getRootDirectory(t)), "*/"+packageName)
-	require.NoError(t, err)
-	require.Len(t, paths, 1, packageName)
-	return paths[0]
+// indexTests returns the paths of the packages, such as "protocol/core", that declare each test.
+// Its keys have the form "package.TestName", for the test's own package and for each parent
+// directory, so a test can move to a subpackage.
+func indexTests(t *testing.T) map[string][]string {
+	files, packagePaths := os.DirFS(getRootDirectory(t)), map[string][]string{}
+	declaration := regexp.MustCompile(`(?m)^func (Test\w+)\(`)
+	require.NoError(t, fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.Name() == "testdata":
+			return fs.SkipDir
+		case !strings.HasSuffix(name, "_test.go"):
+			return nil
+		}
+		source, err := fs.ReadFile(files, name)
+		for _, match := range declaration.FindAllStringSubmatch(string(source), -1) {
+			for packageName := range strings.SplitSeq(path.Dir(name), "/") {
+				test := packageName + "." + match[1]
+				packagePaths[test] = append(packagePaths[test], path.Dir(name))
+			}
+		}
+		return err
+	}))
+	return packagePaths
 }
 
 // compileSources compiles a package with sources in place of its files, and returns the path

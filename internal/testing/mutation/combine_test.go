@@ -47,18 +47,18 @@ func TestCombinationActivatesOneMutation(t *testing.T) {
 		require.NoError(t, err)
 		return selector
 	}
-	subtraction := Patch{"main.go", "+=", "-="}
-	require.Zero(t, addMutation(subtraction, Patch{"main.go", "limit = 3", "limit = 4"}))
-	require.Zero(t, addMutation(subtraction, Patch{"main.go", "return 7", "return 8"}))
+	subtraction := Patch{".", "+=", "-="}
+	require.Zero(t, addMutation(subtraction, Patch{".", "limit = 3", "limit = 4"}))
+	require.Zero(t, addMutation(subtraction, Patch{".", "return 7", "return 8"}))
 	expectedOutputs := map[int]string{
 		0:                        "407",
 		ProbeSelector:            "reached 4\nreached 1\nreached 2\n407",
 		addMutation(subtraction): "-407",
-		addMutation(Patch{"main.go", "+=", "="}, Patch{"main.go", "return zero", "return any(5).(T)"}): "357",
+		addMutation(Patch{".", "+=", "="}, Patch{".", "return zero", "return any(5).(T)"}): "357",
 	}
-	require.Equal(t, 3, addMutation(forceTrue("main.go", "value > 0")...))
-	require.Equal(t, 4, addMutation(forceFalse("main.go", "value > 0 && value <= limit")...))
-	require.Equal(t, 5, addMutation(skipStatement("main.go", "panic(value)")...))
+	require.Equal(t, 3, addMutation(forceTrue(".", "value > 0")...))
+	require.Equal(t, 4, addMutation(forceFalse(".", "value > 0 && value <= limit")...))
+	require.Equal(t, 5, addMutation(skipStatement(".", "panic(value)")...))
 
 	overlayPath, err := WriteSources(t.TempDir(), combination.GetSources())
 	require.NoError(t, err)

@@ -4,18 +4,18 @@ package mutation
 var confirmedReadMutations = []mutation{
 	{
 		"O7 ConfirmReads permits a local read", "simulator.TestPauseWithStoppedClocksGivesNoStaleRead",
-		forceFalse("protocol/ownership/entry.go", "l.config.ConfirmReads"),
+		forceFalse("protocol/ownership#readEntry", "l.config.ConfirmReads"),
 	},
 	{
 		"O7 ConfirmReads lets another owner trust its lease", "integration.TestReadIsConfirmedUnlessBothNodesTrustLease",
-		forceFalse("protocol/core/requests.go", "c.config.Ownership.ConfirmReads"),
+		forceFalse("protocol/core", "c.config.Ownership.ConfirmReads"),
 	},
 	{
 		"O7 ConfirmReads lets another node's request trust the lease", "ownership.TestOwnerConfirmsReadOfNodeThatTrustsLeases",
-		forceTrue("protocol/ownership/owner.go", "!l.config.ConfirmReads"),
+		forceTrue("protocol/ownership#hasTrustedLease", "!l.config.ConfirmReads"),
 	},
 	{
 		"H4 ConfirmReads lets the lease fence a newer token", "ownership.TestNewerTokenIsFencedOnlyAfterConfirmation",
-		forceTrue("protocol/ownership/acquire.go", "!l.config.ConfirmReads"),
+		forceTrue("protocol/ownership#disproveToken", "!l.config.ConfirmReads"),
 	},
 }

@@ -4,158 +4,158 @@ package mutation
 var coordinatorMutations = []mutation{
 	{
 		"M1 a coordinator skips an entry that it cannot apply", "membership.TestCoordinatorStopsAtEntryThatItCannotApply",
-		replaceText("protocol/membership/raft.go", "c.applyEntry(entry); err != nil", "c.applyEntry(entry); false && err != nil"),
+		replaceText("protocol/membership", "c.applyEntry(entry); err != nil", "c.applyEntry(entry); false && err != nil"),
 	},
 	{
 		"M2 a round finishes before its index is applied", "membership.TestRaceLeaderGrantsBeforeItHasAppliedLoweredLease",
-		forceTrue("protocol/membership/raft.go", "c.pendingReads[0].Index <= c.applied"),
+		forceTrue("protocol/membership", "c.pendingReads[0].Index <= c.applied"),
 	},
 	{
 		"M6 an entry is acknowledged before its sync", "membership.TestNothingCommitsBeforeMajorityHasSynced",
-		forceTrue("protocol/membership/raft.go", "c.layer.log.isSynced()"),
+		forceTrue("protocol/membership", "c.layer.log.isSynced()"),
 	},
 	{
 		"M6 a start number is used before its sync", "membership.TestCoordinatorIsSilentUntilStartNumberIsDurable",
-		replaceText("protocol/membership/coordinator.go", "&c.identity)\n\tc.blockUntilSynced()", "&c.identity)"),
+		replaceText("protocol/membership", "&c.identity)\n\tc.blockUntilSynced()", "&c.identity)"),
 	},
 	{
 		"M6 a failed term keeps the election timeout", "membership.TestLeaderIsReplacedOverSlowLinks",
-		skipStatement("protocol/membership/election.go", "c.leaderlessTermCount++"),
+		skipStatement("protocol/membership", "c.leaderlessTermCount++"),
 	},
 	{
 		"M6 a leader that commits nothing ends the back-off", "membership.TestLeaderThatCommitsNothingResetsNoBackoff",
-		forceTrue("protocol/membership/raft.go", "c.log.getTerm(c.log.Commit) == c.log.Term"),
+		forceTrue("protocol/membership", "c.log.getTerm(c.log.Commit) == c.log.Term"),
 	},
 	{
 		"M6 a leader with a slow disk stays", "membership.TestOneSlowDiskCostsNoLease",
-		skipStatement("protocol/membership/raft.go", "c.transferIfDiskLags()"),
+		skipStatement("protocol/membership", "c.transferIfDiskLags()"),
 	},
 	{
 		"M6 a report has the committed entries", "membership.TestReportSizeDoesNotDependOnLogLength",
-		replaceText("protocol/membership/log_reports.go", "GetFormatVersion(), &report)", "GetFormatVersion(), &c.log)"),
+		replaceText("protocol/membership", "GetFormatVersion(), &report)", "GetFormatVersion(), &c.log)"),
 	},
 	{
 		"M6 a coordinator with a full disk reports nothing", "membership.TestCoordinatorWithFullDiskReportsItsLog",
-		skipStatement("protocol/membership/coordinator.go", "c.answerFromMemory(message)"),
+		skipStatement("protocol/membership", "c.answerFromMemory(message)"),
 	},
 	{
 		"M6 safe-to-stop counts a coordinator without a log", "admin.TestCoordinatorWithoutLogDoesNotMakeStopSafe",
-		forceTrue("runtime/monitor/report.go", "*r.RaftID == coordinator.ID"),
+		forceTrue("runtime/monitor", "*r.RaftID == coordinator.ID"),
 	},
 	{
 		"M7 a second process takes over a connected address", "transport.TestSecondProcessDoesNotTakeOverAddress",
-		forceFalse("runtime/transport/instances.go", "sender.peer.InstanceID != peer.InstanceID"),
+		forceFalse("runtime/transport", "sender.peer.InstanceID != peer.InstanceID"),
 	},
 	{
 		"M7 an expelled node is not told of the leader", "membership.TestPausedNodeRejoinsAfterAllAddressesHaveChanged",
-		skipStatement("protocol/membership/leader.go", "d.announceToFormerMember()"),
+		skipStatement("protocol/membership", "d.announceToFormerMember()"),
 	},
 	{
 		"M9 a node that is no member counts as drained", "simulator.TestDrainOfExpelledVoterAwaitsItsPartitions",
-		forceTrue("protocol/core/drain.go", "!c.mayHaveRoles.Load()"),
+		forceTrue("protocol/core", "!c.mayHaveRoles.Load()"),
 	},
 	{
 		"M9 a node that may be admitted counts as drained", "simulator.TestDrainAwaitsRequestedJoin",
-		forceTrue("protocol/core/drain.go", "!control.layer.MayBeAdmitted()"),
+		forceTrue("protocol/core", "!control.layer.MayBeAdmitted()"),
 	},
 	{
 		"M9 a drain does not await an expelled successor", "integration.TestDrainAwaitsBrieflyAbsentSuccessor",
-		forceFalse("runtime/node/successors.go", "now.Sub(expulsion.Time) < maxSuccessorAbsence"),
+		forceFalse("runtime/node", "now.Sub(expulsion.Time) < maxSuccessorAbsence"),
 	},
 	{
 		"D1 a demoted zone loses its last coordinator", "membership.TestDemotedZoneKeepsOneCoordinator",
-		forceTrue("model/clustermap/coordinator_count.go", "healthyZoneCount >= BaseCoordinatorCount"),
+		forceTrue("model/clustermap", "healthyZoneCount >= BaseCoordinatorCount"),
 	},
 	{
 		"M17 every cluster has three coordinators", "membership.TestRestartElectsLeaderWithoutAnyOneNode",
-		forceFalse("model/clustermap/coordinator_count.go", "placeableCount >= count"),
+		forceFalse("model/clustermap", "placeableCount >= count"),
 	},
 	{
 		"M17 one zone has most coordinators", "membership.TestCoordinatorsSurviveAnyZone",
-		forceTrue("model/clustermap/coordinator_count.go", "zoneCount < BaseCoordinatorCount"),
+		forceTrue("model/clustermap", "zoneCount < BaseCoordinatorCount"),
 	},
 	{
 		"M17 a running fifth Raft voter is removed", "membership.TestDemotedCoordinatorOfFiveStaysWithoutSuccessor",
-		forceTrue("protocol/membership/promotion.go", "len(raftVoters) != clustermap.MaxCoordinatorCount"),
+		forceTrue("protocol/membership", "len(raftVoters) != clustermap.MaxCoordinatorCount"),
 	},
 	{
 		"M17 an absent fourth Raft voter stays until it is dead", "membership.TestCoordinatorChangesKeepToleranceOfFailures",
-		forceFalse("protocol/membership/promotion.go", "len(raftVoters)%2 == 0"),
+		forceFalse("protocol/membership", "len(raftVoters)%2 == 0"),
 	},
 	{
 		"M17 five coordinators precede format 5", "membership.TestCoordinatorsGrowOnlyAfterRoll",
-		forceFalse("protocol/membership/promotion.go", "len(members) < earlierLargeClusterSize"),
+		forceFalse("protocol/membership", "len(members) < earlierLargeClusterSize"),
 	},
 	{
 		"M18 a stopped Raft voter is not suspended", "membership.TestRestartDoesNotAwaitSuspendedCoordinator",
-		skipStatement("protocol/membership/raft.go", "c.fenceStoppedVoter()"),
+		skipStatement("protocol/membership", "c.fenceStoppedVoter()"),
 	},
 	{
 		"M18 a rejected link counts as a stop", "membership.TestRejectedCoordinatorFormsQuorumAfterCrashOfAnother",
-		forceTrue("protocol/membership/suspension.go", "!config.HasExitWatcher"),
+		forceTrue("protocol/membership", "!config.HasExitWatcher"),
 	},
 	{
 		"M18 a fence counts before its commit", "membership.TestRaceFenceIsNotCommitted",
-		forceTrue("protocol/membership/suspension.go", "known.Counter == entry.FencedCounter"),
+		forceTrue("protocol/membership", "known.Counter == entry.FencedCounter"),
 	},
 	{
 		"M18 a suspension outlasts the return", "membership.TestRaceOldDiskPrecedesEndOfSuspension",
-		replaceText("protocol/membership/suspension.go", "known.isFence() && known.Counter == entry.FencedCounter", "known.Counter > 0 && entry.FencedCounter > 0"),
+		replaceText("protocol/membership", "known.isFence() && known.Counter == entry.FencedCounter", "known.Counter > 0 && entry.FencedCounter > 0"),
 	},
 	{
 		"M19 a declaration replaces a majority of logs", "membership.TestDeclarationsMakeNoSecondLeader",
-		forceTrue("protocol/membership/absent_logs.go", "logCount >= clustermap.WriteQuorumSize(len(raftVoters))"),
+		forceTrue("protocol/membership", "logCount >= clustermap.WriteQuorumSize(len(raftVoters))"),
 	},
 	{
 		"M19 a declaration counts in a later recovery", "membership.TestRaceDeclarationArrivesInLaterRecovery",
-		forceTrue("protocol/membership/absent_logs.go", "message.Starts.getStart(message.To) == c.identity.Starts.getStart(message.To)"),
+		forceTrue("protocol/membership", "message.Starts.getStart(message.To) == c.identity.Starts.getStart(message.To)"),
 	},
 	{
 		"M19 a running coordinator's report is skipped", "membership.TestDeclarationAwaitsReportOfRunningCoordinator",
-		forceTrue("protocol/membership/absent_logs.go", "declaredAt-silentSince >= c.layer.config.LeaseDuration"),
+		forceTrue("protocol/membership", "declaredAt-silentSince >= c.layer.config.LeaseDuration"),
 	},
 	{
 		"M21 the registry does not follow the map", "membership.TestOutdatedCoordinatorsElectNoLeaderBesideWitness",
-		skipStatement("protocol/membership/promotion.go", "d.proposeCheckpoint()"),
+		skipStatement("protocol/membership", "d.proposeCheckpoint()"),
 	},
 	{
 		"M21 a recovery awaits no witness", "membership.TestOutdatedCoordinatorsElectNoLeaderBesideWitness",
-		forceTrue("protocol/membership/recovery.go", "c.hasHeardWitnesses(r.nodeCount)"),
+		forceTrue("protocol/membership", "c.hasHeardWitnesses(r.nodeCount)"),
 	},
 	{
 		"M21 a forked leader continues", "membership.TestForkedLeaderStopsWhenWitnessReturns",
-		skipStatement("protocol/membership/leases.go", "d.noteMissingCheckpoint()"),
+		skipStatement("protocol/membership", "d.noteMissingCheckpoint()"),
 	},
 	{
 		"M7 a second process acts under a live Raft ID", "membership.TestCopyOfRunningNodeDisturbsNobody membership.TestDuplicateDoesNotTakeRaftIDDuringElection",
-		forceTrue("protocol/membership/duplicates.go", "listed == nil"),
+		forceTrue("protocol/membership#admitSender", "listed == nil"),
 	},
 	{
 		"M7 two members have one address", "membership.TestJoinWaitsForHolderOfAddress",
-		forceTrue("protocol/membership/joins.go", "!isAddressHeld[waiting.request.Address]"),
+		forceTrue("protocol/membership", "!isAddressHeld[waiting.request.Address]"),
 	},
 	{
 		"M11 a lowered lease counts at once", "membership.TestLoweredLeaseWaitsForLongerOnes",
-		forceTrue("protocol/membership/settings.go", "plan.observedAt <= d.getExpiryCutoff()"),
+		forceTrue("protocol/membership", "plan.observedAt <= d.getExpiryCutoff()"),
 	},
 	{
 		"M11 a delayed request reverts a later one", "membership.TestRaceSettingsRequestArrivesAfterNextOne",
-		forceFalse("protocol/membership/settings.go", "request.Epoch < next.ConfiguredEpoch"),
+		forceFalse("protocol/membership", "request.Epoch < next.ConfiguredEpoch"),
 	},
 	{
 		"M11 the key limit falls", "membership.TestLeaderIgnoresUnsafeSettings",
-		forceFalse("model/clustermap/parameters.go", "p.MaxKeyBytes < current.MaxKeyBytes"),
+		forceFalse("model/clustermap", "p.MaxKeyBytes < current.MaxKeyBytes"),
 	},
 	{
 		"M12 the format rises above that of a member", "membership.TestRollingUpgradeRaisesFormat",
-		replaceText("protocol/membership/settings.go", "members[index].MaxFormatVersion)", "members[index].MaxFormatVersion+1)"),
+		replaceText("protocol/membership", "members[index].MaxFormatVersion)", "members[index].MaxFormatVersion+1)"),
 	},
 	{
 		"M12 a release decodes a newer format", "simulator.TestMixedReleasesServeAndOldOneIsThenRefused",
-		forceFalse("model/wire/version.go", "version > maxVersion"),
+		forceFalse("model/wire", "version > maxVersion"),
 	},
 	{
 		"M11 a raised lease advances table time", "membership.TestRaceRenewalWaitsForRaisedLease",
-		replaceText("protocol/membership/leases.go", "min(sinceRound, d.leases.maxUnconfirmedTime)", "min(sinceRound, d.getLeaseDuration()/renewalsPerLease)"),
+		replaceText("protocol/membership", "min(sinceRound, d.leases.maxUnconfirmedTime)", "min(sinceRound, d.getLeaseDuration()/renewalsPerLease)"),
 	},
 }

@@ -6,105 +6,105 @@ import "slices"
 var demotionMutations = []mutation{
 	{
 		"D1 a slow member stays a home", "placement.TestDemotedMemberLosesOnlyAffectedRoles simulator.TestSlowMemberLosesRolesAndKeepsHandles",
-		forceFalse("protocol/placement/homes.go", "member.Demotion.ExcludesHomes()"),
+		forceFalse("protocol/placement", "member.Demotion.ExcludesHomes()"),
 	},
 	{
 		"R17 a partition shrinks onto a slow voter", "placement.TestPartitionDoesNotShrinkOntoSlowVoter",
-		forceTrue("protocol/placement/slow_voter.go", "findPairAcrossZones(candidates) != nil"),
+		forceTrue("protocol/placement", "findPairAcrossZones(candidates) != nil"),
 	},
 	{
 		"R17 a slow voter stays until its successor has copied", "placement.TestReplacedSlowVoterLeavesBeforeItsSuccessorCopies",
-		forceTrue("protocol/placement/slow_voter.go", "!l.hasReplacedReplica(id, voters)"),
+		forceTrue("protocol/placement", "!l.hasReplacedReplica(id, voters)"),
 	},
 	{
 		"R17 two voters of one zone replace a slow one", "placement.TestHealthyVotersOfOneZoneDoNotReplaceSlowOne",
-		replaceText("protocol/placement/slow_voter.go", "second.Zone != replicas[0].Zone", "second != replicas[0]"),
+		replaceText("protocol/placement", "second.Zone != replicas[0].Zone", "second != replicas[0]"),
 	},
 	{
 		"R17 a copy fetches from a slow source what another has", "replication.TestEqualVersionsComeFromSourceThatAnsweredFirst",
-		replaceText("protocol/replication/copy.go", "slices.SortStableFunc(listed,", "slices.SortFunc(listed,"),
+		replaceText("protocol/replication", "slices.SortStableFunc(listed,", "slices.SortFunc(listed,"),
 	},
 	{
 		"R5 unanswered renewals repeat sync reports", "membership.TestUnansweredRenewalsDoNotRepeatSyncReports",
-		forceFalse("protocol/membership/member.go", "m.answeredAt < m.reportedAt"),
+		forceFalse("protocol/membership", "m.answeredAt < m.reportedAt"),
 	},
 	{
 		"R17 a stop beside a slow voter is safe", "placement.TestStopBesideDemotedVoterIsNotSafe",
-		replaceText("protocol/placement/departure.go", "CheckHealthyQuorums(m, names)", "nil"),
+		replaceText("protocol/placement", "CheckHealthyQuorums(m, names)", "nil"),
 	},
 	{
 		"D1 the first slow member keeps its replicas", "membership.TestSlowMembersLoseReplicasInTurn simulator.TestEveryExperiment",
-		forceFalse("protocol/membership/demotion.go", "now >= d.demotions.nextReplacementAt"),
+		forceFalse("protocol/membership", "now >= d.demotions.nextReplacementAt"),
 	},
 	{
 		"D1 all slow members lose their replicas at once", "membership.TestSlowMembersLoseReplicasInTurn",
-		forceTrue("protocol/membership/demotion.go", "now >= d.demotions.nextReplacementAt"),
+		forceTrue("protocol/membership", "now >= d.demotions.nextReplacementAt"),
 	},
 	{
 		"D1 a reconfiguration waits for a demoted receiver", "placement.TestReconfigurationDoesNotWaitForDemotedMember",
-		forceFalse("protocol/placement/reconfigure.go", "l.hasReplacedReplica(id, partition.Next)"),
+		forceFalse("protocol/placement", "l.hasReplacedReplica(id, partition.Next)"),
 	},
 	{
 		"D1 a slow coordinator is removed without a successor", "membership.TestSlowLeaderOfThreeHandsOverAndStaysCoordinator",
-		forceTrue("protocol/membership/promotion.go", "len(staying) >= target"),
+		forceTrue("protocol/membership", "len(staying) >= target"),
 	},
 	{
 		"D3 a passing fault signal demotes", "membership.TestDemotionNeedsTwoObserversAndLastingFaultSignal",
-		forceFalse("protocol/membership/demotion.go", "duration < delay"),
+		forceFalse("protocol/membership", "duration < delay"),
 	},
 	{
 		"D3 the back-off does not grow", "membership.TestBackoffGrowsWithEachRelapse",
-		replaceText("protocol/membership/demotion.go", "relapseFactor*record.backoff", "record.backoff"),
+		replaceText("protocol/membership", "relapseFactor*record.backoff", "record.backoff"),
 	},
 	{
 		"D3 the back-off has no limit", "membership.TestBackoffGrowsWithEachRelapse",
-		replaceText("protocol/membership/demotion.go", "relapseFactor*relapseFactor*base", "time.Hour"),
+		replaceText("protocol/membership", "relapseFactor*relapseFactor*base", "time.Hour"),
 	},
 	{
 		"D4 members that relapse displace each other", "membership.TestRelapsingMembersStopDisplacingEachOther",
-		replaceText("protocol/membership/demotion.go", ", candidate.backoff)", ")"),
+		replaceText("protocol/membership", ", candidate.backoff)", ")"),
 	},
 	{
 		"D4 replicas move in an overload", "membership.TestOverloadDemotesOnlyExtremeOutlier",
-		forceTrue("protocol/membership/demotion.go", "!d.isOverloaded()"),
+		forceTrue("protocol/membership#reviewDemotions", "!d.isOverloaded()"),
 	},
 	{
 		"D4 any number of members is demoted", "membership.TestDemotionsAreLimited",
-		forceTrue("protocol/membership/demotion.go", "limit > 0"),
+		forceTrue("protocol/membership", "limit > 0"),
 	},
 	{
 		"D5 a flapping node regains its roles at once", "simulator.TestFlappingNodeRegainsRolesOnlyAfterBackoff",
-		forceFalse("protocol/membership/demotion.go", "isCutOff || record.wasExpelled"),
+		forceFalse("protocol/membership", "isCutOff || record.wasExpelled"),
 	},
 	{
 		"D5 a restart inherits the back-off", "simulator.TestFlappingNodeRegainsRolesOnlyAfterBackoff",
-		forceFalse("protocol/membership/demotion.go", "!request.IsRejoin"),
+		forceFalse("protocol/membership", "!request.IsRejoin"),
 	},
 	{
 		"M9 the replicas of a decommissioning member stay reserved", "placement.TestDecommissionKeepsThreeCopies",
 		slices.Concat(
-			replaceText("protocol/placement/layout.go", "|| member.Decommissioning", ""),
-			replaceText("protocol/placement/layout.go", "g.needsThirdCopy ||", ""),
+			replaceText("protocol/placement", "|| member.Decommissioning", ""),
+			replaceText("protocol/placement", "g.needsThirdCopy ||", ""),
 		),
 	},
 	{
 		"M9 a decommissioning member's partitions reserve the slots of other nodes", "placement.TestDecommissionKeepsThreeCopiesDespiteReservations",
-		replaceText("protocol/placement/layout.go", "g.needsThirdCopy ||", ""),
+		replaceText("protocol/placement", "g.needsThirdCopy ||", ""),
 	},
 	{
 		"D5 a crash loop regains its roles at once", "membership.TestCrashLoopRegainsRolesOnlyAfterBackoff",
-		forceFalse("protocol/membership/demotion.go", "record.restartCount >= crashLoopRestartCount"),
+		forceFalse("protocol/membership", "record.restartCount >= crashLoopRestartCount"),
 	},
 	{
 		"D1 a demoted node is no third Raft voter", "membership.TestSlowLeaderOfThreeHandsOverAndStaysCoordinator",
-		replaceText("protocol/membership/promotion.go", "acceptsDemoted && !member.Demotion.Has(clustermap.FailedDisk)", "acceptsDemoted && false"),
+		replaceText("protocol/membership", "acceptsDemoted && !member.Demotion.Has(clustermap.FailedDisk)", "acceptsDemoted && false"),
 	},
 	{
 		"M18 a third Raft voter is removed in each pause", "membership.TestPausedThirdCoordinatorFormsQuorumAfterCrashOfAnother",
-		forceTrue("protocol/membership/promotion.go", "d.mustRemoveThird(*dead)"),
+		forceTrue("protocol/membership", "d.mustRemoveThird(*dead)"),
 	},
 	{
 		"D1 a demoted node fills no empty slot", "placement.TestDemotedMemberOfThreeRegainsItsReplicas",
-		skipStatement("protocol/placement/layout.go", "replacement = l.chooseDemotedNode(g)"),
+		skipStatement("protocol/placement", "replacement = l.chooseDemotedNode(g)"),
 	},
 }

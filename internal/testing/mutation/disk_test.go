@@ -4,66 +4,66 @@ package mutation
 var diskMutations = []mutation{
 	{
 		"R11 compaction turns a patched tombstone into a live copy", "storage.TestCompactionKeepsPatchedTombstone storage.TestCrashKeepsPrefixThatCoversLastSync",
-		replaceText("runtime/storage/chain.go", "newWholeEntry(partition, key, read.Copy)", "&entry{kind: copyKind, partition: partition, key: key, copied: read.Copy}"),
+		replaceText("runtime/storage", "newWholeEntry(partition, key, read.Copy)", "&entry{kind: copyKind, partition: partition, key: key, copied: read.Copy}"),
 	},
 	{
 		"R1 a load returns a copy that was replaced during its read", "replication.TestRaceWriteCommitsDuringRead",
-		forceTrue("protocol/replication/load.go", "readCopy.Version == held.Version"),
+		forceTrue("protocol/replication", "readCopy.Version == held.Version"),
 	},
 	{
 		"R1 a load's sequence is not checked after its read", "replication.TestRaceHigherSequenceIsWrittenDuringRead",
-		replaceText("protocol/replication/load.go", "case !v.checkSequence(", "case readCopy == nil && !v.checkSequence("),
+		replaceText("protocol/replication", "case !v.checkSequence(", "case readCopy == nil && !v.checkSequence("),
 	},
 	{
 		"R1 a read answers a node that was expelled meanwhile", "replication.TestRaceRequesterIsExpelledDuringRead",
-		forceFalse("protocol/replication/read.go", "!v.clusterMap.IsMember(read.request.from)"),
+		forceFalse("protocol/replication", "!v.clusterMap.IsMember(read.request.from)"),
 	},
 	{
 		"R1 a read of an earlier incarnation completes", "replication.TestRaceVoterIsReplacedDuringRead",
-		replaceText("protocol/replication/read.go", "class.pending[read.request] != read", "class.pending[read.request] == nil"),
+		replaceText("protocol/replication", "class.pending[read.request] != read", "class.pending[read.request] == nil"),
 	},
 	{
 		"R2 a load's number is not checked after its read", "replication.TestRaceNumberChangesDuringRead",
-		replaceText("protocol/replication/load.go", "v.handleLoad(from, message, copied)", "message.ConfigNumber = v.clusterMap.Partitions[partition].ConfigNumber; v.handleLoad(from, message, copied)"),
+		replaceText("protocol/replication", "v.handleLoad(from, message, copied)", "message.ConfigNumber = v.clusterMap.Partitions[partition].ConfigNumber; v.handleLoad(from, message, copied)"),
 	},
 	{
 		"R2 a page's number is not checked after a read", "replication.TestRaceNumberChangesDuringRead",
-		forceTrue("protocol/replication/page.go", "page.checkRequest()"),
+		forceTrue("protocol/replication", "page.checkRequest()"),
 	},
 	{
 		"R5 a page from a slow disk outlasts the copy's timeout", "replication.TestCopyFinishesFromSlowDisks",
-		forceFalse("protocol/replication/page.go", "v.host.Now().Monotonic >= page.deadline"),
+		forceFalse("protocol/replication", "v.host.Now().Monotonic >= page.deadline"),
 	},
 	{
 		"R1 a read trusts a recycled segment", "storage.TestRaceSegmentIsRecycledDuringRead",
-		forceFalse("runtime/storage/read.go", "oldest.isRetired.Load()"),
+		forceFalse("runtime/storage", "oldest.isRetired.Load()"),
 	},
 	{
 		"R1 the replica log trusts a batch whose sync failed", "storage.TestRestartAfterFailedSyncMakesWhatItFindsDurable",
-		replaceText("runtime/storage/recovery.go", "scanner.rewriteLastBatch(l.active.file, l.active.end)", "nil"),
+		replaceText("runtime/storage", "scanner.rewriteLastBatch(l.active.file, l.active.end)", "nil"),
 	},
 	{
 		"R1 the control log trusts a batch whose sync failed", "storage.TestRestartAfterFailedSyncMakesWhatItFindsDurable",
-		replaceText("runtime/storage/control.go", "scanner.rewriteLastBatch(c.file, c.end)", "error(nil)"),
+		replaceText("runtime/storage", "scanner.rewriteLastBatch(c.file, c.end)", "error(nil)"),
 	},
 	{
 		"L8 a value imitates a batch after a power loss", "storage.TestValueThatImitatesBatchIsNoCorruptionAfterPowerLoss",
-		replaceText("runtime/storage/holder_log.go", "h.marker.recordNextTag(h.tag, h.end, tag)", "error(nil)"),
+		replaceText("runtime/storage", "h.marker.recordNextTag(h.tag, h.end, tag)", "error(nil)"),
 	},
 	{
 		"R1 the log trusts a manifest whose sync failed", "storage.TestRestartAfterFailedSyncMakesWhatItFindsDurable",
-		replaceText("runtime/storage/recovery.go", "writeAndSync(l.manifestFile, l.manifest.encode(), 0)", "l.manifestFile.Sync()"),
+		replaceText("runtime/storage", "writeAndSync(l.manifestFile, l.manifest.encode(), 0)", "l.manifestFile.Sync()"),
 	},
 	{
 		"R1 the log removes a segment that a failed manifest update lists", "storage.TestIOErrorsLoseNothingAndEndWithoutRestart",
-		forceFalse("runtime/storage/maintenance.go", "l.isManifestInDoubt"),
+		forceFalse("runtime/storage#runMaintenance", "l.isManifestInDoubt"),
 	},
 	{
 		"M8 a node with a stuck data path keeps renewing", "node.TestNodeWithStuckDataPathIsExpelledAndRejoins",
-		forceFalse("runtime/node/watchdog.go", "n.watchdog.dataPathCalls.measureStall(now) >= dataPathTimeout"),
+		forceFalse("runtime/node", "n.watchdog.dataPathCalls.measureStall(now) >= dataPathTimeout"),
 	},
 	{
 		"M8 a hung read is not detected", "node.TestHungReadBlocksNothingElse",
-		replaceText("runtime/node/filesystem.go", "monitoredFile{file, m.detector}", "file"),
+		replaceText("runtime/node", "monitoredFile{file, m.detector}", "file"),
 	},
 }

@@ -4,38 +4,38 @@ package mutation
 var exitMutations = []mutation{
 	{
 		"B2 acquires for a silent owner hold back the others", "ownership.TestStalledAcquiresExpireSteadilyWhileWritesAreFast",
-		forceFalse("protocol/admission/scheduler.go", "s.classes[Writes].hasFastCompletion"),
+		forceFalse("protocol/admission", "s.classes[Writes].hasFastCompletion"),
 	},
 	{
 		"H9 an abrupt drain leaves its tokens attached", "ownership.TestAbruptDrainThatCannotLeaveStillDetachesTokens",
-		replaceText("protocol/ownership/drain.go", "if l.isDrainOverdue() {", "if false {"),
+		replaceText("protocol/ownership", "if l.isDrainOverdue() {", "if false {"),
 	},
 	{
 		"M13 a lease check ignores the revocation", "simulator.TestFalseExitNoticeGivesNoStaleRead",
-		forceTrue("protocol/core/control.go", "!c.isRevoked(self)"),
+		forceTrue("protocol/core", "!c.isRevoked(self)"),
 	},
 	{
 		"M13 a revoked node keeps renewing", "simulator.TestRevokedNodeRejoinsWithoutNotice",
-		skipStatement("protocol/core/exit.go", "c.control.layer.ReportRevocation()"),
+		skipStatement("protocol/core", "c.control.layer.ReportRevocation()"),
 	},
 	{
 		"M13 a notice needs no join token", "membership.TestRaceExitNoticeFromEarlierCreation",
-		forceFalse("protocol/membership/exit.go", "c.state.Tokens[notice.Incarnation] != notice.Token"),
+		forceFalse("protocol/membership", "c.state.Tokens[notice.Incarnation] != notice.Token"),
 	},
 	{
 		"M13 a notice is not forwarded", "membership.TestExitNoticeNeedsOnlyOneCoordinator",
-		skipStatement("protocol/membership/exit.go", "l.sendToCoordinator(&entry, notice)"),
+		skipStatement("protocol/membership", "l.sendToCoordinator(&entry, notice)"),
 	},
 	{
 		"M13 the leader's exit starts no election", "membership.TestExitNoticeExpelsWithoutTimeout simulator.TestDeviceResumesSoonAfterExit",
-		skipStatement("protocol/membership/exit.go", "c.replaceExitedLeader()"),
+		skipStatement("protocol/membership", "c.replaceExitedLeader()"),
 	},
 	{
 		"M13 a heartbeat of the exited leader counts", "membership.TestRaceHeartbeatFollowsExitOfLeader",
-		forceFalse("protocol/membership/raft.go", "c.hasLeaderExited(message.GetTerm())"),
+		forceFalse("protocol/membership", "c.hasLeaderExited(message.GetTerm())"),
 	},
 	{
 		"M13 a notice ends the current term", "membership.TestRaceLateExitNoticeMeetsRestartedLeader",
-		replaceText("protocol/membership/exit.go", "if notice.LeaderTerm == c.log.Term &&", "if notice.LeaderTerm = c.log.Term;"),
+		replaceText("protocol/membership", "if notice.LeaderTerm == c.log.Term &&", "if notice.LeaderTerm = c.log.Term;"),
 	},
 }

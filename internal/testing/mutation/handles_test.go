@@ -4,178 +4,178 @@ package mutation
 var handleMutations = []mutation{
 	{
 		"H1 a tombstone drops its token", "ownership.TestTokenOutlastsMovesDeletionAndExpiry",
-		replaceText("protocol/ownership/grace.go", "return min(s.getToken()", "if !s.record.Exists() { return 0 }; return min(s.getToken()"),
+		replaceText("protocol/ownership", "return min(s.getToken()", "if !s.record.Exists() { return 0 }; return min(s.getToken()"),
 	},
 	{
 		"H1 a resumed handle writes under its token", "ownership.TestRaceLockIsTakenDuringExpulsion",
-		replaceText("protocol/ownership/acquire.go", "l.stats.ResumedHandles++", "e.sequence = resumed.token"),
+		replaceText("protocol/ownership", "l.stats.ResumedHandles++", "e.sequence = resumed.token"),
 	},
 	{
 		"H1 a deletion removes a session's idle timeout", "record.TestIdleTimeoutOutlastsContentsDuringSession",
-		replaceText("model/record/apply.go", "!e.exists() && !e.context.HasHandle", "!e.exists()"),
+		replaceText("model/record", "!e.exists() && !e.context.HasHandle", "!e.exists()"),
 	},
 	{
 		"H2 an acquire returns before its token commits", "ownership.TestAcquireReturnsAfterItsTokenCommits",
-		replaceText("protocol/ownership/owner.go", "case p.isDirty:", "case p.isDirty && !j.isAcquire():"),
+		replaceText("protocol/ownership", "case p.isDirty:", "case p.isDirty && !j.isAcquire():"),
 	},
 	{
 		"H2 a failed change ends the previous token", "ownership.TestRaceChangeOfAcquireFails",
-		replaceText("protocol/ownership/acquire.go", "hasFailure(request.Results) {", "hasFailure(request.Results) { l.endToken(p, clientapi.TakenOver)"),
+		replaceText("protocol/ownership", "hasFailure(request.Results) {", "hasFailure(request.Results) { l.endToken(p, clientapi.TakenOver)"),
 	},
 	{
 		"H2 a refused acquire counts as holding the record", "ownership.TestRaceRefusedAcquireLoadsIdleRecord",
-		replaceText("protocol/ownership/execute.go", "Held: isAttached(p.latest.holder)", "Held: p.entry.isHeld()"),
+		replaceText("protocol/ownership", "Held: isAttached(p.latest.holder)", "Held: p.entry.isHeld()"),
 	},
 	{
 		"H3 the owner hands over without a check", "ownership.TestConditionalAcquireLeavesLaterHolderUndisturbed",
-		replaceText("protocol/ownership/acquire.go", "checkAcquire(message.Condition,", "checkAcquire(clientapi.Condition{},"),
+		replaceText("protocol/ownership", "checkAcquire(message.Condition,", "checkAcquire(clientapi.Condition{},"),
 	},
 	{
 		"H3 the new owner does not check again", "ownership.TestRaceReleaseCommitsBetweenTransferAndHandover",
-		replaceText("protocol/ownership/acquire.go", "checkAcquire(request.Condition,", "checkAcquire(clientapi.Condition{},"),
+		replaceText("protocol/ownership#executeAcquire", "checkAcquire(request.Condition,", "checkAcquire(clientapi.Condition{},"),
 	},
 	{
 		"H3 a written token is reported as not applied", "ownership.TestConditionalAcquireThatTimesOutAfterItsWriteIsUnknown",
-		replaceText("protocol/ownership/acquire.go", "t.inDoubt = true", "t.inDoubt = isChanged"),
+		replaceText("protocol/ownership#executeAcquire", "t.inDoubt = true", "t.inDoubt = isChanged"),
 	},
 	{
 		"H4 a refusal does not wait for the write-back", "ownership.TestRaceLoadSeesUncommittedTokenAndIsAbandoned",
-		replaceText("protocol/ownership/owner.go", "case p.isDirty:", "case p.isDirty && j.err == nil:"),
+		replaceText("protocol/ownership", "case p.isDirty:", "case p.isDirty && j.err == nil:"),
 	},
 	{
 		"H4 the owner refuses on uncommitted state", "ownership.TestRaceReleaseCommitsBetweenTransferAndHandover",
-		replaceText("protocol/ownership/acquire.go", "newState(new(e.getCommitted()))", "&e.pipeline.latest"),
+		replaceText("protocol/ownership#checkTransfer", "newState(new(e.getCommitted()))", "&e.pipeline.latest"),
 	},
 	{
 		"H4 an owner without a lease fences a newer token", "ownership.TestRaceOwnerWithoutLeaseSeesNewerToken",
-		forceFalse("protocol/ownership/acquire.go", "!l.disproveToken(e, message.Condition.Token)"),
+		forceFalse("protocol/ownership", "!l.disproveToken(e, message.Condition.Token)"),
 	},
 	{
 		"H5 a retry is fenced by its first attempt", "ownership.TestRaceConditionalAcquireLosesItsReply",
-		skipStatement("protocol/ownership/acquire.go", "token.Retried = request.Condition"),
+		skipStatement("protocol/ownership", "token.Retried = request.Condition"),
 	},
 	{
 		"H5 another client counts as a retry", "ownership.TestRaceConditionalAcquireLosesItsReply",
-		forceTrue("protocol/ownership/token.go", "condition.ClientID == s.Retried.ClientID"),
+		forceTrue("protocol/ownership", "condition.ClientID == s.Retried.ClientID"),
 	},
 	{
 		"H5 an earlier attempt replaces a later one", "ownership.TestRaceFirstAttemptArrivesAfterRetry",
-		forceTrue("protocol/ownership/token.go", "condition.Attempt > s.Retried.Attempt"),
+		forceTrue("protocol/ownership", "condition.Attempt > s.Retried.Attempt"),
 	},
 	{
 		"H6 a resume has no condition", "ownership.TestRaceReporterCrashesAfterItsCommit",
-		replaceText("protocol/ownership/resume.go", "Condition: clientapi.Condition{Token: h.token}, ", ""),
+		replaceText("protocol/ownership", "Condition: clientapi.Condition{Token: h.token}, ", ""),
 	},
 	{
 		"H6 a handle has two resumes in flight", "ownership.TestRaceSweepAndFirstUseCoincide",
-		replaceText("protocol/ownership/resume.go", "return h.resume != nil || ", "return "),
+		replaceText("protocol/ownership", "return h.resume != nil || ", "return "),
 	},
 	{
 		"H6 any failure of a resume ends the handle", "ownership.TestRaceSecondExpulsionDuringResume",
-		replaceText("protocol/ownership/resume.go", "l.resumeSweep.awaitReport(h, l.now.Monotonic)", "l.endLocalHandle(h.key, h.token, clientapi.Expired)"),
+		replaceText("protocol/ownership#queueResume", "l.resumeSweep.awaitReport(h, l.now.Monotonic)", "l.endLocalHandle(h.key, h.token, clientapi.Expired)"),
 	},
 	{
 		"H6 a resume drops the fields of a retry", "ownership.TestResumeKeepsRetryFields",
-		replaceText("protocol/ownership/acquire.go", "token.GraceDeadline, token.SuspendedIdleTimeout = 0, 0", "token = tokenState{Token: token.Token, Options: token.Options}"),
+		replaceText("protocol/ownership", "token.GraceDeadline, token.SuspendedIdleTimeout = 0, 0", "token = tokenState{Token: token.Token, Options: token.Options}"),
 	},
 	{
 		"H6 the sweep gives up after a timeout", "ownership.TestSweepRepeatsResumeThatFailsAfterItsCallTimedOut",
-		skipStatement("protocol/ownership/resume.go", "l.resumeSweep.awaitReport(h, l.now.Monotonic)"),
+		skipStatement("protocol/ownership#queueResume", "l.resumeSweep.awaitReport(h, l.now.Monotonic)"),
 	},
 	{
 		"H6 a node that is expelled while draining keeps its handles", "ownership.TestDrainSpreadsUnverifiedHandles",
-		forceFalse("protocol/ownership/process.go", "p.drain != nil"),
+		forceFalse("protocol/ownership", "p.drain != nil"),
 	},
 	{
 		"H7 a call with a request id does not wait", "ownership.TestRaceRequestIDWithUnverifiedToken",
-		replaceText("protocol/ownership/resume.go", "t.request.Action != clientapi.Execute {", `t.request.Action != clientapi.Execute || t.request.RequestID != "" {`),
+		replaceText("protocol/ownership", "t.request.Action != clientapi.Execute {", `t.request.Action != clientapi.Execute || t.request.RequestID != "" {`),
 	},
 	{
 		"H7 a call between incarnations is fenced", "core.TestHandleWaitsBetweenIncarnations",
-		forceTrue("protocol/core/requests.go", "!p.process.IsUnverified(request.Key, request.Token)"),
+		forceTrue("protocol/core", "!p.process.IsUnverified(request.Key, request.Token)"),
 	},
 	{
 		"H7 a read is repeated after a later request", "ownership.TestOvertakenReadIsNotRepeated",
-		forceTrue("protocol/ownership/expulsion.go", "!isOvertaken"),
+		forceTrue("protocol/ownership", "!isOvertaken"),
 	},
 	{
 		"H8 a write in flight is replayed", "ownership.TestRaceWriteIsOnOneVoterAtExpulsion",
-		forceFalse("protocol/ownership/expulsion.go", "t.inDoubt"),
+		forceFalse("protocol/ownership#Close", "t.inDoubt"),
 	},
 	{
 		"H8 an acquire in flight is replayed", "ownership.TestAcquireInFlightIsNotReplayed",
-		replaceText("protocol/ownership/acquire.go", "t.inDoubt = true", "t.inDoubt = isChanged || request.Condition.Token != 0"),
+		replaceText("protocol/ownership#executeAcquire", "t.inDoubt = true", "t.inDoubt = isChanged || request.Condition.Token != 0"),
 	},
 	{
 		"H8 a node without a lease sends a write at once", "ownership.TestWriteAfterPauseWaitsForNextIncarnation",
-		skipStatement("protocol/ownership/owner.go", "l.holdWriteWithoutLease(p, j.task)"),
+		skipStatement("protocol/ownership", "l.holdWriteWithoutLease(p, j.task)"),
 	},
 	{
 		"H9 every owner restarts the grace period", "ownership.TestGracePeriodStartsOnce",
-		replaceText("protocol/ownership/grace.go", "graceStart+gracePeriod", "max(graceStart, l.now.UnixMilli())+gracePeriod"),
+		replaceText("protocol/ownership", "graceStart+gracePeriod", "max(graceStart, l.now.UnixMilli())+gracePeriod"),
 	},
 	{
 		"H10 a cancelled release is reported as not applied", "ownership.TestCancelledReleaseHasUnknownOutcome",
-		replaceText("protocol/ownership/execute.go", "request.IsAbandoned):\n\t\tt.inDoubt = true", "request.IsAbandoned):"),
+		replaceText("protocol/ownership", "request.IsAbandoned):\n\t\tt.inDoubt = true", "request.IsAbandoned):"),
 	},
 	{
 		"H10 a failed release leaves its handle", "ownership.TestReleaseThatFailsInQueueEndsHandle",
-		forceFalse("protocol/ownership/task.go", "l.endLocalHandle(request.Key, request.Token, clientapi.Released)"),
+		forceFalse("protocol/ownership#failTask", "l.endLocalHandle(request.Key, request.Token, clientapi.Released)"),
 	},
 	{
 		"H10 a release only ends the handle", "ownership.TestRaceConditionalAcquireFollowsRelease",
-		replaceText("protocol/ownership/token.go", "l.endToken(p, clientapi.Released)", "l.endLocalHandle(p.entry.key, token, clientapi.Released)"),
+		replaceText("protocol/ownership", "l.endToken(p, clientapi.Released)", "l.endLocalHandle(p.entry.key, token, clientapi.Released)"),
 	},
 	{
 		"H10 a release ends any token", "ownership.TestReleaseRunsAtAnyOwner",
-		forceFalse("protocol/ownership/token.go", "last.Token != token"),
+		forceFalse("protocol/ownership", "last.Token != token"),
 	},
 	{
 		"H10 the idle expiry leaves the token", "ownership.TestRaceIdleExpiryPrecedesResume",
-		replaceText("protocol/ownership/grace.go", "s.record.IdleExpiresAt(), ", ""),
+		replaceText("protocol/ownership", "s.record.IdleExpiresAt(), ", ""),
 	},
 	{
 		"H11 an event is delivered before its commit", "ownership.TestRaceEventMissesQuorumBeforeResume",
-		replaceText("protocol/ownership/events.go", "id clientapi.EventID, data string) {", "id clientapi.EventID, data string) { l.eventRouter.addStray(clientapi.Event{p.entry.key, id, data}); l.eventRouter.routeEvents()"),
+		replaceText("protocol/ownership", "id clientapi.EventID, data string) {", "id clientapi.EventID, data string) { l.eventRouter.addStray(clientapi.Event{p.entry.key, id, data}); l.eventRouter.routeEvents()"),
 	},
 	{
 		"H11 a release causes an event", "ownership.TestReleaseAndTakeoverCauseNoEvent",
-		forceTrue("protocol/ownership/token.go", "reason != clientapi.Released"),
+		forceTrue("protocol/ownership", "reason != clientapi.Released"),
 	},
 	{
 		"H11 a new owner does not repeat the events", "ownership.TestRaceEventPrecedesDeletionAcquireAndCrash",
-		forceFalse("protocol/ownership/events.go", "outbox.find(p.entry.key, event.ID) == nil"),
+		forceFalse("protocol/ownership", "outbox.find(p.entry.key, event.ID) == nil"),
 	},
 	{
 		"H11 voters do not see a pending event", "ownership.TestEventIsRepeatedUntilAcknowledged",
-		replaceText("protocol/ownership/events.go", "versioned.EncodeEventOwner(uint64(l.self))", "0"),
+		replaceText("protocol/ownership#encodeEventHolder", "versioned.EncodeEventOwner(uint64(l.self))", "0"),
 	},
 	{
 		"H12 only the first voter hints", "replication.TestOtherVotersHintIfFirstMissedWrite",
-		replaceText("protocol/replication/expiry.go", "return v.convertRounds(fallbackDelayRounds)", "return presence.Never"),
+		replaceText("protocol/replication", "return v.convertRounds(fallbackDelayRounds)", "return presence.Never"),
 	},
 	{
 		"H12 no voter hints at a tombstone", "replication.TestTombstoneWithHolderIsHintedAndNotPurged simulator.TestSessionsOfAbsentNodeExpire",
-		replaceText("protocol/replication/expiry.go", "checkAt := v.getDetachTime", "if header.Tombstone { return presence.Never }; checkAt := v.getDetachTime"),
+		replaceText("protocol/replication", "checkAt := v.getDetachTime", "if header.Tombstone { return presence.Never }; checkAt := v.getDetachTime"),
 	},
 	{
 		"H13 a tombstone with a token is purged", "replication.TestTombstoneWithHolderIsHintedAndNotPurged",
-		forceTrue("protocol/replication/purge.go", "header.Holder == 0"),
+		forceTrue("protocol/replication", "header.Holder == 0"),
 	},
 	{
 		"H7 a skipped request runs in the next incarnation", "ownership.TestRaceExpulsionFollowsSkippedWrite",
-		forceFalse("protocol/ownership/expulsion.go", "t.isSkipped"),
+		forceFalse("protocol/ownership#takeUnappliedRequests", "t.isSkipped"),
 	},
 	{
 		"H7 the end of a turn overtakes its resume", "ownership.TestEndOfTurnDoesNotOvertakeItsResume",
-		forceTrue("protocol/ownership/task.go", "!l.awaitsHandle(t)"),
+		forceTrue("protocol/ownership", "!l.awaitsHandle(t)"),
 	},
 	{
 		"H6 a fast clock shortens the grace period", "core.TestHandleWaitsBetweenIncarnations",
-		replaceText("protocol/ownership/config.go", "*c.MaxClockDrift", "*0"),
+		replaceText("protocol/ownership", "*c.MaxClockDrift", "*0"),
 	},
 	{
 		"H2 a contender aborts an acquire's slow commit", "ownership.TestTransferWaitsForSlowFirstCommit",
-		replaceText("protocol/ownership/handover.go", "l.config.DeferredTransferTimeout", "l.config.HandoverTimeout"),
+		replaceText("protocol/ownership#handleTransfer", "l.config.DeferredTransferTimeout", "l.config.HandoverTimeout"),
 	},
 }

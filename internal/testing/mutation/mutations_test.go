@@ -31,18 +31,18 @@ type mutation struct {
 var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, healthMutations, replicationMutations, diskMutations, ownershipMutations, handleMutations, tokenMutations, noticeMutations,
 	confirmedReadMutations, declarationMutations, exitMutations, backPressureMutations, proxyMutations, ownerLogMutations, resumeMutations, queueMutations)
 
-func replaceText(path, oldText, newText string) []Patch { return []Patch{{path, oldText, newText}} }
+func replaceText(scope, oldText, newText string) []Patch { return []Patch{{scope, oldText, newText}} }
 
-func forceFalse(path, condition string) []Patch {
-	return replaceText(path, condition, formatForced(condition, false))
+func forceFalse(scope, condition string) []Patch {
+	return replaceText(scope, condition, formatForced(condition, false))
 }
 
-func forceTrue(path, condition string) []Patch {
-	return replaceText(path, condition, formatForced(condition, true))
+func forceTrue(scope, condition string) []Patch {
+	return replaceText(scope, condition, formatForced(condition, true))
 }
 
-func skipStatement(path, statement string) []Patch {
-	return replaceText(path, statement, "if false { "+statement+" }")
+func skipStatement(scope, statement string) []Patch {
+	return replaceText(scope, statement, "if false { "+statement+" }")
 }
 
 func TestPatchesApply(t *testing.T) {
@@ -73,28 +73,12 @@ func TestMutationsCompile(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// listTests returns the tests of all packages two levels under the root
-// directory, as package.TestName.
-func listTests(t *testing.T) (tests []string) {
-	paths, err := filepath.Glob(filepath.Join(getRootDirectory(t), "*", "*", "*_test.go"))
-	require.NoError(t, err)
-	declaration := regexp.MustCompile(`(?m)^func (Test\w+)\(`)
-	for _, path := range paths {
-		source, err := os.ReadFile(path)
-		require.NoError(t, err)
-		for _, match := range declaration.FindAllStringSubmatch(string(source), -1) {
-			tests = append(tests, filepath.Base(filepath.Dir(path))+"."+match[1])
-		}
-	}
-	return tests
-}
-
 func TestNamedTestsExist(t *testing.T) {
-	existing := listTests(t)
+	packagePaths := indexTests(t)
 	for _, m := range allMutations {
 		require.NotEmpty(t, m.tests, m.name)
 		for test := range strings.FieldsSeq(m.tests) {
-			if !slices.Contains(existing, test) {
+			if len(packagePaths[test]) == 0 {
 				t.Errorf("%s: test %s does not exist", m.name, test)
 			}
 		}
@@ -137,13 +121,15 @@ func TestMutationsAreCaught(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("needs -mutations")
 	}
+	packagePaths := indexTests(t)
 	builds := &sharedBuilds{owner: t, subcommand: []string{"test", "-c", "-vet=off"}}
 	for _, m := range allMutations {
 		t.Run(m.name, func(t *testing.T) {
 			buildMutant := builds.addMutation(t, m)
 			for test := range strings.FieldsSeq(m.tests) {
-				packageName, testName, _ := strings.Cut(test, ".")
-				packagePath := findPackage(t, packageName)
+				_, testName, _ := strings.Cut(test, ".")
+				require.NotEmpty(t, packagePaths[test], test)
+				packagePath := packagePaths[test][0]
 				packageDirectory := filepath.Join(getRootDirectory(t), packagePath)
 				output, hasFailed := buildMutant(packagePath).run(t, packageDirectory, "-test.run", "^"+testName+"$")
 				if !hasFailed || !strings.Contains(output, "--- FAIL: "+testName) {

@@ -4,130 +4,130 @@ package mutation
 var noticeMutations = []mutation{
 	{
 		"N1 a write by key causes no notice", "ownership.TestNoticeFollowsOnlyChangesOfOthers",
-		forceFalse("protocol/ownership/step.go", "!s.usesHandle"),
+		forceFalse("protocol/ownership", "!s.usesHandle"),
 	},
 	{
 		"N1 an expiry causes no notice", "ownership.TestNoticeFollowsOnlyChangesOfOthers",
-		forceFalse("protocol/ownership/token.go", "next.Revision() != previous.Revision()"),
+		forceFalse("protocol/ownership", "next.Revision() != previous.Revision()"),
 	},
 	{
 		"N1 a notice precedes its commit", "ownership.TestRaceOutsideWriteRunsDuringCommit",
-		replaceText("protocol/ownership/notices.go", "p.outsideChanges.inSent", "p.outsideChanges.inLatest"),
+		replaceText("protocol/ownership", "p.outsideChanges.inSent", "p.outsideChanges.inLatest"),
 	},
 	{
 		"N1 an acquire misses a write in its own commit", "ownership.TestRaceOutsideWriteSharesCommitWithAcquire",
-		replaceText("protocol/ownership/acquire.go", "l.attachHandle(e, request.Handle)", "l.attachHandle(e, request.Handle); e.pipeline.outsideChanges.inSent = false"),
+		replaceText("protocol/ownership", "l.attachHandle(e, request.Handle)", "l.attachHandle(e, request.Handle); e.pipeline.outsideChanges.inSent = false"),
 	},
 	{
 		"N2 a resume causes no notice", "ownership.TestRaceOutsideWriteRunsDuringExpulsion",
-		skipStatement("protocol/ownership/acquire.go", "resumed.notifyOfChange()"),
+		skipStatement("protocol/ownership", "resumed.notifyOfChange()"),
 	},
 	{
 		"N3 a release cancels the expiry event", "ownership.TestExpiryEventOutlastsRelease",
-		forceFalse("protocol/ownership/token.go", "token.Options.ReportsExpiry"),
+		forceFalse("protocol/ownership#endToken", "token.Options.ReportsExpiry"),
 	},
 	{
 		"N3 an acknowledgement ignores the kind", "ownership.TestEventsOfOneTokenAreAcknowledgedSeparately",
-		replaceText("protocol/ownership/events.go", "e.ID == id", "e.ID.Token == id.Token"),
+		replaceText("protocol/ownership", "e.ID == id", "e.ID.Token == id.Token"),
 	},
 	{
 		"N4 an event stays at its owner", "ownership.TestEventsFollowSubscriber",
-		skipStatement("protocol/ownership/event_routing.go", "r.host.Send(recipient, &eventBatch{Events: events})"),
+		skipStatement("protocol/ownership", "r.host.Send(recipient, &eventBatch{Events: events})"),
 	},
 	{
 		"N4 an expelled subscriber keeps receiving events", "ownership.TestCreditEndsWithItsMember",
-		forceFalse("protocol/ownership/event_subscribers.go", "!clusterMap.IsMember(listed.member)"),
+		forceFalse("protocol/ownership", "!clusterMap.IsMember(listed.member)"),
 	},
 	{
 		"N4 a lost query is not repeated", "ownership.TestQueryForSubscribersIsRepeated",
-		forceFalse("protocol/ownership/event_routing.go", "r.now.Monotonic >= r.queriedAt+r.config.EventRetryInterval"),
+		forceFalse("protocol/ownership", "r.now.Monotonic >= r.queriedAt+r.config.EventRetryInterval"),
 	},
 	{
 		"N5 voters hint only at the limit", "replication.TestVoterHintsWhenAbsenceReachesLimit",
-		forceFalse("protocol/replication/expiry.go", "versioned.NeedsPreload(holder)"),
+		forceFalse("protocol/replication", "versioned.NeedsPreload(holder)"),
 	},
 	{
 		"N5 voters keep hinting at a preloaded record", "ownership.TestPreloadedRecordNeedsNoFurtherHint",
-		skipStatement("protocol/ownership/grace.go", "l.finishPreload(p)"),
+		skipStatement("protocol/ownership", "l.finishPreload(p)"),
 	},
 	{
 		"N5 a record is released before its timer", "ownership.TestPreloadedRecordNeedsNoFurtherHint",
-		forceFalse("protocol/ownership/memory.go", "l.eventTimers.hasTimer(e.key)"),
+		forceFalse("protocol/ownership", "l.eventTimers.hasTimer(e.key)"),
 	},
 	{
 		"N5 the owner has no timer for the grace deadline", "ownership.TestGracePeriodCountsFromAbsence",
-		skipStatement("protocol/ownership/event_timers.go", "includeDeadline(token.GraceDeadline)"),
+		skipStatement("protocol/ownership", "includeDeadline(token.GraceDeadline)"),
 	},
 	{
 		"N7 reading notices does not renew a lease", "resp.TestLeaseLastsOnlyWhileRenewed",
-		skipStatement("frontend/resp/leases.go", "renewed.tickCount.Store(0)"),
+		skipStatement("frontend/resp", "renewed.tickCount.Store(0)"),
 	},
 	{
 		"N8 a lost reply loses its notices", "resp.TestNoticesOutlastConnectionAndLostReply",
-		forceTrue("frontend/resp/leases.go", "cursor == l.sent.cursor"),
+		forceTrue("frontend/resp", "cursor == l.sent.cursor"),
 	},
 	{
 		"N9 an isolated node answers that nothing is new", "resp.TestIsolatedNodeDoesNotAnswerFromLocalState",
-		forceFalse("frontend/resp/wait.go", "elementCount == 0"),
+		forceFalse("frontend/resp", "elementCount == 0"),
 	},
 	{
 		"N9 a pause counts as isolation", "node.TestIsolationCountsOnlyRunningTime",
-		replaceText("runtime/node/isolation.go", "min(now-d.checkedAt, maxCheckInterval)", "now - d.checkedAt"),
+		replaceText("runtime/node#recordContact", "min(now-d.checkedAt, maxCheckInterval)", "now - d.checkedAt"),
 	},
 	{
 		"N10 a lease accepts any cursor", "resp.TestUnknownNoticeCursorIsGap",
-		forceFalse("frontend/resp/leases.go", "!l.sent.followsCursor(cursor)"),
+		forceFalse("frontend/resp", "!l.sent.followsCursor(cursor)"),
 	},
 	{
 		"N10 forgotten departures are no gap", "membership.TestExpulsionsOutsideKnownEpochsAreGaps",
-		forceFalse("protocol/membership/expulsions.go", "epoch < log.completeAfter"),
+		forceFalse("protocol/membership", "epoch < log.completeAfter"),
 	},
 	{
 		"N11 each repeat is a write", "ownership.TestEventWithoutSubscriberCostsNoWrite",
-		replaceText("protocol/ownership/events.go", "eventOwnerFormatVersion = 4", "eventOwnerFormatVersion = 99"),
+		replaceText("protocol/ownership", "eventOwnerFormatVersion = 4", "eventOwnerFormatVersion = 99"),
 	},
 	{
 		"N11 a former owner does not hint", "ownership.TestEvictedRecordRepeatsItsEventElsewhere",
-		skipStatement("protocol/ownership/event_timers.go", "l.queueEventHint(e.key, deliveries)"),
+		skipStatement("protocol/ownership", "l.queueEventHint(e.key, deliveries)"),
 	},
 	{
 		"N11 voters ignore the departure of an event's owner", "simulator.TestEventOutlastsCrashOfItsOwner",
-		forceFalse("protocol/replication/expiry.go", "eventOwner != 0"),
+		forceFalse("protocol/replication", "eventOwner != 0"),
 	},
 	{
 		"N12 a repeat returns to the failing subscriber", "ownership.TestEventsAvoidFailingSubscribers",
-		skipStatement("protocol/ownership/event_routing.go", "r.subscribers.setFailureTime(d.recipient, r.now.Monotonic)"),
+		skipStatement("protocol/ownership", "r.subscribers.setFailureTime(d.recipient, r.now.Monotonic)"),
 	},
 	{
 		"N12 a repeat returns to the failing client", "node.TestRepeatsVisitEachLocalSubscriber",
-		forceFalse("runtime/node/events.go", "q.hasBetterSubscriber(s)"),
+		forceFalse("runtime/node", "q.hasBetterSubscriber(s)"),
 	},
 	{
 		"N4 a subscriber runs ahead of its acknowledgements", "node.TestSubscriberWaitsForBacklogOfAcknowledgements",
-		forceTrue("runtime/node/events.go", "n.acknowledger.estimateDelay() < n.events.maxWait"),
+		forceTrue("runtime/node#ReceiveEvents", "n.acknowledger.estimateDelay() < n.events.maxWait"),
 	},
 	{
 		"N4 events stay with a subscriber that has left", "ownership.TestUnclaimedEventIsRoutedAgainAtOnce",
-		skipStatement("protocol/ownership/layer.go", "l.eventRouter.reclaimEvents()"),
+		skipStatement("protocol/ownership", "l.eventRouter.reclaimEvents()"),
 	},
 	{
 		"N11 the events of a record share a due time", "ownership.TestEachEventOfMovingRecordHasItsOwnDueTime",
-		forceTrue("protocol/ownership/events.go", "l.clusterMap.GetFormatVersion() < eventDueFormatVersion"),
+		forceTrue("protocol/ownership", "l.clusterMap.GetFormatVersion() < eventDueFormatVersion"),
 	},
 	{
 		"N11 an attached token hides the events", "ownership.TestHeaderOfAttachedTokenShowsPendingEvents",
-		skipStatement("protocol/ownership/state.go", "l.updateHolderEventsBit(s)"),
+		skipStatement("protocol/ownership", "l.updateHolderEventsBit(s)"),
 	},
 	{
 		"N11 events wait for the sweep", "ownership.TestHandleWithPendingEventResumesAtOnce",
-		skipStatement("protocol/ownership/resume.go", "h.isUrgent = e.hasEvents"),
+		skipStatement("protocol/ownership", "h.isUrgent = e.hasEvents"),
 	},
 	{
 		"N6 a blocked log postpones every will", "simulator.TestBlockedLogPostponesNoOtherWill",
-		replaceText("model/presence/timeline.go", "updated.acquirability.installMap(next, false)", "updated.acquirability.installMap(next, updated.HasBlockedLog())"),
+		replaceText("model/presence", "updated.acquirability.installMap(next, false)", "updated.acquirability.installMap(next, updated.HasBlockedLog())"),
 	},
 	{
 		"N4 a full subscriber gives credits", "ownership.TestBacklogOfSlowSubscriberIsDeliveredOnce",
-		replaceText("protocol/ownership/event_routing.go", "r.config.EventSink.CountFreeSlots() / maxEventsPerBatch", "1"),
+		replaceText("protocol/ownership", "r.config.EventSink.CountFreeSlots() / maxEventsPerBatch", "1"),
 	},
 }

@@ -4,294 +4,294 @@ package mutation
 var ownerLogMutations = []mutation{
 	{
 		"L1 logs end at the size at which they begin", "simulator.TestLogsBeginAndEndWithClusterSize",
-		skipStatement("protocol/placement/logs.go", "minMemberCount -= minMemberCount / 3"),
+		skipStatement("protocol/placement", "minMemberCount -= minMemberCount / 3"),
 	},
 	{
 		"L1 the nodes of a returning zone stay without groups", "placement.TestGroupsReturnAfterRoll",
-		forceFalse("protocol/placement/log_holders.go", "!hasZone(group, largestZone)"),
+		forceFalse("protocol/placement", "!hasZone(group, largestZone)"),
 	},
 	{
 		"L1 an expulsion removes the owner's log", "simulator.TestSealedLogIsRemovedAfterWriteBack",
-		forceTrue("protocol/placement/logs.go", "!hasDisk"),
+		forceTrue("protocol/placement", "!hasDisk"),
 	},
 	{
 		"L2 an entry is a patch of a loaded version", "simulator.TestRaceWriteBackOfUncommittedVersionIsLogged",
-		forceTrue("protocol/ownerlog/writer.go", "source == versioned.Committed"),
+		forceTrue("protocol/ownerlog", "source == versioned.Committed"),
 	},
 	{
 		"L2 an entry is a patch of a tombstone", "simulator.TestEntryAfterTombstoneIsWhole",
-		forceTrue("protocol/ownerlog/writer.go", "!base.Tombstone"),
+		forceTrue("protocol/ownerlog", "!base.Tombstone"),
 	},
 	{
 		"L2 a log has no size limit", "simulator.TestWritesBeyondLimitAreDirect",
-		forceTrue("protocol/ownerlog/appender.go", "a.current.retainedBytes < a.config.MaxLogBytes"),
+		forceTrue("protocol/ownerlog", "a.current.retainedBytes < a.config.MaxLogBytes"),
 	},
 	{
 		"L2 a log has no reserve for failed voters", "ownerlog.TestLogHasBoundedReserveWithoutVoters",
-		replaceText("protocol/ownerlog/appender.go", "blockedLogFactor*a.config.MaxLogBytes", "a.config.MaxLogBytes"),
+		replaceText("protocol/ownerlog", "blockedLogFactor*a.config.MaxLogBytes", "a.config.MaxLogBytes"),
 	},
 	{
 		"L2 writes take the room for the entries of closed logs", "ownerlog.TestWritesLeaveRoomForEntriesOfClosedLog",
-		skipStatement("protocol/ownerlog/appender.go", "byteCount += batch.byteCount"),
+		skipStatement("protocol/ownerlog", "byteCount += batch.byteCount"),
 	},
 	{
 		"L2 large records use the reserve", "ownerlog.TestLogHasBoundedReserveWithoutVoters",
-		replaceText("protocol/ownerlog/blocked_writes.go", "largeCopyDivisor && w.appender.hasRoom()", "largeCopyDivisor && fits"),
+		replaceText("protocol/ownerlog", "largeCopyDivisor && w.appender.hasRoom()", "largeCopyDivisor && fits"),
 	},
 	{
 		"L2 a lone write is logged", "simulator.TestLoneWritesAreDirect",
-		forceTrue("protocol/ownerlog/overlap.go", "timeout == 0"),
+		forceTrue("protocol/ownerlog", "timeout == 0"),
 	},
 	{
 		"L2 a write beside a direct one counts as lone", "simulator.TestLoneWritesAreDirect",
-		skipStatement("protocol/ownerlog/overlap.go", "d.loneKey = key"),
+		skipStatement("protocol/ownerlog", "d.loneKey = key"),
 	},
 	{
 		"L2 a lone write needs the voters without a lease", "simulator.TestLogServesOwnerWithoutLeaseAndVoters",
-		forceTrue("protocol/ownerlog/writer.go", "w.host.HasLease(startedAt)"),
+		forceTrue("protocol/ownerlog", "w.host.HasLease(startedAt)"),
 	},
 	{
 		"L3 a confirmation needs the voters without a lease", "simulator.TestLogServesOwnerWithoutLeaseAndVoters",
-		append(forceTrue("protocol/ownerlog/writer.go", "w.host.HasLease(now)"), skipStatement("protocol/ownerlog/blocked_writes.go", "w.logBlockedConfirmations()")...),
+		append(forceTrue("protocol/ownerlog#Confirm", "w.host.HasLease(now)"), skipStatement("protocol/ownerlog", "w.logBlockedConfirmations()")...),
 	},
 	{
 		"L2 a record at its limit waits for failed voters", "simulator.TestHandleOutlastsFailureOfTwoVoters",
-		forceFalse("protocol/ownerlog/blocked_writes.go", "w.mayLogBeyondLimit(record.key, copied)"),
+		forceFalse("protocol/ownerlog", "w.mayLogBeyondLimit(record.key, copied)"),
 	},
 	{
 		"L2 a direct write in flight waits for failed voters", "simulator.TestHandleOutlastsFailureOfTwoVoters",
-		replaceText("protocol/ownerlog/blocked_writes.go", "\tw.logBlockedWrites()\n", ""),
+		replaceText("protocol/ownerlog", "\tw.logBlockedWrites()\n", ""),
 	},
 	{
 		"L2 a direct write of a clean record waits for failed voters", "simulator.TestWriteThatMeetsFullLogOutlastsFailureOfVoters",
-		skipStatement("protocol/ownerlog/blocked_writes.go", "w.logBlockedCleanWrites()"),
+		skipStatement("protocol/ownerlog", "w.logBlockedCleanWrites()"),
 	},
 	{
 		"L4 a direct write that becomes a flush needs no sync", "simulator.TestLoggedDirectWriteIsRetransmittedWithNeedsSync",
-		skipStatement("protocol/ownerlog/blocked_writes.go", "w.client.RequireSync(key)"),
+		skipStatement("protocol/ownerlog", "w.client.RequireSync(key)"),
 	},
 	{
 		"R3 unsynced acknowledgements count once a write needs a sync", "replication.TestRequireSyncDiscardsUnsyncedAcknowledgements",
-		forceFalse("protocol/replication/outstanding_writes.go", "c.needsEveryReplica(write)"),
+		forceFalse("protocol/replication#RequireSync", "c.needsEveryReplica(write)"),
 	},
 	{
 		"L2 a confirmation in flight waits for failed voters", "simulator.TestReadInFlightOutlastsFailureOfTwoVoters",
-		skipStatement("protocol/ownerlog/blocked_writes.go", "w.logBlockedConfirmations()"),
+		skipStatement("protocol/ownerlog", "w.logBlockedConfirmations()"),
 	},
 	{
 		"L2 only a map shows that voters have failed", "simulator.TestHandleWithoutLeaseOutlastsFailureOfVoters",
-		forceFalse("protocol/ownerlog/blocked_writes.go", "!w.host.HasLease(w.host.Now())"),
+		forceFalse("protocol/ownerlog", "!w.host.HasLease(w.host.Now())"),
 	},
 	{
 		"L2 a large record waits for failed voters", "simulator.TestRequestIDsOutlastFailureOfTwoVoters",
-		forceFalse("protocol/ownerlog/blocked_writes.go", "copied.CountBytes() <= w.config.MaxLogBytes/largeCopyDivisor"),
+		forceFalse("protocol/ownerlog", "copied.CountBytes() <= w.config.MaxLogBytes/largeCopyDivisor"),
 	},
 	{
 		"L2 a large record's patches have no size limit", "ownerlog.TestEntriesOfRecordStayBoundedWithoutVoters",
-		forceTrue("protocol/ownerlog/blocked_writes.go", "record.countBytes() <= copied.CountBytes()+w.config.MaxRecordBytes"),
+		forceTrue("protocol/ownerlog", "record.countBytes() <= copied.CountBytes()+w.config.MaxRecordBytes"),
 	},
 	{
 		"L2 a record's entries have no size limit", "simulator.TestWritesBeyondLimitAreDirect",
-		forceTrue("protocol/ownerlog/writer.go", "record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes"),
+		forceTrue("protocol/ownerlog", "record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes"),
 	},
 	{
 		"L3 two holders commit a batch", "simulator.TestRaceAppendFollowsTailReport",
-		replaceText("protocol/ownerlog/appender.go", "\t\tcase 1:\n", "\t\tcase 1:\n onCommit(batch)\n"),
+		replaceText("protocol/ownerlog", "\t\tcase 1:\n", "\t\tcase 1:\n onCommit(batch)\n"),
 	},
 	{
 		"L3 a holder acknowledges before its sync", "simulator.TestPowerLossOfAllNodesKeepsLoggedWrites",
-		forceTrue("protocol/ownerlog/holder.go", "h.clusterMap.Settings.MemoryDurability"),
+		forceTrue("protocol/ownerlog", "h.clusterMap.Settings.MemoryDurability"),
 	},
 	{
 		"L3 a stalled log takes no entries", "simulator.TestStalledLogCommitsBeforeLateVoters",
-		replaceText("protocol/ownerlog/writer.go", "case w.hasRoomFor(key) &&", "case w.IsLogging() &&"),
+		replaceText("protocol/ownerlog", "case w.hasRoomFor(key) &&", "case w.IsLogging() &&"),
 	},
 	{
 		"L3 a confirmation outlasts the answer of its batch", "ownerlog.TestAnswerOfLateBatchEndsDirectConfirmation",
-		skipStatement("protocol/ownerlog/writer.go", "w.client.CancelConfirmation(key)"),
+		skipStatement("protocol/ownerlog", "w.client.CancelConfirmation(key)"),
 	},
 	{
 		"L8 a tail omits an invalid batch", "ownerlog.TestInvalidBatchIsNeitherReportedNorObsolete",
-		replaceText("protocol/ownerlog/entry.go", `return nil, fmt.Errorf("decode the batch at position %d: %w", batch.Position, err)`, "continue"),
+		replaceText("protocol/ownerlog", `return nil, fmt.Errorf("decode the batch at position %d: %w", batch.Position, err)`, "continue"),
 	},
 	{
 		"L11 a load ignores a grant that does not decode", "ownerlog.TestInvalidGrantFailsOnlyItsLoad",
-		replaceText("protocol/ownerlog/writer.go", "if err == nil {", "if true {"),
+		replaceText("protocol/ownerlog", "if err == nil {", "if true {"),
 	},
 	{
 		"L15 blocked partitions fill the window of hints", "ownerlog.TestBlockedPartitionTakesOneHintSlot",
-		forceFalse("protocol/ownerlog/recovery.go", "!r.zoneRule.CanCommit(r.clusterMap.Partitions[partition], r.clusterMap.IsWritable)"),
+		forceFalse("protocol/ownerlog", "!r.zoneRule.CanCommit(r.clusterMap.Partitions[partition], r.clusterMap.IsWritable)"),
 	},
 	{
 		"L3 a stall never ends", "simulator.TestStalledLogWritesDirectlyUntilItsHolderAnswers",
-		skipStatement("protocol/ownerlog/appender.go", "log.stalledAt = 0"),
+		skipStatement("protocol/ownerlog", "log.stalledAt = 0"),
 	},
 	{
 		"L4 a flush makes later entries obsolete", "simulator.TestRaceWriteCommitsDuringFlush",
-		forceTrue("protocol/ownerlog/flush.go", "entry.version.Compare(flushed) <= 0"),
+		forceTrue("protocol/ownerlog", "entry.version.Compare(flushed) <= 0"),
 	},
 	{
 		"L4 a flush follows a higher version", "simulator.TestRaceFlushFollowsDirectDelete",
-		forceFalse("protocol/ownerlog/flush.go", "order < 0"),
+		forceFalse("protocol/ownerlog", "order < 0"),
 	},
 	{
 		"L5 a dirty record is handed over", "simulator.TestRaceDirtyRecordIsAskedToLeave",
-		forceFalse("protocol/ownership/handover.go", "l.replicator.Flush(e.key)"),
+		forceFalse("protocol/ownership#giveUpRecord", "l.replicator.Flush(e.key)"),
 	},
 	{
 		"L5 a dirty record is released", "simulator.TestRaceDirtyRecordIsAskedToLeave",
-		forceFalse("protocol/ownership/memory.go", "l.replicator.Flush(e.key)"),
+		forceFalse("protocol/ownership#sweepEntries", "l.replicator.Flush(e.key)"),
 	},
 	{
 		"L6 no entry is repeated", "simulator.TestUnavailableVotersDoNotFillLog",
-		skipStatement("protocol/ownerlog/writer.go", "w.repeatOldEntries(now)"),
+		skipStatement("protocol/ownerlog", "w.repeatOldEntries(now)"),
 	},
 	{
 		"L6 a repetition counts before its commit", "simulator.TestRaceOwnerCrashesWhileChangingLogs",
-		replaceText("protocol/ownerlog/appender.go", "\tif isRepeat {\n", "\tif isRepeat {\n defer record.releaseBefore(open)\n"),
+		replaceText("protocol/ownerlog", "\tif isRepeat {\n", "\tif isRepeat {\n defer record.releaseBefore(open)\n"),
 	},
 	{
 		"L7 a closed log is removed with its entries", "simulator.TestRaceAppendToClosedLogIsAcknowledgedLate",
-		forceTrue("protocol/ownerlog/writer.go", "log.findFirstLive() == nil"),
+		forceTrue("protocol/ownerlog", "log.findFirstLive() == nil"),
 	},
 	{
 		"L7 an unsynced repetition replaces a closed log", "simulator.TestRaceRepetitionIsNotSyncedAtPowerLoss",
-		forceTrue("protocol/ownerlog/holder.go", "len(h.clusterMap.ListLogs(held.id.Owner)) == 1"),
+		forceTrue("protocol/ownerlog", "len(h.clusterMap.ListLogs(held.id.Owner)) == 1"),
 	},
 	{
 		"L7 a drain does not wait for logs", "simulator.TestDrainedNodeLeavesNoLog",
-		forceFalse("protocol/placement/departure.go", "holdsLog(m, member.Name)"),
+		forceFalse("protocol/placement", "holdsLog(m, member.Name)"),
 	},
 	{
 		"L8 one restarted copy is a tail", "simulator.TestOldDiskAloneIsNoTail",
-		forceTrue("model/clustermap/log.go", "len(current) >= 2"),
+		forceTrue("model/clustermap", "len(current) >= 2"),
 	},
 	{
 		"L8 one disk suffices while a holder is absent", "simulator.TestOldAndEmptyDisksAreNoTail",
-		forceTrue("model/clustermap/log.go", "!hasAbsentHolder"),
+		forceTrue("model/clustermap", "!hasAbsentHolder"),
 	},
 	{
 		"L8 an outdated sync mark is ignored", "simulator.TestDisksFromOneOldSnapshotAreNoTail",
-		forceTrue("protocol/ownerlog/holder.go", "h.syncMarks[holder.Incarnation] >= holder.SyncMark"),
+		forceTrue("protocol/ownerlog", "h.syncMarks[holder.Incarnation] >= holder.SyncMark"),
 	},
 	{
 		"L1 a leftover log keeps two holders in one zone", "placement.TestLeftoverLogsReturnToThreeZones",
-		forceFalse("protocol/placement/log_holders.go", "!hasZone(others, partner.Zone)"),
+		forceFalse("protocol/placement", "!hasZone(others, partner.Zone)"),
 	},
 	{
 		"L8 the unsynced copies of one zone are a tail", "ownerlog.TestMemoryDurabilityMergesCopiesOfTwoZones",
-		forceTrue("model/clustermap/log.go", "!m.Settings.MemoryDurability"),
+		forceTrue("model/clustermap", "!m.Settings.MemoryDurability"),
 	},
 	{
 		"L8 empty disks are an empty log", "simulator.TestEmptyHoldersAwaitDeclarations",
-		forceTrue("protocol/ownerlog/merge.go", "state == Incomplete"),
+		forceTrue("protocol/ownerlog", "state == Incomplete"),
 	},
 	{
 		"L8 a merge ignores the higher start position", "simulator.TestRaceOldDiskHasEntryOfPurgedKey",
-		replaceText("protocol/ownerlog/merge.go", ", Start: reply.Start", ""),
+		replaceText("protocol/ownerlog", ", Start: reply.Start", ""),
 	},
 	{
 		"L8 a process seals the copy of its replacement", "simulator.TestRaceReplacedProcessRejoins",
-		replaceText("protocol/ownerlog/holder.go", "holder.Process == h.process", "holder.Incarnation >= h.process"),
+		replaceText("protocol/ownerlog", "holder.Process == h.process", "holder.Incarnation >= h.process"),
 	},
 	{
 		"L8 the status takes a process for its replacement", "simulator.TestRaceReplacedProcessRejoins",
-		replaceText("model/clustermap/log.go", "== holder.Process", "<= holder.Incarnation"),
+		replaceText("model/clustermap", "== holder.Process", "<= holder.Incarnation"),
 	},
 	{
 		"L8 a process that kept running needs a merge", "simulator.TestPausedHolderRecoversLogAlone",
-		forceFalse("protocol/ownerlog/holder.go", "holder.Process == h.process"),
+		forceFalse("protocol/ownerlog", "holder.Process == h.process"),
 	},
 	{
 		"L9 only the first grant has the entries", "simulator.TestRaceFirstLoaderOfTailCrashes",
-		replaceText("protocol/ownerlog/tails.go", "\tgranted := t.entries[key]\n", "\tgranted := t.entries[key]\n delete(t.entries, key)\n"),
+		replaceText("protocol/ownerlog", "\tgranted := t.entries[key]\n", "\tgranted := t.entries[key]\n delete(t.entries, key)\n"),
 	},
 	{
 		"L9 a new home gets no tail", "simulator.TestRaceHomeChangesDuringLoadOfTail",
-		replaceText("protocol/ownerlog/recovery.go", "home == log.homes[index]", "log.homes[index] != 0"),
+		replaceText("protocol/ownerlog", "home == log.homes[index]", "log.homes[index] != 0"),
 	},
 	{
 		"L10 a grant does not wait for the listed owner's tail", "simulator.TestGrantWaitsForTail",
-		forceFalse("protocol/ownership/grant.go", "h.tails.AwaitsTail(lastOwner, d.partition)"),
+		forceFalse("protocol/ownership", "h.tails.AwaitsTail(lastOwner, d.partition)"),
 	},
 	{
 		"L10 an expulsion ends a transfer without the tail", "simulator.TestGrantWaitsForTail",
-		forceFalse("protocol/ownership/home.go", "h.awaitsTail(d, pending.owner)"),
+		forceFalse("protocol/ownership", "h.awaitsTail(d, pending.owner)"),
 	},
 	{
 		"L10 the audit removes an owner without a tail", "simulator.TestGrantWaitsForTail",
-		forceFalse("protocol/ownership/audit.go", "h.awaitsTail(d, listed.owner)"),
+		forceFalse("protocol/ownership", "h.awaitsTail(d, listed.owner)"),
 	},
 	{
 		"L10 a new home ignores sealed logs", "simulator.TestGrantWaitsForTail",
-		skipStatement("protocol/ownership/rebuild.go", "d.unlistedOwners = append(d.unlistedOwners, log.ID.Owner)"),
+		skipStatement("protocol/ownership", "d.unlistedOwners = append(d.unlistedOwners, log.ID.Owner)"),
 	},
 	{
 		"L10 a home ignores the log of an unreported member", "simulator.TestRaceOwnerIsExpelledBeforeItsReport",
-		skipStatement("protocol/ownership/rebuild.go", "d.unlistedOwners = append(d.unlistedOwners, member)"),
+		skipStatement("protocol/ownership", "d.unlistedOwners = append(d.unlistedOwners, member)"),
 	},
 	{
 		"L11 a load applies an older entry", "simulator.TestRaceDirectWriteFollowsEntry",
-		forceFalse("protocol/ownerlog/entry.go", "entry.Copy.Version.Compare(loaded.Version) <= 0"),
+		forceFalse("protocol/ownerlog", "entry.Copy.Version.Compare(loaded.Version) <= 0"),
 	},
 	{
 		"L11 a load applies the entries of a removed log", "ownerlog.TestRaceGrantIsDelayedPastRemovalAndPurge",
-		forceTrue("protocol/ownerlog/entry.go", "current.IsLogInEffect(granted.log, partition)"),
+		forceTrue("protocol/ownerlog", "current.IsLogInEffect(granted.log, partition)"),
 	},
 	{
 		"L12 a log is removed while its hints are unanswered", "simulator.TestSealedLogIsRemovedAfterWriteBack",
-		forceTrue("protocol/ownerlog/recovery.go", "len(log.unanswered) == 0"),
+		forceTrue("protocol/ownerlog", "len(log.unanswered) == 0"),
 	},
 	{
 		"L12 the write-back of a recovered record is logged", "simulator.TestScanWaitsForLoggedWrite",
-		forceFalse("protocol/ownerlog/writer.go", "source == versioned.Recovered"),
+		forceFalse("protocol/ownerlog", "source == versioned.Recovered"),
 	},
 	{
 		"L12 the write-back of a recovered record needs no sync", "simulator.TestMemoryDurabilityKeepsLoggedWrites",
-		replaceText("protocol/ownerlog/writer.go", "NeedsSync: true", ""),
+		replaceText("protocol/ownerlog#Commit", "NeedsSync: true", ""),
 	},
 	{
 		"L13 a barrier ignores sealed logs", "simulator.TestScanWaitsForLoggedWrite",
-		replaceText("protocol/ownerlog/barrier.go", "current.ListSealedLogs()", "current.ListSealedLogs()[:0]"),
+		replaceText("protocol/ownerlog", "current.ListSealedLogs()", "current.ListSealedLogs()[:0]"),
 	},
 	{
 		"L13 a scan trusts its map at its start", "simulator.TestRaceScanBeginsOnNodeThatHasMissedStartOfLogs",
-		forceFalse("protocol/core/scan.go", "s.needsBarrier()"),
+		forceFalse("protocol/core", "s.needsBarrier()"),
 	},
 	{
 		"L13 a barrier outlasts a reconfiguration", "simulator.TestRaceScanFollowsRepairAndPrecedesFlushOfWriteBack",
-		forceFalse("protocol/core/scan.go", "passed.ConfigNumber != current.Partitions[s.partition].ConfigNumber"),
+		forceFalse("protocol/core", "passed.ConfigNumber != current.Partitions[s.partition].ConfigNumber"),
 	},
 	{
 		"L13 logs begin while a voter is cut off", "placement.TestLogsWaitForVotersOfEveryPartition",
-		replaceText("protocol/placement/logs.go", "slices.ContainsFunc(draft.Partitions,", "slices.ContainsFunc(draft.Partitions[:1],"),
+		replaceText("protocol/placement", "slices.ContainsFunc(draft.Partitions,", "slices.ContainsFunc(draft.Partitions[:1],"),
 	},
 	{
 		"L13 a repetition passes a barrier", "simulator.TestScanWaitsForLoggedWrite",
-		skipStatement("protocol/ownerlog/appender.go", "open.origin = min(open.origin, record.entries[0].batch.origin)"),
+		skipStatement("protocol/ownerlog", "open.origin = min(open.origin, record.entries[0].batch.origin)"),
 	},
 	{
 		"L14 a purge needs no barrier", "simulator.TestRacePurgeIsDueBeforeTruncation",
-		forceFalse("protocol/replication/purge.go", "task.needsBarrier && !v.host.HasPassedBarrier(task.partition)"),
+		forceFalse("protocol/replication", "task.needsBarrier && !v.host.HasPassedBarrier(task.partition)"),
 	},
 	{
 		"L14 a purge waits only for flushes", "simulator.TestRacePurgeIsDueBeforeTruncation",
-		forceFalse("protocol/ownerlog/appender.go", "goal == Truncated"),
+		forceFalse("protocol/ownerlog#hasReached", "goal == Truncated"),
 	},
 	{
 		"L13 a repetition passes the barrier of its partition", "simulator.TestDirtyRecordStopsOnlyBarriersOfItsPartition",
-		skipStatement("protocol/ownerlog/appender.go", "pending = append(pending, batch.repeatedPartitions...)"),
+		skipStatement("protocol/ownerlog", "pending = append(pending, batch.repeatedPartitions...)"),
 	},
 	{
 		"L13 an entry passes the barrier of its partition", "simulator.TestDirtyRecordStopsOnlyBarriersOfItsPartition",
-		skipStatement("protocol/ownerlog/appender.go", "pending = batch.appendLivePartitions(pending)"),
+		skipStatement("protocol/ownerlog", "pending = batch.appendLivePartitions(pending)"),
 	},
 	{
 		"L15 a sealed log stops the barriers of all partitions", "simulator.TestDirtyRecordStopsOnlyBarriersOfItsPartition",
-		forceTrue("protocol/ownerlog/recovery.go", "!r.clusterMap.HasObsoletePartitions()"),
+		forceTrue("protocol/ownerlog", "!r.clusterMap.HasObsoletePartitions()"),
 	},
 	{
 		"L15 a load applies the entries of an obsolete partition", "ownerlog.TestRaceGrantIsDelayedPastRemovalAndPurge",
-		forceTrue("model/clustermap/log.go", "!log.ObsoletePartitions.Contains(partition)"),
+		forceTrue("model/clustermap", "!log.ObsoletePartitions.Contains(partition)"),
 	},
 }

@@ -6,426 +6,426 @@ import "slices"
 var ownershipMutations = []mutation{
 	{
 		"O1 a transfer keeps the sequence", "ownership.TestAcquireFencesEarlierHandle",
-		replaceText("protocol/ownership/home.go", "d.lastCounter++", "d.lastCounter = 1"),
+		replaceText("protocol/ownership", "d.lastCounter++", "d.lastCounter = 1"),
 	},
 	{
 		"O1 a sequence omits the home term", "ownership.TestLossOfHomeLeavesHandleUndisturbed",
 		slices.Concat(
-			replaceText("model/versioned/sequence.go", "term<<counterBits | counter", "1<<counterBits | counter"),
-			forceTrue("protocol/ownership/node_state.go", "versioned.GetTerm(sequence) == n.findPartition(key).HomeTerm"),
+			replaceText("model/versioned", "term<<counterBits | counter", "1<<counterBits | counter"),
+			forceTrue("protocol/ownership", "versioned.GetTerm(sequence) == n.findPartition(key).HomeTerm"),
 		),
 	},
 	{
 		"O1 a replaced token still writes", "ownership.TestAcquireFencesEarlierHandle",
-		forceTrue("protocol/ownership/entry.go", "current == token"),
+		forceTrue("protocol/ownership", "current == token"),
 	},
 	{
 		"O2 a refused transfer is accepted later", "ownership.TestRaceRefusedTransferIsDuplicated",
-		forceFalse("protocol/ownership/handover.go", "e.contention.refusedSequence >= message.NewSequence"),
+		forceFalse("protocol/ownership", "e.contention.refusedSequence >= message.NewSequence"),
 	},
 	{
 		"O2 an old transfer takes a newer record", "ownership.TestRaceOldTransferArrivesAfterReacquire",
-		forceFalse("protocol/ownership/handover.go", "e.sequence >= message.NewSequence"),
+		forceFalse("protocol/ownership", "e.sequence >= message.NewSequence"),
 	},
 	{
 		"O2 the home accepts an answer for another sequence", "ownership.TestRaceOldTransferAnswerIsDuplicated",
-		forceTrue("protocol/ownership/home.go", "pending.message.NewSequence == message.NewSequence"),
+		forceTrue("protocol/ownership", "pending.message.NewSequence == message.NewSequence"),
 	},
 	{
 		"O2 a handover does not wait for writes", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
-		replaceText("protocol/ownership/owner.go", "case !p.isIdle():", "case !p.isIdle() && !p.isLeaving:"),
+		replaceText("protocol/ownership", "case !p.isIdle():", "case !p.isIdle() && !p.isLeaving:"),
 	},
 	{
 		"O2 a former owner still reads from memory", "ownership.TestReadThatBeganBeforeHandoverFindsNothing",
 		slices.Concat(
-			replaceText("protocol/ownership/entry.go", "e.readable.setVisible(false)", ""),
-			replaceText("protocol/ownership/entry.go", "e.readable.clear()", ""),
-			replaceText("protocol/ownership/handover.go", "e.readable.setVisible(false)", ""),
+			replaceText("protocol/ownership#removeEntry", "e.readable.setVisible(false)", ""),
+			replaceText("protocol/ownership", "e.readable.clear()", ""),
+			replaceText("protocol/ownership#stopServing", "e.readable.setVisible(false)", ""),
 		),
 	},
 	{
 		"O2 the handle is not told", "ownership.TestAcquireFencesEarlierHandle",
-		replaceText("protocol/ownership/handle.go", "h.lost.Swap(closedChannel)", "h.lost.Swap(nil)"),
+		replaceText("protocol/ownership", "h.lost.Swap(closedChannel)", "h.lost.Swap(nil)"),
 	},
 	{
 		"O2 an older generation takes the record", "ownership.TestOlderGenerationIsRefused",
-		replaceText("protocol/ownership/acquire.go", "checkAcquire(message.Condition, message.Generation", "checkAcquire(message.Condition, 0"),
+		replaceText("protocol/ownership", "checkAcquire(message.Condition, message.Generation", "checkAcquire(message.Condition, 0"),
 	},
 	{
 		"O2 an acquire's write in flight is reported as not applied", "ownership.TestAcquireWithUncommittedOperationsHasUnknownOutcome",
-		skipStatement("protocol/ownership/acquire.go", "t.inDoubt = true"),
+		skipStatement("protocol/ownership#executeAcquire", "t.inDoubt = true"),
 	},
 	{
 		"O2 an acquire applies some of its operations", "ownership.TestAcquireWithFailedOperationAppliesNothing",
-		forceFalse("protocol/ownership/acquire.go", "hasFailure(request.Results)"),
+		forceFalse("protocol/ownership", "hasFailure(request.Results)"),
 	},
 	{
 		"O3 a lookup is served during a transfer", "ownership.TestRaceOwnerIsExpelledAfterHandover",
-		forceTrue("protocol/ownership/home.go", "d.queues[message.Key] == nil"),
+		forceTrue("protocol/ownership", "d.queues[message.Key] == nil"),
 	},
 	{
 		"O3 a retry loses its position", "ownership.TestRaceQueueWaitExceedsRetryInterval",
-		replaceText("protocol/ownership/home.go", "queue.waiting[index] = request", "queue.waiting = append(slices.Delete(queue.waiting, index, index+1), request)"),
+		replaceText("protocol/ownership", "queue.waiting[index] = request", "queue.waiting = append(slices.Delete(queue.waiting, index, index+1), request)"),
 	},
 	{
 		"O3 a transfer is not retransmitted", "ownership.TestLostTransferIsRetransmitted",
-		skipStatement("protocol/ownership/layer.go", "l.home.retransmitTransfers()"),
+		skipStatement("protocol/ownership", "l.home.retransmitTransfers()"),
 	},
 	{
 		"O4 a record with uncommitted writes is handed over", "ownership.TestRaceReleasedWriteHasReachedVoters",
-		replaceText("protocol/ownership/handover.go", "case isIdle:", "case isIdle || committed.Version.Sequence != 0:"),
+		replaceText("protocol/ownership", "case isIdle:", "case isIdle || committed.Version.Sequence != 0:"),
 	},
 	{
 		"O4 a granted record is not loaded", "ownership.TestLoadedCopyIsWrittenBack",
-		replaceText("protocol/ownership/owner.go", "if !found {", "if true {"),
+		replaceText("protocol/ownership", "if !found {", "if true {"),
 	},
 	{
 		"O5 a grant or handover for any id is accepted", "ownership.TestRaceDuplicateGrantRestartsLoad",
-		forceTrue("protocol/ownership/origin.go", "o.lookupID == id"),
+		forceTrue("protocol/ownership", "o.lookupID == id"),
 	},
 	{
 		"O5 a transfer waits for any outstanding id", "ownership.TestRaceRequesterMissesGrantAndRetries",
-		replaceText("protocol/ownership/origin.go", "l.findOutstanding(named.Key, named.LookupID)", "l.origins[named.Key]"),
+		replaceText("protocol/ownership#deferUntilOwned", "l.findOutstanding(named.Key, named.LookupID)", "l.origins[named.Key]"),
 	},
 	{
 		"O5 a transfer does not wait for the outstanding id", "ownership.TestRaceTransferOvertakesGrant",
-		forceTrue("protocol/ownership/handover.go", "!l.deferUntilOwned(message.Claim, message)"),
+		forceTrue("protocol/ownership", "!l.deferUntilOwned(message.Claim, message)"),
 	},
 	{
 		"O5 a node hands over before its load and acquire finish", "ownership.TestRaceEachGrantIsFollowedByTransfer",
-		replaceText("protocol/ownership/handover.go", "l.advancePipeline(e)", "if !e.hasCommitted() { l.giveUpRecord(e) } else { l.advancePipeline(e) }"),
+		replaceText("protocol/ownership#handleTransfer", "l.advancePipeline(e)", "if !e.hasCommitted() { l.giveUpRecord(e) } else { l.advancePipeline(e) }"),
 	},
 	{
 		"O5 a node ends its acquire's handle before it exists", "ownership.TestRaceTransferArrivesDuringAcquire",
-		replaceText("protocol/ownership/handover.go", "|| p.hasAcquirer() {", "{"),
+		replaceText("protocol/ownership", "|| p.hasAcquirer() {", "{"),
 	},
 	{
 		"O6 an acquire on the owner keeps the sequence", "ownership.TestAcquireFencesEarlierHandle",
-		replaceText("protocol/ownership/task.go", "case clientapi.Acquire:\n\t\treturn l.refuseAcquireAtMemoryLimit(t)", "case clientapi.Acquire:\n\t\tif l.findServingEntry(request.Key) == nil { return false }"),
+		replaceText("protocol/ownership", "case clientapi.Acquire:\n\t\treturn l.refuseAcquireAtMemoryLimit(t)", "case clientapi.Acquire:\n\t\tif l.findServingEntry(request.Key) == nil { return false }"),
 	},
 	{
 		"O7 a result needs no lease", "ownership.TestRaceExpelledOwnerAnswersFailedCompareAndSwap simulator.TestRaceExpelledOwnerAnswersFromMemory",
-		forceFalse("protocol/ownership/owner.go", "!l.hasTrustedLease()"),
+		forceFalse("protocol/ownership#finishJob", "!l.hasTrustedLease()"),
 	},
 	{
 		"O7 a local read needs no lease", "ownership.TestRaceExpelledOwnerAnswersFailedCompareAndSwap simulator.TestRaceExpelledOwnerAnswersFromMemory",
-		forceFalse("protocol/ownership/entry.go", "!l.host.HasLease(now)"),
+		forceFalse("protocol/ownership", "!l.host.HasLease(now)"),
 	},
 	{
 		"O7 an earlier write confirms a later read", "ownership.TestRaceReadFollowsRequestThatQuorumAccepted",
-		replaceText("protocol/ownership/owner.go", "j.needsConfirmation = true\n\t\tp.committing", "p.committing"),
+		replaceText("protocol/ownership", "j.needsConfirmation = true\n\t\tp.committing", "p.committing"),
 	},
 	{
 		"O7 an earlier confirmation answers a later read", "ownership.TestRaceReadFollowsRequestThatQuorumAccepted",
-		replaceText("protocol/ownership/owner.go", "range p.confirming {", "range append(p.confirming, p.unconfirmed...) {"),
+		replaceText("protocol/ownership", "range p.confirming {", "range append(p.confirming, p.unconfirmed...) {"),
 	},
 	{
 		"O7 a reply to an earlier confirmation counts", "replication.TestConfirmationCountsOnlyItsOwnID",
-		forceFalse("protocol/replication/client.go", "confirmation.id != reply.ID"),
+		forceFalse("protocol/replication", "confirmation.id != reply.ID"),
 	},
 	{
 		"O7 a confirmation needs no majority of next", "replication.TestRaceLaggingFormerVotersConfirmExpelledOwnersRead",
-		replaceText("protocol/replication/client.go", "confirmation.replied.hasMajorities(", "func(p *clustermap.Partition) bool { return confirmation.replied.voters.isMajority(p.Voters) }("),
+		replaceText("protocol/replication", "confirmation.replied.hasMajorities(", "func(p *clustermap.Partition) bool { return confirmation.replied.voters.isMajority(p.Voters) }("),
 	},
 	{
 		"O7 ConfirmRead trusts the lease", "ownership.TestReadWithoutLeaseIsConfirmed",
-		replaceText("protocol/ownership/owner.go", "(j.distrustsLease() ||", "("),
+		replaceText("protocol/ownership", "(j.distrustsLease() ||", "("),
 	},
 	{
 		"O8 a report applies twice", "ownership.TestRaceReportIsRetransmittedAfterMove",
-		replaceText("protocol/ownership/rebuild.go", "ack.Pages = append(", "for _, named := range page.Claims { d.listings.put(named.Key, listing{owner: from, sequence: named.Sequence}) }; ack.Pages = append("),
+		replaceText("protocol/ownership", "ack.Pages = append(", "for _, named := range page.Claims { d.listings.put(named.Key, listing{owner: from, sequence: named.Sequence}) }; ack.Pages = append("),
 	},
 	{
 		"O8 a key is unowned before all have reported", "ownership.TestRaceLookupPrecedesOwnersReport simulator.TestRaceDrainMovesHome",
-		forceTrue("protocol/ownership/home.go", "len(d.unreported) == 0"),
+		forceTrue("protocol/ownership", "len(d.unreported) == 0"),
 	},
 	{
 		"O8 a report of an earlier term counts", "ownership.TestRaceReportOfEarlierTermArrivesLate",
-		forceFalse("protocol/ownership/rebuild.go", "d.term != page.ID.Term"),
+		forceFalse("protocol/ownership", "d.term != page.ID.Term"),
 	},
 	{
 		"O8 a report omits a record that is loading", "ownership.TestRaceHomeChangesDuringLoad",
-		replaceText("protocol/ownership/report.go", "; pending != nil {", "; pending != nil && e.hasCommitted() {"),
+		replaceText("protocol/ownership", "; pending != nil {", "; pending != nil && e.hasCommitted() {"),
 	},
 	{
 		"O8 a grant of an earlier term is accepted", "ownership.TestRaceHomeMovesWithoutExpulsion",
 		slices.Concat(
-			forceFalse("protocol/ownership/origin.go", "o.term != l.findPartition(o.key).HomeTerm"),
-			forceFalse("protocol/ownership/origin.go", "!l.isCurrentTerm(o.key, sequence)"),
+			forceFalse("protocol/ownership", "o.term != l.findPartition(o.key).HomeTerm"),
+			forceFalse("protocol/ownership", "!l.isCurrentTerm(o.key, sequence)"),
 		),
 	},
 	{
 		"O8 a transfer of an earlier term is accepted", "ownership.TestRaceHomeChangesDuringTransfer",
-		forceFalse("protocol/ownership/handover.go", "!l.isCurrentTerm(message.Claim.Key, message.NewSequence)"),
+		forceFalse("protocol/ownership", "!l.isCurrentTerm(message.Claim.Key, message.NewSequence)"),
 	},
 	{
 		"O8 an accepted transfer outlives its term", "ownership.TestRaceHomeChangesDuringTransfer",
-		skipStatement("protocol/ownership/layer.go", "l.cancelOldTransfers()"),
+		skipStatement("protocol/ownership", "l.cancelOldTransfers()"),
 	},
 	{
 		"O8 the home waits for a member that never reports", "ownership.TestRaceJoinAndHomeChangeShareEpoch simulator.TestRaceJoinAndHomeChangeShareEpoch",
-		replaceText("protocol/ownership/rebuild.go", "h.mustReport(member, partition) {", "h.mustReport(member, partition) || member.JoinEpoch == partition.HomeEpoch && d.term > 1 {"),
+		replaceText("protocol/ownership", "h.mustReport(member, partition) {", "h.mustReport(member, partition) || member.JoinEpoch == partition.HomeEpoch && d.term > 1 {"),
 	},
 	{
 		"O8 a node's first map causes no report", "ownership.TestRaceFirstMapFollowsHomeChange",
-		replaceText("protocol/ownership/layer.go", "l.startReports(changed)", "if previous.Epoch > 0 { l.startReports(changed) }"),
+		replaceText("protocol/ownership", "l.startReports(changed)", "if previous.Epoch > 0 { l.startReports(changed) }"),
 	},
 	{
 		"O9 an expulsion cancels the transfer", "ownership.TestRaceOwnerIsExpelledAfterHandover",
-		replaceText("protocol/ownership/grant.go", "pending, transferReleased,", "pending, transferRefused,"),
+		replaceText("protocol/ownership", "pending, transferReleased,", "pending, transferRefused,"),
 	},
 	{
 		"O9 an expelled owner's entry stays valid", "ownership.TestForwardIsResolvedAfterOwnersCrash",
-		forceFalse("protocol/ownership/home.go", "!h.clusterMap.IsMember(current.owner)"),
+		forceFalse("protocol/ownership", "!h.clusterMap.IsMember(current.owner)"),
 	},
 	{
 		"O10 the home handles a lookup twice", "ownership.TestRaceLookupIsDuplicatedAfterLaterAcquire",
-		forceFalse("protocol/ownership/home.go", "message.ID <= h.lastLookupID[from]"),
+		forceFalse("protocol/ownership", "message.ID <= h.lastLookupID[from]"),
 	},
 	{
 		"O10 the owner handles a forwarded batch twice", "ownership.TestRaceRefusedBatchIsDuplicated",
-		forceTrue("protocol/ownership/owner.go", "message.Serial > l.lastForwardSerial[from]"),
+		forceTrue("protocol/ownership", "message.Serial > l.lastForwardSerial[from]"),
 	},
 	{
 		"O10 a duplicated forward runs twice", "ownership.TestRaceForwardedIncrementIsDuplicated",
 		slices.Concat(
-			forceTrue("protocol/ownership/owner.go", "message.Serial > l.lastForwardSerial[from]"),
-			forceFalse("protocol/ownership/batch.go", "completed.ID == forwarded.ID"),
+			forceTrue("protocol/ownership", "message.Serial > l.lastForwardSerial[from]"),
+			forceFalse("protocol/ownership", "completed.ID == forwarded.ID"),
 		),
 	},
 	{
 		"O10 a node does not disown a record that it never got", "ownership.TestRaceDirectoryNamesNodeThatNeverAccepted",
-		skipStatement("protocol/ownership/owner.go", "l.sendDisowns(message.Claim)"),
+		skipStatement("protocol/ownership", "l.sendDisowns(message.Claim)"),
 	},
 	{
 		"O10 a batch runs after its origin has owned the record", "ownership.TestRaceTimedOutBatchArrivesAfterRecordHasReturned",
-		forceFalse("protocol/ownership/batch.go", "message.Claim.Sequence < e.sequence"),
+		forceFalse("protocol/ownership", "message.Claim.Sequence < e.sequence"),
 	},
 	{
 		"O10 a batch runs after its origin's incarnation has ended", "ownership.TestBatchOfEarlierIncarnationPrecedesLaterWrite",
-		forceFalse("protocol/ownership/batch.go", "origin <= l.clusterMap.LastIncarnation && !l.clusterMap.IsMember(origin)"),
+		forceFalse("protocol/ownership", "origin <= l.clusterMap.LastIncarnation && !l.clusterMap.IsMember(origin)"),
 	},
 	{
 		"O10 a batch runs at its origin after its timeout", "ownership.TestRaceTimedOutBatchArrivesAtItsOwnOrigin",
-		forceTrue("protocol/ownership/batch.go", "message.Attempt.Origin != l.self"),
+		forceTrue("protocol/ownership", "message.Attempt.Origin != l.self"),
 	},
 	{
 		"O10 a retried read sees a later write", "ownership.TestRetriedReadDoesNotSeeLaterWrite",
-		replaceText("protocol/ownership/forward.go", "isBlocked :=", "isBlocked := false &&"),
+		replaceText("protocol/ownership#startForward", "isBlocked :=", "isBlocked := false &&"),
 	},
 	{
 		"O11 the home never audits", "ownership.TestRaceDirectoryNamesNodeThatNeverAccepted",
-		skipStatement("protocol/ownership/layer.go", "l.home.auditDirectories()"),
+		skipStatement("protocol/ownership", "l.home.auditDirectories()"),
 	},
 	{
 		"O11 a release applies during a transfer", "ownership.TestRaceAuditReleaseCrossesTransfer",
-		forceTrue("protocol/ownership/audit.go", "d.findTransfer(key) == nil"),
+		forceTrue("protocol/ownership", "d.findTransfer(key) == nil"),
 	},
 	{
 		"O11 a release applies to any sequence", "ownership.TestRaceReleaseIsDuplicatedAfterReacquire",
-		forceTrue("protocol/ownership/audit.go", "listed.sequence == named.Sequence"),
+		forceTrue("protocol/ownership", "listed.sequence == named.Sequence"),
 	},
 	{
 		"O11 an audit disowns a record that is on its way", "ownership.TestRaceAuditCrossesGrant",
-		forceFalse("protocol/ownership/report.go", "l.findOutstanding(named.Key, named.LookupID) != nil"),
+		forceFalse("protocol/ownership", "l.findOutstanding(named.Key, named.LookupID) != nil"),
 	},
 	{
 		"O12 a plain operation takes a record from its handle", "ownership.TestPlainOperationMovesRecordUnlessHeld",
 		slices.Concat(
-			replaceText("protocol/ownership/damping.go", "|| e.isHeld() {", "{"),
-			forceFalse("protocol/ownership/acquire.go", "e.handle != nil"),
+			replaceText("protocol/ownership", "|| e.isHeld() {", "{"),
+			forceFalse("protocol/ownership#checkTransfer", "e.handle != nil"),
 		),
 	},
 	{
 		"O12 an offer stands after the record gets a handle", "ownership.TestRaceMoveFollowsAcquire",
-		replaceText("protocol/ownership/acquire.go", "if message.Purpose == purposeMove {", "if false {"),
+		replaceText("protocol/ownership", "if message.Purpose == purposeMove {", "if false {"),
 	},
 	{
 		"O12 a contended record moves freely", "ownership.TestContendedRecordStaysThenFollowsDominantNodeThenCools",
-		forceFalse("protocol/ownership/damping.go", "isContended && !isDominant"),
+		forceFalse("protocol/ownership", "isContended && !isDominant"),
 	},
 	{
 		"O14 a request id runs twice", "ownership.TestFencedRequestWithIDReturnsFirstResult",
-		replaceText("protocol/ownership/request_log.go", "logged.id == id", "false"),
+		replaceText("protocol/ownership", "logged.id == id", "false"),
 	},
 	{
 		"O14 a tombstone drops its request log", "ownership.TestRaceIncrementIsRetriedAfterDelete",
-		replaceText("protocol/ownership/state.go", "l.storeRequestFloor(p)", "if !s.record.Exists() && requests != nil { requests.data, requests.offsets = nil, nil }"),
+		replaceText("protocol/ownership", "l.storeRequestFloor(p)", "if !s.record.Exists() && requests != nil { requests.data, requests.offsets = nil, nil }"),
 	},
 	{
 		"O14 a tombstone is purged inside the retry window", "ownership.TestRaceIncrementIsRetriedAfterDelete",
-		replaceText("protocol/ownership/tombstone_retention.go", "p.entry.requests.getLastExpiry()", "0"),
+		replaceText("protocol/ownership", "p.entry.requests.getLastExpiry()", "0"),
 	},
 	{
 		"O14 a failed conditional write is not logged", "ownership.TestRaceFailedCompareAndSwapIsRetried",
-		replaceText("protocol/ownership/request_id.go", "record.HasFailedGuard(s.results) {", "!p.isDirty {"),
+		replaceText("protocol/ownership#applyOnce", "record.HasFailedGuard(s.results) {", "!p.isDirty {"),
 	},
 	{
 		"O15 a refusal applies to every token", "ownership.TestRaceRepeatOnOtherNodePrecedesFirstAttempt",
-		replaceText("protocol/ownership/request_refusal.go", "^token)", "^1)"),
+		replaceText("protocol/ownership", "^token)", "^1)"),
 	},
 	{
 		"O15 the refusal of a live token is not logged", "ownership.TestRaceRepeatOnOtherNodePrecedesFirstAttempt",
-		forceTrue("protocol/ownership/request_refusal.go", "!p.latest.mayAcceptToken(token)"),
+		forceTrue("protocol/ownership", "!p.latest.mayAcceptToken(token)"),
 	},
 	{
 		"O15 an Update commits after the closure of its repeat has failed", "ownership.TestFailedRepeatOfUpdateStopsDelayedFirstAttempt",
-		skipStatement("protocol/ownership/abandoned_update.go", "l.logRefusal(p, loggedRequest{id: marker})"),
+		skipStatement("protocol/ownership", "l.logRefusal(p, loggedRequest{id: marker})"),
 	},
 	{
 		"O15 a refusal expires before its token", "ownership.TestRaceRepeatOnOtherNodePrecedesFirstAttempt",
-		skipStatement("protocol/ownership/request_retention.go", "l.logRefusal(p, oldest)"),
+		skipStatement("protocol/ownership", "l.logRefusal(p, oldest)"),
 	},
 	{
 		"O19 a reconfiguration makes a new batch doubtful", "ownership.TestRaceReconfigurationCommitsDuringFirstWrite",
-		replaceText("protocol/ownership/forward.go", "l.getBatchConfigNumber(o.key)", "l.findPartition(o.key).ConfigNumber"),
+		replaceText("protocol/ownership", "l.getBatchConfigNumber(o.key)", "l.findPartition(o.key).ConfigNumber"),
 	},
 	{
 		"O19 a tombstone is purged before its floor", "ownership.TestRaceBatchOfFastClockFollowsPurge",
-		replaceText("protocol/ownership/tombstone_retention.go", "l.getFloorDeadline(m, p.entry.partition)", "0"),
+		replaceText("protocol/ownership", "l.getFloorDeadline(m, p.entry.partition)", "0"),
 	},
 	{
 		"O19 a batch of format 3 is judged by the cutoff", "ownership.TestRaceBatchOfFormat3FollowsPurge",
-		forceFalse("protocol/ownership/purge_cutoff.go", "forwarded.ConfigNumber != 0"),
+		forceFalse("protocol/ownership", "forwarded.ConfigNumber != 0"),
 	},
 	{
 		"O19 a purge exceeds the cutoff", "replication.TestPurgeStopsAtCutoff",
-		forceFalse("protocol/replication/purge.go", "v.clusterMap.HasPurgeCutoffs()"),
+		forceFalse("protocol/replication", "v.clusterMap.HasPurgeCutoffs()"),
 	},
 	{
 		"O19 an unsynchronized origin forwards", "ownership.TestUnsynchronizedOriginForwardsNothing",
-		forceFalse("protocol/ownership/purge_cutoff.go", "!l.now.IsSynchronized()"),
+		forceFalse("protocol/ownership#lacksCreationTime", "!l.now.IsSynchronized()"),
 	},
 	{
 		"O20 an uncommitted request id expires", "ownership.TestRequestIDIsKeptUntilItCommits",
-		replaceText("protocol/ownership/request_retention.go", "requests.end-p.getBase().Log.End", "uint64(0)"),
+		replaceText("protocol/ownership", "requests.end-p.getBase().Log.End", "uint64(0)"),
 	},
 	{
 		"O20 a request id expires in an outage", "ownership.TestRequestIDIsRetainedAgainAfterOutage simulator.TestRequestIDOutlastsOutage",
-		replaceText("protocol/ownership/request_retention.go", "return retention\n", "return requestRetention{storedExpiry, l.getRetentionEnd(storedExpiry)}\n"),
+		replaceText("protocol/ownership", "return retention\n", "return requestRetention{storedExpiry, l.getRetentionEnd(storedExpiry)}\n"),
 	},
 	{
 		"O20 no request id expires beside a blocked log", "simulator.TestRequestIDsExpireBesideBlockedLog",
-		forceFalse("protocol/ownership/request_retention.go", "timeline.HasBlockedLog()"),
+		forceFalse("protocol/ownership#getPartitionOutageExpiry", "timeline.HasBlockedLog()"),
 	},
 	{
 		"O20 a request id expires while its record waits for a log", "simulator.TestRequestIDOutlastsOneOfTwoBlockedLogs",
-		replaceText("protocol/ownership/request_retention.go", "max(timeline.GetAcquirableSince(e.partition), e.requests.ownedSince)", "0"),
+		replaceText("protocol/ownership", "max(timeline.GetAcquirableSince(e.partition), e.requests.ownedSince)", "0"),
 	},
 	{
 		"O20 a recovery purges request ids", "simulator.TestRequestIDOutlastsOutage",
-		forceTrue("protocol/membership/purge_cutoff.go", "now >= timeline.GetAvailableSince(change.ID)+delay.Milliseconds()"),
+		forceTrue("protocol/membership", "now >= timeline.GetAvailableSince(change.ID)+delay.Milliseconds()"),
 	},
 	{
 		"O21 a forgotten request id runs again", "ownership.TestRepeatOfForgottenRequestIDHasUnknownOutcome",
-		skipStatement("protocol/ownership/state.go", "l.storeRequestFloor(p)"),
+		skipStatement("protocol/ownership", "l.storeRequestFloor(p)"),
 	},
 	{
 		"O21 a process forgets its failed request ids", "simulator.TestRequestIDOfIsolatedNodeIsNotAppliedAgain",
-		skipStatement("protocol/ownership/unresolved.go", "u.recent[id] = firstSeenAt"),
+		skipStatement("protocol/ownership", "u.recent[id] = firstSeenAt"),
 	},
 	{
 		"O21 other failures displace a request id", "ownership.TestProcessTracksRequestIDWhileItIsRetriedAmongAnyNumberOfOthers",
-		forceTrue("protocol/ownership/unresolved.go", "now.Monotonic >= u.rotatedAt+config.RetryWindow"),
+		forceTrue("protocol/ownership", "now.Monotonic >= u.rotatedAt+config.RetryWindow"),
 	},
 	{
 		"O21 an untracked request id stays retryable", "ownership.TestProcessTracksRequestIDWhileItIsRetriedAmongAnyNumberOfOthers",
-		replaceText("protocol/ownership/unresolved.go", "return false", "return true"),
+		replaceText("protocol/ownership#addFailure", "return false", "return true"),
 	},
 	{
 		"O21 a request id dates from the end of a pause", "ownership.TestRequestIDThatFollowsPauseDatesFromItsStart",
-		skipStatement("protocol/ownership/unresolved.go", "now = u.pausedAt"),
+		skipStatement("protocol/ownership", "now = u.pausedAt"),
 	},
 	{
 		"O21 a plain id has no earlier attempt elsewhere", "ownership.TestPlainRequestIDIsNotAppliedAgainAfterAnyWait",
-		replaceText("protocol/ownership/request_retention.go", "l.config.getRequestTimeMargin()", "l.config.getRepeatPeriod()"),
+		replaceText("protocol/ownership", "l.config.getRequestTimeMargin()", "l.config.getRepeatPeriod()"),
 	},
 	{
 		"O22 the time of a request id is ignored", "ownership.TestTimedRequestIDIsNotAppliedAgainAtAnyTime",
-		forceFalse("protocol/ownership/request_retention.go", "createdAt != 0"),
+		forceFalse("protocol/ownership#checkRequestAge", "createdAt != 0"),
 	},
 	{
 		"O22 a request id of the future runs", "ownership.TestTimedRequestIDWaitsUntilItsTimeIsNear",
-		forceFalse("protocol/ownership/request_retention.go", "earliestExpiry > l.addMilliseconds(l.config.RetryWindow)"),
+		forceFalse("protocol/ownership", "earliestExpiry > l.addMilliseconds(l.config.RetryWindow)"),
 	},
 	{
 		"O20 a lack of room ends the renewal after an outage", "ownership.TestOutageRenewsRequestIDsDespiteLackOfRoom",
-		forceFalse("protocol/ownership/request_retention.go", "now < retention.requiredUntil"),
+		forceFalse("protocol/ownership", "now < retention.requiredUntil"),
 	},
 	{
 		"O22 a floor in the future refuses nothing", "ownership.TestTimedRequestIDIsNotAppliedAgainAfterTimeGoesBack",
-		replaceText("protocol/ownership/request_retention.go", "earliestExpiry <= floor:", "earliestExpiry <= min(floor, l.now.UnixMilli()):"),
+		replaceText("protocol/ownership", "earliestExpiry <= floor:", "earliestExpiry <= min(floor, l.now.UnixMilli()):"),
 	},
 	{
 		"H12 the header of a tombstone lacks its idle expiry", "ownership.TestHeaderOfEmptySessionShowsIdleExpiry",
-		skipStatement("protocol/ownership/state.go", "s.updateHolderDeadline()"),
+		skipStatement("protocol/ownership", "s.updateHolderDeadline()"),
 	},
 	{
 		"O23 a purge brings a watched revision back", "ownership.TestWatchedRevisionDoesNotReturnAfterPurge",
-		forceFalse("protocol/ownership/tombstone_retention.go", "s.record.Revision() == (versioned.Version{})"),
+		forceFalse("protocol/ownership", "s.record.Revision() == (versioned.Version{})"),
 	},
 	{
 		"O23 a watched tombstone is purged at once", "ownership.TestPurgeCausesNoConflictSoonAfterWatch",
-		replaceText("protocol/ownership/tombstone_retention.go", "l.getWatchDeadline(s),", "0,"),
+		replaceText("protocol/ownership", "l.getWatchDeadline(s),", "0,"),
 	},
 	{
 		"O23 a purge removes the request for an expiry event", "ownership.TestRequestForExpiryEventOutlastsDeletion",
-		forceFalse("protocol/ownership/tombstone_retention.go", "m.Token.Options.ReportsExpiry"),
+		forceFalse("protocol/ownership#getTombstoneDeadline", "m.Token.Options.ReportsExpiry"),
 	},
 	{
 		"O16 a repeat may decode a result in another way", "ownership.TestDerivedArgumentsDoNotCoverResultFormat",
-		forceTrue("protocol/ownership/request_id.go", "operation.Kind == record.KindReplace"),
+		forceTrue("protocol/ownership#appendResultFormat", "operation.Kind == record.KindReplace"),
 	},
 	{
 		"O15 a failed guard is logged", "ownership.TestRefusalIsNotStoredUnderRequestID",
-		forceFalse("protocol/ownership/request_id.go", "record.HasFailedGuard(s.results)"),
+		forceFalse("protocol/ownership#applyOnce", "record.HasFailedGuard(s.results)"),
 	},
 	{
 		"O16 a reused id counts as a repeat", "ownership.TestRequestIDOfOtherOperationsIsRejected",
-		forceFalse("protocol/ownership/request_id.go", "!first.fingerprint.matches(current.fingerprint)"),
+		forceFalse("protocol/ownership", "!first.fingerprint.matches(current.fingerprint)"),
 	},
 	{
 		"O18 a later change logs no undo entry", "ownership.TestRepeatReturnsRecordThatFirstRunRead",
-		skipStatement("protocol/ownership/execute.go", "l.logUndo(p, next)"),
+		skipStatement("protocol/ownership", "l.logUndo(p, next)"),
 	},
 	{
 		"O18 a repeated acquire causes no notice", "ownership.TestRepeatedAcquireNotifiesOfEarlierWrite",
-		replaceText("protocol/ownership/request_id.go", " || s.isAcquire", ""),
+		replaceText("protocol/ownership", " || s.isAcquire", ""),
 	},
 	{
 		"O17 a miss needs no lease", "ownership.TestMissWithoutLeaseNeedsWriteQuorum simulator.TestRaceMissArrivesAfterExpulsion",
-		forceFalse("protocol/ownership/miss.go", "!l.hasTrustedLease()"),
+		forceFalse("protocol/ownership#answerMiss", "!l.hasTrustedLease()"),
 	},
 	{
 		"O13 a retried batch runs twice", "ownership.TestForwardIsResolvedAfterOwnersCrash",
-		forceFalse("protocol/ownership/batch.go", "completed.ID == forwarded.ID"),
+		forceFalse("protocol/ownership", "completed.ID == forwarded.ID"),
 	},
 	{
 		"O13 a batch runs after its origin's next one", "ownership.TestRaceBatchIsDelayedPastItsSuccessor",
-		forceFalse("protocol/ownership/batch.go", "completed.ID > forwarded.ID"),
+		forceFalse("protocol/ownership", "completed.ID > forwarded.ID"),
 	},
 	{
 		"O13 an unanswered batch is sent under a new id", "ownership.TestForwardIsResolvedAfterOwnersCrash",
-		skipStatement("protocol/ownership/origin.go", "o.forward.hasUnansweredAttempt = true"),
+		skipStatement("protocol/ownership", "o.forward.hasUnansweredAttempt = true"),
 	},
 	{
 		"O13 a dropped batch raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsResultsAreDropped",
-		forceFalse("protocol/ownership/purge_cutoff.go", "forwarded.CreatedAt <= m.Floor"),
+		forceFalse("protocol/ownership", "forwarded.CreatedAt <= m.Floor"),
 	},
 	{
 		"O13 a purge raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsResultsAreDropped",
-		skipStatement("protocol/ownership/owner.go", "l.setPurgedFloors(p)"),
+		skipStatement("protocol/ownership", "l.setPurgedFloors(p)"),
 	},
 	{
 		"O6 a full node refuses to replace its own handle", "ownership.TestFullNodeReplacesItsOwnHandle",
-		forceFalse("protocol/ownership/memory.go", "e.handle != nil"),
+		forceFalse("protocol/ownership#refuseAcquireAtMemoryLimit", "e.handle != nil"),
 	},
 	{
 		"O11 records that the sweep will release cause refusals", "ownership.TestReadsSinceLastSweepCauseNoRefusal",
-		replaceText("protocol/ownership/memory.go", "l.ownedBytes - l.sweeper.releasableBytes", "l.ownedBytes"),
+		replaceText("protocol/ownership", "l.ownedBytes - l.sweeper.releasableBytes", "l.ownedBytes"),
 	},
 	{
 		"O14 expired results of a held record fill the memory", "ownership.TestExpiredRequestIDsOfHeldRecordAreFreed",
-		skipStatement("protocol/ownership/memory.go", "l.dropExpiredResults(e)"),
+		skipStatement("protocol/ownership", "l.dropExpiredResults(e)"),
 	},
 }

@@ -4,70 +4,70 @@ package mutation
 var queueMutations = []mutation{
 	{
 		"Q1 a token without a handle keeps the idle timeout", "record.TestIdleTimeoutWithoutHandleEndsWithContents",
-		replaceText("model/record/apply.go", "e.trimIdleTimeout()\n\te.commit()", "e.commit()"),
+		replaceText("model/record", "e.trimIdleTimeout()\n\te.commit()", "e.commit()"),
 	},
 	{
 		"Q1 new contents inherit a lost handle's idle timeout", "record.TestNextValueDoesNotInheritIdleTimeout",
-		forceFalse("model/record/apply.go", "operation.Kind != KindPersist"),
+		forceFalse("model/record", "operation.Kind != KindPersist"),
 	},
 	{
 		"Q1 a new session inherits the idle timeout of a deleted record", "ownership.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
-		skipStatement("protocol/ownership/idle_timeout.go", "prepared = previous.TrimIdleTimeout()"),
+		skipStatement("protocol/ownership", "prepared = previous.TrimIdleTimeout()"),
 	},
 	{
 		"Q1 a deletion before a resume removes the session's idle timeout", "ownership.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
-		skipStatement("protocol/ownership/execute.go", "l.suspendIdleTimeout(p, next)"),
+		skipStatement("protocol/ownership", "l.suspendIdleTimeout(p, next)"),
 	},
 	{
 		"Q1 a withdrawn acquire restores an idle timeout", "ownership.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
-		skipStatement("protocol/ownership/withdrawal.go", "l.revertIdleTimeout(p)"),
+		skipStatement("protocol/ownership", "l.revertIdleTimeout(p)"),
 	},
 	{
 		"Q1 a removed idle timeout returns with the handle", "ownership.TestSuspendedIdleTimeoutCanBeRemovedOrReplaced",
-		skipStatement("protocol/ownership/step.go", "p.latest.setIdleSuspension(context.Suspension)"),
+		skipStatement("protocol/ownership", "p.latest.setIdleSuspension(context.Suspension)"),
 	},
 	{
 		"Q1 a repeated acquire begins a new session", "ownership.TestRepeatedAcquireKeepsIdleTimeoutOfFirstRun",
-		forceTrue("protocol/ownership/idle_timeout.go", "!l.hasLoggedRequest(p, request.RequestID)"),
+		forceTrue("protocol/ownership", "!l.hasLoggedRequest(p, request.RequestID)"),
 	},
 	{
 		"Q2 a deletion restarts the numbering", "record.TestQueueNumberingContinuesWhileTokenIsLive",
-		forceFalse("model/record/queue.go", "c.HasSession"),
+		forceFalse("model/record", "c.HasSession"),
 	},
 	{
 		"Q2 a restore reuses sequence numbers", "record.TestQueueNumberingContinuesWhileTokenIsLive",
-		replaceText("model/record/apply.go", "if !e.context.keepsQueueNumbering() {", "{"),
+		replaceText("model/record", "if !e.context.keepsQueueNumbering() {", "{"),
 	},
 	{
 		"Q2 format 3 stores a removed queue", "record.TestFormat3HasNoRemovedQueueAndNoNewFailure",
-		replaceText("model/record/queue.go", " && c.FormatVersion >= queueFormatVersion", ""),
+		replaceText("model/record", " && c.FormatVersion >= queueFormatVersion", ""),
 	},
 	{
 		"Q3 a cursor may exceed the queue", "record.TestRemovedQueueIsNoContentsAndEndsWithToken",
-		forceFalse("model/record/cursor.go", "q.lastSequence < cursor.Sequence"),
+		forceFalse("model/record", "q.lastSequence < cursor.Sequence"),
 	},
 	{
 		"Q3 a later queue accepts a cursor", "record.TestCursorOfEarlierQueueIsRefusedUnlessNumberingContinued",
-		forceFalse("model/record/cursor.go", "cursor != q.GetCursor(cursor.Sequence)"),
+		forceFalse("model/record", "cursor != q.GetCursor(cursor.Sequence)"),
 	},
 	{
 		"Q3 a request without a token accepts a plain number", "resp.TestPlainNumberSkipsNoEntryOfRecreatedQueue",
-		forceTrue("runtime/node/queue_cursors.go", "!operation.HasPlainSequence()"),
+		forceTrue("runtime/node", "!operation.HasPlainSequence()"),
 	},
 	{
 		"Q3 a read without a token returns plain numbers", "resp.TestPlainNumberSkipsNoEntryOfRecreatedQueue",
-		forceFalse("frontend/resp/queues.go", "read.prefersCursors"),
+		forceFalse("frontend/resp", "read.prefersCursors"),
 	},
 	{
 		"Q3 format 3 stores a queue id", "record.TestQueueIDOutlastsDraftAndIsNotPortable",
-		forceFalse("model/record/cursor.go", "c.FormatVersion < queueFormatVersion"),
+		forceFalse("model/record", "c.FormatVersion < queueFormatVersion"),
 	},
 	{
 		"Q4 one entry may fill its record", "record.TestOneEntryLeavesSpaceForFields",
-		forceFalse("model/record/queue.go", "int64(addedBytes) > maxBytes"),
+		forceFalse("model/record", "int64(addedBytes) > maxBytes"),
 	},
 	{
 		"Q4 a queue may fill its record", "record.TestFullQueueLeavesSpaceForFields",
-		replaceText("model/record/queue.go", "-e.context.MaxBytes/fieldReserveDivisor", ""),
+		replaceText("model/record", "-e.context.MaxBytes/fieldReserveDivisor", ""),
 	},
 }

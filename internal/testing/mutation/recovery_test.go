@@ -4,30 +4,30 @@ package mutation
 var recoveryMutations = []mutation{
 	{
 		"R8 a blocked recovery ignores a voter that returns", "simulator.TestRaceReplacedVoterSeemsContinuous",
-		forceFalse("protocol/placement/reconfigure.go", "len(partition.BlockingSources) > 0"),
+		forceFalse("protocol/placement", "len(partition.BlockingSources) > 0"),
 	},
 	{
 		"R8 an empty disk needs no declaration", "replication.TestRecoveryFromTooFewDisksNeedsEveryDeclaration simulator.TestReturningDisksRecoverEveryWrite",
-		forceFalse("protocol/replication/recovery.go", "!replica.DiskLost"),
+		forceFalse("protocol/replication", "!replica.DiskLost"),
 	},
 	{
 		"R8 a node is ready while its partitions wait", "simulator.TestEmptiedNodeIsNotReadyWhileItsPartitionsWait",
-		replaceText("protocol/core/view.go", "return replica.Name == name", "return len(partition.Next) > 0 && replica.Name == name"),
+		replaceText("protocol/core", "return replica.Name == name", "return len(partition.Next) > 0 && replica.Name == name"),
 	},
 	{
 		"M6 an empty log needs no declaration", "simulator.TestReturningDisksRecoverEveryWrite",
-		forceTrue("protocol/membership/recovery.go", "c.hasEnoughLogs(active)"),
+		forceTrue("protocol/membership", "c.hasEnoughLogs(active)"),
 	},
 	{
 		"R8 a declaration without a leader does not reach the partitions", "simulator.TestRaceJoinIsLoggedBeforeDeclaration",
-		skipStatement("protocol/membership/removal.go", "l.repeatDeclaration()"),
+		skipStatement("protocol/membership", "l.repeatDeclaration()"),
 	},
 	{
 		"R8 a voter that only rejoined counts as restarted", "simulator.TestRecoveryWithoutCrashedVoterNeedsProcessesThatKeptRunning",
-		replaceText("protocol/placement/layout.go", "known.process <=", "known.incarnation <="),
+		replaceText("protocol/placement", "known.process <=", "known.incarnation <="),
 	},
 	{
 		"R8 a restarted voter counts as continuous", "simulator.TestRecoveryWithoutCrashedVoterNeedsProcessesThatKeptRunning",
-		forceTrue("protocol/placement/layout.go", "known.process <= replica.Incarnation"),
+		forceTrue("protocol/placement", "known.process <= replica.Incarnation"),
 	},
 }

@@ -6,397 +6,397 @@ import "slices"
 var replicationMutations = []mutation{
 	{
 		"R1 a lower sequence is not refused", "replication.TestLowerSequenceIsSuperseded",
-		forceFalse("protocol/replication/voter.go", "held.Version.Sequence > claim.Sequence"),
+		forceFalse("protocol/replication", "held.Version.Sequence > claim.Sequence"),
 	},
 	{
 		"R1 a lower counter replaces a higher one", "replication.TestDelayedLowerCounterIsNotStored",
-		forceFalse("protocol/replication/voter.go", "held.Version.Compare(version) > 0"),
+		forceFalse("protocol/replication", "held.Version.Compare(version) > 0"),
 	},
 	{
 		"R1 a voter accepts an expelled owner's write", "replication.TestRaceExpelledOwnersWriteArrivesAfterLoad",
-		forceFalse("protocol/replication/voter.go", "!v.clusterMap.IsMember(from)"),
+		forceFalse("protocol/replication", "!v.clusterMap.IsMember(from)"),
 	},
 	{
 		"R1 an acknowledgement precedes the fsync", "replication.TestWriteCommitsAfterTwoSyncs simulator.TestRacePowerLossBeforeAnyReconfiguration",
-		forceTrue("protocol/replication/acknowledgements.go", "position <= q.syncedPosition"),
+		forceTrue("protocol/replication", "position <= q.syncedPosition"),
 	},
 	{
 		"R1 a sole voter acknowledges from memory", "replication.TestSoleRaftVoterSyncsDespiteMemoryDurability",
-		append(forceFalse("protocol/replication/voter.go", "len(configuration.Voters) <= 1"), forceTrue("protocol/replication/memory_durability.go", "len(configuration.Voters) == unsyncedCopyCount")...),
+		append(forceFalse("protocol/replication", "len(configuration.Voters) <= 1"), forceTrue("protocol/replication", "len(configuration.Voters) == unsyncedCopyCount")...),
 	},
 	{
 		"R1 any fsync releases every acknowledgement", "replication.TestAcknowledgementWaitsForItsOwnSync",
-		forceTrue("protocol/replication/acknowledgements.go", "q.pending[index].position <= position"),
+		forceTrue("protocol/replication", "q.pending[index].position <= position"),
 	},
 	{
 		"R1 a load misses unsynced writes", "replication.TestRaceLoadWhileExpelledOwnersWriteAwaitsSync",
-		replaceText("protocol/replication/load.go", "v.store.GetHeader(uint32(partition), message.Key)", "v.store.GetHeader(uint32(partition), message.Key); if v.store.Position() > v.syncedPosition { held, found = versioned.Header{}, false }"),
+		replaceText("protocol/replication#handleLoad", "v.store.GetHeader(uint32(partition), message.Key)", "v.store.GetHeader(uint32(partition), message.Key); if v.store.Position() > v.syncedPosition { held, found = versioned.Header{}, false }"),
 	},
 	{
 		"R1 an acknowledgement of another version counts", "replication.TestAcknowledgementOfReplacedWriteDoesNotCount",
-		forceFalse("protocol/replication/client.go", "write.copied.Version != acknowledgement.Version"),
+		forceFalse("protocol/replication", "write.copied.Version != acknowledgement.Version"),
 	},
 	{
 		"R1 the log does not sync its writes", "storage.TestCrashKeepsPrefixThatCoversLastSync",
-		replaceText("runtime/storage/filesystem.go", "return file.Sync()", "return nil"),
+		replaceText("runtime/storage", "return file.Sync()", "return nil"),
 	},
 	{
 		"R1 the log does not sync its files at start", "storage.TestCrashKeepsPrefixThatCoversLastSync",
-		replaceText("runtime/storage/recovery.go", "syncRecoveredFiles() error {", "syncRecoveredFiles() error { if true { return nil };"),
+		replaceText("runtime/storage", "syncRecoveredFiles() error {", "syncRecoveredFiles() error { if true { return nil };"),
 	},
 	{
 		"R1 the log retires a segment before it syncs", "storage.TestCrashKeepsPrefixThatCoversLastSync",
-		replaceText("runtime/storage/compaction.go", "durable first.\n\tif _, err := l.commitPending();", "durable first.\n\tif err := error(nil);"),
+		replaceText("runtime/storage", "durable first.\n\tif _, err := l.commitPending();", "durable first.\n\tif err := error(nil);"),
 	},
 	{
 		"R1 the log does not sync a new segment's name", "storage.TestCrashKeepsPrefixThatCoversLastSync",
-		replaceText("runtime/storage/segment.go", "l.options.FileSystem.SyncDirectory(l.path)", "error(nil)"),
+		replaceText("runtime/storage", "l.options.FileSystem.SyncDirectory(l.path)", "error(nil)"),
 	},
 	{
 		"R1 the log keeps the header of a torn batch", "storage.TestTruncatedBatchCannotBeCompletedLater",
-		replaceText("runtime/storage/batch.go", "min(batchHeaderBytes, size-end)", "0"),
+		replaceText("runtime/storage", "min(batchHeaderBytes, size-end)", "0"),
 	},
 	{
 		"R1 the log takes corruption for a torn tail", "storage.TestOnlyLastBatchCanBeTorn",
-		forceFalse("runtime/storage/batch.go", "bytes.Contains(window, tag)"),
+		forceFalse("runtime/storage", "bytes.Contains(window, tag)"),
 	},
 	{
 		"R1 the log accepts missing batches", "storage.TestDamageIsDetectedOrHarmless",
-		forceFalse("runtime/storage/recovery.go", "previousEnd != l.durableEnd"),
+		forceFalse("runtime/storage", "previousEnd != l.durableEnd"),
 	},
 	{
 		"R2 a voter accepts any number", "replication.TestRaceWriteDelayedPastPurge",
-		forceFalse("protocol/replication/voter.go", "number != configuration.ConfigNumber"),
+		forceFalse("protocol/replication", "number != configuration.ConfigNumber"),
 	},
 	{
 		"R2 a reply under another number counts", "replication.TestRaceAcknowledgementsUnderDifferentNumbers",
-		forceFalse("protocol/replication/client.go", "number != outstanding.number"),
+		forceFalse("protocol/replication", "number != outstanding.number"),
 	},
 	{
 		"R2 replies outlive a change of number", "replication.TestRaceAcknowledgementsUnderDifferentNumbers",
-		skipStatement("protocol/replication/client.go", "outstanding.replied = tally{}"),
+		skipStatement("protocol/replication", "outstanding.replied = tally{}"),
 	},
 	{
 		"R2 copy data of an earlier exchange is applied", "replication.TestRaceCopyDataDelayedPastCommitAndPurge",
 		slices.Concat(
-			forceFalse("protocol/replication/copy_scheduler.go", "task.configuration.ConfigNumber != exchange.ConfigNumber"),
-			forceFalse("protocol/replication/copy_scheduler.go", "task.exchangeID != exchange.ID"),
+			forceFalse("protocol/replication#findCopyTask", "task.configuration.ConfigNumber != exchange.ConfigNumber"),
+			forceFalse("protocol/replication", "task.exchangeID != exchange.ID"),
 		),
 	},
 	{
 		"R2 a sync report under another number counts", "placement.TestStaleAndBlockedReportsDoNotCommit",
-		replaceText("protocol/placement/planner.go", "if number != state.ConfigNumber ||", "if number = state.ConfigNumber;"),
+		replaceText("protocol/placement", "if number != state.ConfigNumber ||", "if number = state.ConfigNumber;"),
 	},
 	{
 		"R2 a former owner keeps retransmitting", "ownership.TestReleaseCancelsQuorumRequests",
-		skipStatement("protocol/ownership/owner.go", "l.replicator.Cancel(e.key)"),
+		skipStatement("protocol/ownership", "l.replicator.Cancel(e.key)"),
 	},
 	{
 		"R3 one voter is a write quorum", "replication.TestDiskDurabilityNeedsTwoZones",
-		replaceText("model/clustermap/zones.go", "len(subset) >= WriteQuorumSize(len(replicas)) && (CountZones(subset) >= 2 || CountZones(replicas) < 2)", "len(subset) >= 1"),
+		replaceText("model/clustermap", "len(subset) >= WriteQuorumSize(len(replicas)) && (CountZones(subset) >= 2 || CountZones(replicas) < 2)", "len(subset) >= 1"),
 	},
 	{
 		"R3 a write needs no majority of next", "replication.TestWriteNeedsMajorityOfNext",
-		forceTrue("model/clustermap/zones.go", "len(partition.Next) == 0"),
+		forceTrue("model/clustermap", "len(partition.Next) == 0"),
 	},
 	{
 		"R3 a write commits in one zone", "replication.TestMemoryDurabilityNeedsTwoZones replication.TestDiskDurabilityNeedsTwoZones",
-		replaceText("protocol/replication/client.go", "hasWriteQuorum(c.getConfiguration(write), c.zoneRule)", "hasMajorities(c.getConfiguration(write))"),
+		replaceText("protocol/replication", "hasWriteQuorum(c.getConfiguration(write), c.zoneRule)", "hasMajorities(c.getConfiguration(write))"),
 	},
 	{
 		"R3 two unsynced copies commit a write", "replication.TestMemoryDurabilityCommitsOnThreeVotersWithoutSync",
-		forceFalse("protocol/replication/client.go", "c.needsEveryReplica(write)"),
+		forceFalse("protocol/replication#handleAcknowledgement", "c.needsEveryReplica(write)"),
 	},
 	{
 		"R3 an earlier acknowledgement stands for a sync", "replication.TestMemoryDurabilityNeedsSyncsWithoutThirdVoter",
-		forceFalse("protocol/replication/client.go", "!acknowledgement.IsSynced"),
+		forceFalse("protocol/replication", "!acknowledgement.IsSynced"),
 	},
 	{
 		"R9 a new leader restarts the round of repairs", "placement.TestElectionsPostponeNoRepair",
-		forceTrue("protocol/placement/planner.go", "!hasRepairStep(draft)"),
+		forceTrue("protocol/placement", "!hasRepairStep(draft)"),
 	},
 	{
 		"R19 voters in one zone commit a write", "replication.TestWriteWaitsWhileVotersAreInOneOfSeveralZones",
-		forceTrue("model/clustermap/zones.go", "r.SurvivesZoneLoss(voters)"),
+		forceTrue("model/clustermap", "r.SurvivesZoneLoss(voters)"),
 	},
 	{
 		"R19 a partition shrinks onto one zone", "placement.TestPartitionNeverShrinksOntoOneZone",
-		replaceText("protocol/placement/layout.go", "l.zoneRule = draft.GetZoneRule()", "l.zoneRule = 1"),
+		replaceText("protocol/placement", "l.zoneRule = draft.GetZoneRule()", "l.zoneRule = 1"),
 	},
 	{
 		"R19 a zone that is down does not count", "placement.TestHealthCountsPartitionsThatDependOnOneZone",
-		forceFalse("model/clustermap/zones.go", "isNew(absent.Zone)"),
+		forceFalse("model/clustermap", "isNew(absent.Zone)"),
 	},
 	{
 		"R3 a write is acknowledged before it commits", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
-		replaceText("protocol/ownership/owner.go", "p.uncommitted = append(p.uncommitted, j)", "l.finishJob(e, j)"),
+		replaceText("protocol/ownership", "p.uncommitted = append(p.uncommitted, j)", "l.finishJob(e, j)"),
 	},
 	{
 		"R3 a read returns state that is still committing", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
-		replaceText("protocol/ownership/owner.go", "p.committing = append(p.committing, j)", "l.finishJob(e, j)"),
+		replaceText("protocol/ownership", "p.committing = append(p.committing, j)", "l.finishJob(e, j)"),
 	},
 	{
 		"R3 a local read sees an uncommitted write", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
-		replaceText("protocol/ownership/owner.go", "l.stats.Commits++", "l.stats.Commits++; e.readable.store(p.latest.record, true)"),
+		replaceText("protocol/ownership", "l.stats.Commits++", "l.stats.Commits++; e.readable.store(p.latest.record, true)"),
 	},
 	{
 		"R3 a write that was sent is reported as rejected", "ownership.TestCloseKeepsHandlesAndReturnsUnappliedRequests",
-		replaceText("protocol/ownership/task.go", "if t.inDoubt || t.hasEndedHandle {", "if false {"),
+		replaceText("protocol/ownership#failTask", "if t.inDoubt || t.hasEndedHandle {", "if false {"),
 	},
 	{
 		"R4 one voter is a read quorum", "replication.TestLoadReturnsHighestVersionOfReadQuorum",
-		replaceText("protocol/replication/quorum.go", ">= clustermap.ReadQuorumSize(len(configuration.Voters))", ">= 1"),
+		replaceText("protocol/replication", ">= clustermap.ReadQuorumSize(len(configuration.Voters))", ">= 1"),
 	},
 	{
 		"R4 a load takes the first copy", "replication.TestLoadReturnsHighestVersionOfReadQuorum",
-		forceFalse("protocol/replication/load.go", "order > 0"),
+		forceFalse("protocol/replication", "order > 0"),
 	},
 	{
 		"R4 a load returns a header without its value", "replication.TestLoadIsRepeatedIfWitnessHoldsHighestVersion",
-		replaceText("protocol/replication/load.go", "case load.lacksValue:", "case false:"),
+		replaceText("protocol/replication", "case load.lacksValue:", "case false:"),
 	},
 	{
 		"R4 a load ignores the witness's version", "replication.TestLoadIsRepeatedIfWitnessHoldsHighestVersion",
-		replaceText("protocol/replication/load.go", "reply.Found && (", "reply.Found && !reply.OmitsValue && ("),
+		replaceText("protocol/replication", "reply.Found && (", "reply.Found && !reply.OmitsValue && ("),
 	},
 	{
 		"R4 a reply to an earlier load counts", "replication.TestLoadIgnoresRepliesToEarlierSequenceAndBadDisks",
-		forceFalse("protocol/replication/load.go", "load.sequence != reply.Sequence"),
+		forceFalse("protocol/replication", "load.sequence != reply.Sequence"),
 	},
 	{
 		"R4 a loaded copy is not written back", "ownership.TestLoadedCopyIsWrittenBack",
-		replaceText("protocol/ownership/owner.go", "p.markChanged()", "if found { l.setCommitted(p.entry, &copied) } else { p.markChanged() }"),
+		replaceText("protocol/ownership#OnLoaded", "p.markChanged()", "if found { l.setCommitted(p.entry, &copied) } else { p.markChanged() }"),
 	},
 	{
 		"R4 an absent key is not written back", "ownership.TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight",
-		replaceText("protocol/ownership/owner.go", "p.markChanged()", "if found { p.markChanged() } else { l.setCommitted(p.entry, &copied) }"),
+		replaceText("protocol/ownership#OnLoaded", "p.markChanged()", "if found { p.markChanged() } else { l.setCommitted(p.entry, &copied) }"),
 	},
 	{
 		"R2 a scan needs only a read quorum", "replication.TestRaceLaggingFormerVotersAnswerScan",
-		replaceText("protocol/replication/scan.go", "hasMajorities(c.getConfiguration(outstanding))", "hasReadQuorum(c.getConfiguration(outstanding))"),
+		replaceText("protocol/replication", "hasMajorities(c.getConfiguration(outstanding))", "hasReadQuorum(c.getConfiguration(outstanding))"),
 	},
 	{
 		"R16 a scan trusts the copy of one voter", "simulator.TestScanOmitsWriteThatNeverCommits",
-		forceFalse("protocol/replication/scan.go", "copyCount < clustermap.WriteQuorumSize(voterCount)"),
+		forceFalse("protocol/replication", "copyCount < clustermap.WriteQuorumSize(voterCount)"),
 	},
 	{
 		"R16 a scan trusts a copy that was replaced during its read", "simulator.TestRaceWriteBackArrivesWhilePageIsRead",
-		forceFalse("protocol/replication/unsettled.go", "held.Version.Sequence > sequence"),
+		forceFalse("protocol/replication", "held.Version.Sequence > sequence"),
 	},
 	{
 		"R16 a scan trusts unsynced copies", "replication.TestScanDoubtsUnsyncedCopyOfMajority",
-		forceFalse("protocol/replication/unsettled.go", "unsynced[key]"),
+		forceFalse("protocol/replication", "unsynced[key]"),
 	},
 	{
 		"R16 a scan trusts copies that the next voters may lack", "replication.TestRaceWriteReachesOnlyFormerVotersAfterTheirCopy",
-		forceFalse("protocol/replication/unsettled.go", "reconfigured[key]"),
+		forceFalse("protocol/replication", "reconfigured[key]"),
 	},
 	{
 		"R16 a scan trusts copies that a load has missed", "replication.TestRaceAbandonedWriteReachesMajorityAfterLoad",
-		forceFalse("protocol/replication/unsettled.go", "loads.sequences[key] > sequence"),
+		forceFalse("protocol/replication", "loads.sequences[key] > sequence"),
 	},
 	{
 		"R16 a voter forgets an evicted miss", "replication.TestRaceAbandonedCreationFollowsForgottenMiss",
-		skipStatement("protocol/replication/unsettled.go", "highestLoad = max(highestLoad, loads.evictedSequence)"),
+		skipStatement("protocol/replication", "highestLoad = max(highestLoad, loads.evictedSequence)"),
 	},
 	{
 		"R16 a scan trusts a quorum", "replication.TestScanDoubtsAllKeysWithoutThirdVoter",
-		forceTrue("protocol/replication/scan.go", "len(c.listSilentVoters(finished)) == 0"),
+		forceTrue("protocol/replication", "len(c.listSilentVoters(finished)) == 0"),
 	},
 	{
 		"R16 a scan trusts replies of format 3", "replication.TestScanDoubtsAllKeysInFormat3",
-		forceTrue("protocol/replication/scan.go", "finished.scan.hasUnsettledKeys"),
+		forceTrue("protocol/replication", "finished.scan.hasUnsettledKeys"),
 	},
 	{
 		"R16 a scan ignores the third voter", "replication.TestRaceCopySpreadsWriteThatLoadHasMissed",
-		forceTrue("protocol/replication/scan.go", "outstanding.replied.voters.contains(index)"),
+		forceTrue("protocol/replication#listSilentVoters", "outstanding.replied.voters.contains(index)"),
 	},
 	{
 		"R18 a write-back outlasts the number of its load", "replication.TestRaceWriteBackOutlastsConfigurationOfItsLoad",
-		forceFalse("protocol/replication/client.go", "c.needsReload(outstanding)"),
+		forceFalse("protocol/replication", "c.needsReload(outstanding)"),
 	},
 	{
 		"R18 a reload accepts any copy", "replication.TestRaceWriteBackOutlastsConfigurationOfItsLoad",
-		forceFalse("protocol/replication/reload.go", "!isUnchanged"),
+		forceFalse("protocol/replication", "!isUnchanged"),
 	},
 	{
 		"R16 a scan trusts a deadline that has passed", "simulator.TestScanReturnsRecordWhoseScannedDeadlineHasPassed",
-		forceFalse("protocol/core/scan.go", "mayHaveExpired(entry.Copy.Deadline, now)"),
+		forceFalse("protocol/core", "mayHaveExpired(entry.Copy.Deadline, now)"),
 	},
 	{
 		"R16 a scan moves a doubtful record", "simulator.TestScanReadsDoubtfulKeyWithoutMovingIt",
-		replaceText("protocol/core/scan.go", "KeepsOwner: true", "KeepsOwner: false"),
+		replaceText("protocol/core", "KeepsOwner: true", "KeepsOwner: false"),
 	},
 	{
 		"R5 a copy reads one source", "replication.TestCopyNeedsReadQuorumOfDistinctSources",
-		replaceText("protocol/replication/copy.go", "= clustermap.ReadQuorumSize(len(sources))", "= 1"),
+		replaceText("protocol/replication", "= clustermap.ReadQuorumSize(len(sources))", "= 1"),
 	},
 	{
 		"R5 a comparison is repeated into a slow source's queue", "replication.TestComparisonIsNotRepeatedWhileQueuedAtDemotedSource",
-		forceFalse("protocol/replication/copy.go", "v.isComparisonQueued(page, peer)"),
+		forceFalse("protocol/replication", "v.isComparisonQueued(page, peer)"),
 	},
 	{
 		"R5 one source counts twice", "replication.TestCopyNeedsReadQuorumOfDistinctSources",
-		replaceText("protocol/replication/copy.go", "if isDuplicate ||", "if false && isDuplicate ||"),
+		replaceText("protocol/replication", "if isDuplicate ||", "if false && isDuplicate ||"),
 	},
 	{
 		"R5 a sync is reported before it is durable", "replication.TestSyncIsReportedOnlyWhenDurableAndCurrent",
-		forceTrue("protocol/replication/copy_scheduler.go", "v.copies.unsynced[0].position <= v.syncedPosition"),
+		forceTrue("protocol/replication", "v.copies.unsynced[0].position <= v.syncedPosition"),
 	},
 	{
 		"R5 one report commits a reconfiguration", "placement.TestStaleAndBlockedReportsDoNotCommit",
-		replaceText("protocol/placement/reports.go", "len(report.synced) == len(partition.Next)", "len(report.synced) > 0"),
+		replaceText("protocol/placement", "len(report.synced) == len(partition.Next)", "len(report.synced) > 0"),
 	},
 	{
 		"R5 a commit keeps the number", "placement.TestRandomFaultsKeepRulesAndConverge",
-		replaceText("protocol/placement/reconfigure.go", "partition.ConfigNumber = number + 1", "committed := partition; draft.Partitions[id] = &committed"),
+		replaceText("protocol/placement", "partition.ConfigNumber = number + 1", "committed := partition; draft.Partitions[id] = &committed"),
 	},
 	{
 		"R5 a next with an expelled member is kept", "placement.TestRandomFaultsKeepRulesAndConverge",
-		forceFalse("protocol/placement/reconfigure.go", "!areAllLive(draft, partition.Next)"),
+		forceFalse("protocol/placement", "!areAllLive(draft, partition.Next)"),
 	},
 	{
 		"R6 a key that no source holds is kept", "replication.TestRaceAbandonedMemberReturnsAfterDeleteAndPurge",
-		skipStatement("protocol/replication/copy.go", "v.removeUnlistedKeys(task, highest, keepsLocal)"),
+		skipStatement("protocol/replication", "v.removeUnlistedKeys(task, highest, keepsLocal)"),
 	},
 	{
 		"R6 an old local copy above the sources' is kept", "replication.TestCopyRepairsLaggingVoterAndLowersUncommittedCopy",
-		replaceText("protocol/replication/copy.go", "candidate.Version != local.Version", "candidate.Version.Compare(local.Version) > 0"),
+		replaceText("protocol/replication", "candidate.Version != local.Version", "candidate.Version.Compare(local.Version) > 0"),
 	},
 	{
 		"R6 a copy undoes an accepted write", "replication.TestRaceWriteAcceptedDuringCopy",
-		skipStatement("protocol/replication/voter.go", "task.recordAcceptedWrite(message.Key)"),
+		skipStatement("protocol/replication", "task.recordAcceptedWrite(message.Key)"),
 	},
 	{
 		"R6 a write equal to the old copy does not count", "replication.TestRaceWriteAcceptedDuringCopy",
-		replaceText("protocol/replication/voter.go", ".copy; task != nil", ".copy; task != nil && held.Version != version"),
+		replaceText("protocol/replication", ".copy; task != nil", ".copy; task != nil && held.Version != version"),
 	},
 	{
 		"R6 a next voter clears its disk first", "replication.TestRacePowerLossDuringCopyWithOneOldDisk",
-		replaceText("protocol/replication/copy.go", "return task\n", "if !task.isSource { budget := workBudget(1 << 30); v.discardBatch(partition, &budget) }; return task\n"),
+		replaceText("protocol/replication#newCopyTask", "return task\n", "if !task.isSource { budget := workBudget(1 << 30); v.discardBatch(partition, &budget) }; return task\n"),
 	},
 	{
 		"R7 a partition falls to one voter", "placement.TestPartitionInOneZoneKeepsTwoVoters",
-		replaceText("protocol/placement/reconfigure.go", "\treturn minVoterCount", "\treturn 1"),
+		replaceText("protocol/placement", "\treturn minVoterCount", "\treturn 1"),
 	},
 	{
 		"R7 each leader restarts the replacement delay", "membership.TestNewLeaderContinuesReplacementDelay",
-		replaceText("protocol/placement/layout.go", "reservedUntil - input.ElapsedReplacementDelay", "reservedUntil"),
+		replaceText("protocol/placement", "reservedUntil - input.ElapsedReplacementDelay", "reservedUntil"),
 	},
 	{
 		"R7 the replacement delay passes without a leader", "membership.TestReplacementDelayExcludesTimeWithoutLeader",
-		replaceText("protocol/placement/replacement_timer.go", " && hasLeader {", " {"),
+		replaceText("protocol/placement", " && hasLeader {", " {"),
 	},
 	{
 		"R7 the survivors do not first become the voters", "placement.TestTwoFailuresInSuccession",
-		replaceText("protocol/placement/reconfigure.go", "case !areAllLive(draft, partition.Voters):", "case needsShrink(draft, partition): return nil, nil; case !areAllLive(draft, partition.Voters):"),
+		replaceText("protocol/placement", "case !areAllLive(draft, partition.Voters):", "case needsShrink(draft, partition): return nil, nil; case !areAllLive(draft, partition.Voters):"),
 	},
 	{
 		"R8 a recovery starts before every disk is back", "placement.TestRecoveryWaitsForEveryDisk",
-		forceFalse("protocol/placement/layout.go", "!replica.DiskLost"),
+		forceFalse("protocol/placement#listRecoverySources", "!replica.DiskLost"),
 	},
 	{
 		"R8 a recovery reads only a read quorum", "replication.TestRaceRecoveryWhileOnlyGoodCopyIsSlow",
-		forceTrue("protocol/replication/copy.go", "isServing(configuration)"),
+		forceTrue("protocol/replication#newCopyTask", "isServing(configuration)"),
 	},
 	{
 		"R8 a disk below the copied number is a source", "replication.TestRaceRecoveryWithDiskFromBeforePurge",
-		forceTrue("protocol/replication/copy_source.go", "syncMark >= configuration.CopiedConfigNumber"),
+		forceTrue("protocol/replication", "syncMark >= configuration.CopiedConfigNumber"),
 	},
 	{
 		"R8 the first voters write no sync mark", "replication.TestRaceFirstFullRestartBeforeAnyReconfiguration simulator.TestRacePowerLossBeforeAnyReconfiguration",
-		replaceText("protocol/replication/copy_scheduler.go", "v.store.SetSyncMark(uint32(task.partition), number)", "v.store.SetSyncMark(uint32(task.partition), number*uint64(min(1, len(task.configuration.Voters))))"),
+		replaceText("protocol/replication", "v.store.SetSyncMark(uint32(task.partition), number)", "v.store.SetSyncMark(uint32(task.partition), number*uint64(min(1, len(task.configuration.Voters))))"),
 	},
 	{
 		"R8 a recovery without a qualified disk starts empty", "replication.TestRecoveryIsBlockedWithoutQualifiedDisk",
-		forceFalse("protocol/replication/copy.go", "!v.hasEnoughSources(task, replies)"),
+		forceFalse("protocol/replication", "!v.hasEnoughSources(task, replies)"),
 	},
 	{
 		"R8 quorums exist during a recovery", "replication.TestNoQuorumBeforePlacementOrDuringRecovery",
-		forceTrue("protocol/replication/quorum.go", "!isRecovering(configuration)"),
+		forceTrue("protocol/replication#isServing", "!isRecovering(configuration)"),
 	},
 	{
 		"R8 a partly discarded disk keeps its sync mark", "replication.TestDiscardRemovesMarkFirstAfterDelay",
-		skipStatement("protocol/replication/discard.go", "v.store.SetSyncMark(uint32(partition), 0)"),
+		skipStatement("protocol/replication", "v.store.SetSyncMark(uint32(partition), 0)"),
 	},
 	{
 		"R8 a restarted voter discards its former incarnation's data", "replication.TestDataIsKeptWhileNameHasReplica",
-		replaceText("protocol/replication/discard.go", "replica.Name == member.Name", "replica.Incarnation == v.self"),
+		replaceText("protocol/replication", "replica.Name == member.Name", "replica.Incarnation == v.self"),
 	},
 	{
 		"R9 an abandoned reconfiguration purges", "replication.TestPurgeWaitsForCommitAndDeadline",
-		forceFalse("protocol/replication/purge.go", "configuration.CopiedConfigNumber != task.number"),
+		forceFalse("protocol/replication", "configuration.CopiedConfigNumber != task.number"),
 	},
 	{
 		"R9 a purge does not wait for every list", "replication.TestLostTombstoneListPostponesPurge",
-		forceFalse("protocol/replication/purge.go", "task.listers[task.visitedCount].count() < len(voters)"),
+		forceFalse("protocol/replication", "task.listers[task.visitedCount].count() < len(voters)"),
 	},
 	{
 		"R9 lists match by key alone", "replication.TestPurgeNeedsExactVersionInEveryList",
-		forceTrue("protocol/replication/purge.go", "t.tombstones[index].Version == listed.Version"),
+		forceTrue("protocol/replication", "t.tombstones[index].Version == listed.Version"),
 	},
 	{
 		"R9 a list has one page", "replication.TestOneReconfigurationPurgesListOfManyPages",
-		forceTrue("protocol/replication/purge.go", "v.clusterMap.GetFormatVersion() < pagingFormatVersion"),
+		forceTrue("protocol/replication", "v.clusterMap.GetFormatVersion() < pagingFormatVersion"),
 	},
 	{
 		"R9 pages do not wait for the other voters", "replication.TestTombstonePagesWaitForSlowestVoter",
-		forceFalse("protocol/replication/purge.go", "list.pageCount < t.sentPageCount"),
+		forceFalse("protocol/replication", "list.pageCount < t.sentPageCount"),
 	},
 	{
 		"R5 a page compares all remaining keys", "replication.TestCopyVisitsEachKeyConstantlyOften",
-		forceFalse("protocol/replication/copy.go", "v.clusterMap.GetFormatVersion() >= pagingFormatVersion"),
+		forceFalse("protocol/replication", "v.clusterMap.GetFormatVersion() >= pagingFormatVersion"),
 	},
 	{
 		"R9 a purge removes a later write", "replication.TestPurgeNeedsExactVersionInEveryList",
-		forceTrue("protocol/replication/purge.go", "held.Version == tombstone.Version"),
+		forceTrue("protocol/replication", "held.Version == tombstone.Version"),
 	},
 	{
 		"R9 a purge ignores the retry window", "replication.TestPurgeWaitsForCommitAndDeadline",
-		forceTrue("protocol/replication/purge.go", "header.Deadline <= maxDeadline"),
+		forceTrue("protocol/replication", "header.Deadline <= maxDeadline"),
 	},
 	{
 		"R10 voters share a zone", "placement.TestBalanceThroughJoinAndLoss",
-		replaceText("protocol/placement/layout.go", "registered.zone = zone", "registered.zone = zone[:0]"),
+		replaceText("protocol/placement", "registered.zone = zone", "registered.zone = zone[:0]"),
 	},
 	{
 		"R10 the selection ignores zones", "placement.TestSelectionSize",
-		replaceText("protocol/placement/selection.go", "entry.zoneRank = zoneCounts[entry.zone]", "entry.zoneRank = 0"),
+		replaceText("protocol/placement", "entry.zoneRank = zoneCounts[entry.zone]", "entry.zoneRank = 0"),
 	},
 	{
 		"R11 a patch is stored on another version", "storage.TestPatchNeedsItsExactBase",
-		forceTrue("runtime/storage/chain.go", "row.header.Version == patch.Base"),
+		forceTrue("runtime/storage", "row.header.Version == patch.Base"),
 	},
 	{
 		"R11 a patch is stored on a value with another checksum", "storage.TestPatchNeedsItsExactBase",
-		forceTrue("runtime/storage/chain.go", "row.valueChecksum == uint16(patch.BaseChecksum)"),
+		forceTrue("runtime/storage", "row.valueChecksum == uint16(patch.BaseChecksum)"),
 	},
 	{
 		"R11 a refused patch counts as accepted", "replication.TestReplicaWithoutBaseAcknowledgesOnlyWholeValue replication.TestRaceRefusedPatchDoesNotCountAsAcceptedWrite",
-		replaceText("protocol/replication/patch.go", "refused})\n\t\treturn false", "refused})\n\t\treturn true"),
+		replaceText("protocol/replication", "refused})\n\t\treturn false", "refused})\n\t\treturn true"),
 	},
 	{
 		"R11 a lagging spare gets no whole value", "replication.TestLaggingSpareGetsOnlyLatestWholeValueAfterCommit",
-		skipStatement("protocol/replication/patch.go", "whole.Copy = c.listener.GetCommitted(refusal.Key)"),
+		skipStatement("protocol/replication", "whole.Copy = c.listener.GetCommitted(refusal.Key)"),
 	},
 	{
 		"R11 the spare of a busy long log is never repaired", "replication.TestSpareOfLongLogCatchesUpAlthoughEachRefusalIsLate",
-		forceFalse("protocol/replication/patch.go", "isRepairDue(&whole.Copy, refusal.Version)"),
+		forceFalse("protocol/replication", "isRepairDue(&whole.Copy, refusal.Version)"),
 	},
 	{
 		"R11 a chain has no limit", "storage.TestChainLimitSurvivesRestart",
-		replaceText("runtime/storage/chain.go", "> versioned.MaxChainCost*", "> 1<<30*"),
+		replaceText("runtime/storage", "> versioned.MaxChainCost*", "> 1<<30*"),
 	},
 	{
 		"R11 compaction drops the base of a chain", "storage.TestCompactionFlattensChainBeforeRetiringItsBase storage.TestCrashKeepsPrefixThatCoversLastSync",
-		forceFalse("runtime/storage/index.go", "row.chain.baseSegment == at.getSegment()"),
+		forceFalse("runtime/storage", "row.chain.baseSegment == at.getSegment()"),
 	},
 	{
 		"R11 compaction undoes a concurrent patch", "storage.TestRaceMutationWhileCompactionReadsChain",
-		forceTrue("runtime/storage/chain.go", "row.location == read.location"),
+		forceTrue("runtime/storage", "row.location == read.location"),
 	},
 	{
 		"R11 the log accepts a patch without its base at start", "storage.TestPatchWithoutBaseIsCorruption",
-		replaceText("runtime/storage/recovery.go", "count > 0 {", "count < 0 {"),
+		replaceText("runtime/storage", "count > 0 {", "count < 0 {"),
 	},
 }

@@ -4,154 +4,154 @@ package mutation
 var resumeMutations = []mutation{
 	{
 		"B2 a resume waits behind new acquires", "ownership.TestHandlesResumeWhileOtherWindowsAreFull",
-		forceFalse("protocol/ownership/origin.go", "r.resumed != nil"),
+		forceFalse("protocol/ownership", "r.resumed != nil"),
 	},
 	{
 		"B2 a first write waits behind other writes", "ownership.TestOnlyFirstWriteAfterAcquirePassesBacklog",
-		forceFalse("protocol/ownership/admission.go", "h.awaitsFirstWrite"),
+		forceFalse("protocol/ownership", "h.awaitsFirstWrite"),
 	},
 	{
 		"B2 a read takes the position of a first write", "ownership.TestOnlyFirstWriteAfterAcquirePassesBacklog",
-		replaceText("protocol/ownership/execute.go", "awaitsFirstWrite && !isReadOnly(request.Operations)", "awaitsFirstWrite"),
+		replaceText("protocol/ownership", "awaitsFirstWrite && !isReadOnly(request.Operations)", "awaitsFirstWrite"),
 	},
 	{
 		"B2 an acquire waits with an earlier write of its key", "ownership.TestAcquirePassesBacklogWithEarlierWriteOfItsKey",
-		forceFalse("protocol/ownership/admission.go", "newest.request.Action == clientapi.Acquire"),
+		forceFalse("protocol/ownership", "newest.request.Action == clientapi.Acquire"),
 	},
 	{
 		"B5 a first write waits for congested voters", "ownership.TestFirstWriteRunsWhileItsQuorumIsCongested",
-		forceTrue("protocol/ownership/admission.go", "class == admission.Writes"),
+		forceTrue("protocol/ownership", "class == admission.Writes"),
 	},
 	{
 		"H7 a call misses the failure of its resume", "ownership.TestCallNeedsNoTicksUntilItsResumeFails",
-		skipStatement("protocol/ownership/resume.go", "l.unverified.changed = append(l.unverified.changed, h)"),
+		skipStatement("protocol/ownership", "l.unverified.changed = append(l.unverified.changed, h)"),
 	},
 	{
 		"B2 the windows of resumes narrow", "ownership.TestSlowResumesKeepTheirWindows",
-		forceFalse("protocol/admission/window.go", "target == 0"),
+		forceFalse("protocol/admission", "target == 0"),
 	},
 	{
 		"H17 there is no sweep", "ownership.TestSweepIsPacedUnlessTokensMayBeDetached",
-		forceFalse("protocol/ownership/resume_sweep.go", "len(s.paced) > 0"),
+		forceFalse("protocol/ownership", "len(s.paced) > 0"),
 	},
 	{
 		"H17 a detached token waits for the sweep", "ownership.TestSweepIsPacedUnlessTokensMayBeDetached",
-		forceFalse("protocol/ownership/resume_sweep.go", "absence >= h.absenceLimit"),
+		forceFalse("protocol/ownership", "absence >= h.absenceLimit"),
 	},
 	{
 		"H17 every handle resumes at once", "ownership.TestSweepIsPacedUnlessTokensMayBeDetached",
-		forceTrue("protocol/ownership/resume_sweep.go", "absence >= h.absenceLimit"),
+		forceTrue("protocol/ownership", "absence >= h.absenceLimit"),
 	},
 	{
 		"H17 a handle expires on a member", "simulator.TestHandleOfMemberOutlastsOutageOfItsPartition",
-		replaceText("protocol/core/owner.go", "if owner.layer == nil {\n\t\towner.process", "{\n\t\towner.process"),
+		replaceText("protocol/core", "if owner.layer == nil {\n\t\towner.process", "{\n\t\towner.process"),
 	},
 	{
 		"H17 a resume has the timeout of a request", "ownership.TestResumeOutlastsTheCallThatBeganIt",
-		replaceText("protocol/ownership/resume.go", "clientapi.MaxDuration", "0"),
+		replaceText("protocol/ownership#queueResume", "clientapi.MaxDuration", "0"),
 	},
 	{
 		"H17 a first write needs a second commit", "ownership.TestFirstWritesShareCommitOfResume",
-		skipStatement("protocol/ownership/execute.go", "l.shareResumeCommit(p, j.task.request.resumed)"),
+		skipStatement("protocol/ownership", "l.shareResumeCommit(p, j.task.request.resumed)"),
 	},
 	{
 		"H17 a release fences the calls that follow a resume", "ownership.TestReleaseDoesNotFenceCallsThatFollowResume",
-		forceTrue("protocol/ownership/task.go", "!l.isResuming(l.findServingEntry(request.Key), request.Token)"),
+		forceTrue("protocol/ownership", "!l.isResuming(l.findServingEntry(request.Key), request.Token)"),
 	},
 	{
 		"H18 an empty call spans a change of format", "ownership.TestRaceFormatRisesDuringDetachment",
-		forceFalse("protocol/ownership/detach_queue.go", "format != l.clusterMap.GetFormatVersion()"),
+		forceFalse("protocol/ownership", "format != l.clusterMap.GetFormatVersion()"),
 	},
 	{
 		"H18 the token of an unverified handle is not queued", "ownership.TestRaceTokenLosesItsHandleAroundExpulsion",
-		skipStatement("protocol/ownership/process.go", "p.queueDetachment(key, makeDetachment(h.Handle))"),
+		skipStatement("protocol/ownership", "p.queueDetachment(key, makeDetachment(h.Handle))"),
 	},
 	{
 		"H18 the queue ends with its incarnation", "ownership.TestRaceTokenLosesItsHandleAroundExpulsion",
-		replaceText("protocol/ownership/expulsion.go", "return unapplied\n}\n\n// takeUnapplied", "l.process.detachQueue = nil; return unapplied\n}\n\n//"),
+		replaceText("protocol/ownership", "return unapplied\n}\n\n// takeUnapplied", "l.process.detachQueue = nil; return unapplied\n}\n\n//"),
 	},
 	{
 		"H18 the token of a current handle is not queued", "ownership.TestRaceOwnerAbandonsUncommittedRelease",
-		skipStatement("protocol/ownership/handle.go", "l.process.queueDetachment(e.key, detached)"),
+		skipStatement("protocol/ownership", "l.process.queueDetachment(e.key, detached)"),
 	},
 	{
 		"H18 a detachment ignores its token", "ownership.TestRaceDetachmentOfFailedAcquireMeetsOlderToken",
-		replaceText("protocol/ownership/execute.go", "l.detachToken(p, request.detached)", "l.detachToken(p, detachment{Token: p.latest.getToken().Token})"),
+		replaceText("protocol/ownership", "l.detachToken(p, request.detached)", "l.detachToken(p, detachment{Token: p.latest.getToken().Token})"),
 	},
 	{
 		"H18 a detachment is sent once", "ownership.TestDetachmentIsRepeatedUntilAnswered",
-		forceFalse("protocol/ownership/detach_queue.go", "err != nil"),
+		forceFalse("protocol/ownership#addDetachmentTask", "err != nil"),
 	},
 	{
 		"H19 an ended token only starts a resume", "ownership.TestReportOfEndedTokenEndsHandleWithoutResume",
-		forceFalse("protocol/ownership/token_report.go", "message.EndReason != clientapi.NotLost"),
+		forceFalse("protocol/ownership", "message.EndReason != clientapi.NotLost"),
 	},
 	{
 		"H19 a report is sent once", "ownership.TestLostReportIsRepeatedEvenToOwnProcess",
-		skipStatement("protocol/ownership/token_report.go", "r.sendReport(next.entry, next.process)"),
+		skipStatement("protocol/ownership", "r.sendReport(next.entry, next.process)"),
 	},
 	{
 		"H19 kept reports precede the answer to a marker", "ownership.TestRaceRecordChangesDuringAbsence",
-		forceTrue("protocol/ownership/token_report.go", "r.host.HasConsumed(member.Incarnation, b.sentAt)"),
+		forceTrue("protocol/ownership", "r.host.HasConsumed(member.Incarnation, b.sentAt)"),
 	},
 	{
 		"H19 reports for an absent process are dropped", "ownership.TestRaceRecordChangesDuringAbsence",
-		forceTrue("protocol/ownership/token_report.go", "r.now.Monotonic >= b.expiresAt"),
+		forceTrue("protocol/ownership", "r.now.Monotonic >= b.expiresAt"),
 	},
 	{
 		"H19 an owner with nothing to commit does not report", "ownership.TestRaceLookupOfFailedAcquireFollowsItsRetry",
-		skipStatement("protocol/ownership/owner.go", "l.tokenReporter.reportToken(e.pipeline)"),
+		skipStatement("protocol/ownership", "l.tokenReporter.reportToken(e.pipeline)"),
 	},
 	{
 		"H19 a loader does not report", "ownership.TestRaceRecordChangesDuringAbsence",
-		skipStatement("protocol/ownership/owner.go", "p.unreportedProcess, _ = decodeAttachment(copied.Holder)"),
+		skipStatement("protocol/ownership", "p.unreportedProcess, _ = decodeAttachment(copied.Holder)"),
 	},
 	{
 		"H19 a higher token only starts a resume", "ownership.TestReportEndsReplacedHandleWithoutResume",
-		forceFalse("protocol/ownership/token_report.go", "message.Token > h.token"),
+		forceFalse("protocol/ownership", "message.Token > h.token"),
 	},
 	{
 		"H19 a lower token ends a handle", "ownership.TestRaceReportOfOlderTokenFollowsExpulsion",
-		replaceText("protocol/ownership/token_report.go", "message.Token > h.token", "message.Token != h.token"),
+		replaceText("protocol/ownership", "message.Token > h.token", "message.Token != h.token"),
 	},
 	{
 		"H19 a report starts no resume", "ownership.TestRaceLookupOfFailedAcquireFollowsItsRetry",
-		skipStatement("protocol/ownership/token_report.go", "l.resumeSweep.expedite(h)"),
+		skipStatement("protocol/ownership#handleTokenReport", "l.resumeSweep.expedite(h)"),
 	},
 	{
 		"H20 a transfer ends the handle", "ownership.TestRaceLookupOfFailedAcquireFollowsItsRetry ownership.TestCancelledAcquireLeavesHandleAndCausesNoEvent",
-		replaceText("protocol/ownership/handover.go", "l.runQueuedJobs(e)", "l.runQueuedJobs(e); l.revokeHandle(e, 1)"),
+		replaceText("protocol/ownership#stopServing", "l.runQueuedJobs(e)", "l.runQueuedJobs(e); l.revokeHandle(e, 1)"),
 	},
 	{
 		"H20 a transfer fences the calls that the owner has accepted", "ownership.TestRaceTransferFindsQueuedCall",
-		replaceText("protocol/ownership/handover.go", "l.runQueuedJobs(e)", "l.runQueuedJobs(e); l.suspendHandle(e)"),
+		replaceText("protocol/ownership#stopServing", "l.runQueuedJobs(e)", "l.runQueuedJobs(e); l.suspendHandle(e)"),
 	},
 	{
 		"H20 a call on a leaving record is fenced", "ownership.TestRaceTransferFindsQueuedCall",
-		forceFalse("protocol/ownership/resume.go", "!e.isServing()"),
+		forceFalse("protocol/ownership#awaitsHandle", "!e.isServing()"),
 	},
 	{
 		"H20 a call does not await the report", "ownership.TestReportEndsReplacedHandleWithoutResume",
-		forceFalse("protocol/ownership/resume.go", "h.recordLeftAt != 0"),
+		forceFalse("protocol/ownership#awaitResume", "h.recordLeftAt != 0"),
 	},
 	{
 		"H20 an idle handle awaits its report for ever", "ownership.TestRaceAcquirerCrashesAfterHandover",
-		skipStatement("protocol/ownership/resume_sweep.go", "s.expedite(next.handle)"),
+		skipStatement("protocol/ownership", "s.expedite(next.handle)"),
 	},
 	{
 		"H17 the memory limit counts unverified handles twice", "ownership.TestUnverifiedHandleCountsOnceTowardsMemoryLimit",
-		replaceText("protocol/ownership/resume.go", "recordBytes: e.estimateSize()", "recordBytes: 2 * e.estimateSize()"),
+		replaceText("protocol/ownership", "recordBytes: e.estimateSize()", "recordBytes: 2 * e.estimateSize()"),
 	},
 	{
 		"H17 the memory limit omits unverified handles", "ownership.TestUnverifiedHandlesCountTowardsMemoryLimit",
-		replaceText("protocol/ownership/memory.go", " + l.unverified.recordBytes", ""),
+		replaceText("protocol/ownership", " + l.unverified.recordBytes", ""),
 	},
 	{
 		"H17 a locate asks only the owner", "ownership.TestLocateFindsUnverifiedHandle",
-		forceFalse("protocol/ownership/locate.go", "member.GetProcess() != member.Incarnation"),
+		forceFalse("protocol/ownership", "member.GetProcess() != member.Incarnation"),
 	},
 	{
 		"H19 the sweep ignores the departure of a reporter", "ownership.TestNoticesOutlastTheirReporter",
-		forceFalse("protocol/ownership/layer.go", "countDepartures(previous, next) > 0"),
+		forceFalse("protocol/ownership", "countDepartures(previous, next) > 0"),
 	},
 }

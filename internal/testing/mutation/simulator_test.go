@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"os/exec"
-	"path"
 	"runtime"
 	"slices"
 	"strconv"
@@ -31,7 +30,7 @@ func listSimulatedMutations(t *testing.T) []mutation {
 	require.NoError(t, err)
 	packages := string(output)
 	return slices.DeleteFunc(slices.Clone(allMutations), func(m mutation) bool {
-		return !slices.ContainsFunc(m.patches, func(patch Patch) bool { return strings.Contains(packages, "/internal/"+path.Dir(patch.Path)+"\n") })
+		return !slices.ContainsFunc(m.patches, func(patch Patch) bool { return strings.Contains(packages, "/internal/"+patch.GetDirectory()+"\n") })
 	})
 }
 
