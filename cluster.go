@@ -35,7 +35,7 @@ const (
 	// If two zones crash or lose power together, the latest writes can be lost.
 	// While one of the three is missing or late, a write waits for the syncs of
 	// the others, as it does in a smaller cluster. Otherwise this takes the fsync out of a
-	// write's latency, so choose it for slow disks; see journal/group-commit.md.
+	// write's latency, so choose it for slow disks; see journal/design/group-commit.md.
 	MemoryDurability Durability = "memory"
 )
 
@@ -75,7 +75,7 @@ type ClusterOptions struct {
 	// and on at least six. The cluster chooses them. Writes then cost less CPU in
 	// total, but those nodes need that many times the disk, and limit the peak
 	// rate. With 1, every node stores copies. If zero, it is 2. A higher value
-	// suits a steady load without bursts; see journal/voter-subset.md.
+	// suits a steady load without bursts; see journal/design/voter-subset.md.
 	NodesPerVoter int
 
 	// TokenFloor makes every fencing token of the cluster higher than this one.

@@ -46,7 +46,7 @@ type Config struct {
 	PasswordFile, ReadOnlyPasswordFile string
 	// NoPassword instead lets every user and program of this host read and
 	// write all records. It is valid only on loopback addresses, and meant for
-	// development. See journal/default-password.md.
+	// development. See journal/design/default-password.md.
 	NoPassword bool
 	// CheckConnection, if not nil, gets the addresses of each new TCP connection, which
 	// is closed if it returns an error. It delays the next one, so it must not block.

@@ -35,7 +35,7 @@ type cluster struct {
 	// memberNodes has the node of each member.
 	memberNodes []int
 
-	// These are the values of --target-option. journal/peer-setup.md has the
+	// These are the values of --target-option. journal/measurements/peer-setup.md has the
 	// measurements behind the defaults.
 	maxBatchSize, senderCount int
 	useLeaderOnly             bool

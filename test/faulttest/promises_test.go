@@ -40,8 +40,8 @@ const hangSuffix = ".hang"
 // dropUnsyncedWrites makes each kill of a node a power loss of its machine.
 var dropUnsyncedWrites = mutation.Patch{
 	Scope: "runtime/node",
-	Old:  "startOnFileSystem(config, storage.OSFileSystem{}) }",
-	New:  "startOnFileSystem(config, volatileFileSystem{hangPath: config.DataDir + `" + hangSuffix + "`}) }\n" + volatileFilesSource,
+	Old:   "startOnFileSystem(config, storage.OSFileSystem{}) }",
+	New:   "startOnFileSystem(config, volatileFileSystem{hangPath: config.DataDir + `" + hangSuffix + "`}) }\n" + volatileFilesSource,
 }
 
 // TestPromises checks the history of package promises, with and without owner logs.

@@ -11,7 +11,7 @@ import (
 // This file fits GOGC to the heap and the load. Go's default lets garbage double
 // the heap. The collector's CPU time is proportional to the allocation rate
 // divided by GOGC, so a node far below its peak can afford a low value. See
-// journal/memory.md.
+// journal/design/memory.md.
 
 const (
 	heapSampleInterval         = time.Second

@@ -11,7 +11,7 @@ import (
 // This file fits GOMAXPROCS to the load. While a processor is idle, the Go
 // scheduler wakes a thread for almost every goroutine that becomes runnable, and
 // on a large machine that costs more than the requests do. See
-// journal/redis-front-end.md.
+// journal/design/redis-front-end.md.
 
 const (
 	processorSampleInterval = 100 * time.Millisecond

@@ -35,7 +35,7 @@ const (
 // The number of calls has equal shares too, from contendedCallCount on, and so
 // have the results that calls await, each at its largest possible size.
 // Only a client that stalls while it holds memory is disconnected. See
-// journal/client-memory.md.
+// journal/design/client-memory.md.
 type budget struct {
 	maxBytes     int64
 	stallTimeout time.Duration

@@ -15,7 +15,7 @@ const RawReadInterval = 500 * time.Microsecond
 // through its offset, and 50% with a PPS source. No margin of a lease can cover that on two
 // machines. CLOCK_MONOTONIC_RAW is exempt, but Go needs a system call for it, which is too
 // slow for a local read. So the filter reads it once per RawReadInterval, and uses the
-// slewed clock only in between. See journal/clock-rates.md.
+// slewed clock only in between. See journal/design/clock-rates.md.
 //
 // It is safe for concurrent use, and takes no lock.
 type SlewFilter struct {

@@ -5,7 +5,7 @@ import "github.com/roamkv/roamkv/internal/model/wire"
 // interner makes equal partitions, and equal lists of replicas, share their memory.
 // Every write reads its partition on the owner and on each voter. The few
 // distinct values stay in the processor's cache, where thousands of copies do
-// not. See journal/redis-front-end.md.
+// not. See journal/design/redis-front-end.md.
 type interner struct {
 	lists replicaLists
 	// partitions is keyed by their encodings.

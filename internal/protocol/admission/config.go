@@ -67,7 +67,7 @@ const (
 	// groupsPerWindow makes a group a small share of its window.
 	groupsPerWindow = 32
 	// An acquire holds its slot about competitorSlotRatio times as long as a write, so with
-	// as many more slots it gets an equal share of the commits (journal/admission-shares.md).
+	// as many more slots it gets an equal share of the commits (journal/design/admission-shares.md).
 	competitorSlotRatio = 2
 	// Up to successorQueueFactor windows of loads wait, which fills a group for each of 30 sets of voters.
 	successorQueueFactor = 4

@@ -14,7 +14,7 @@ import (
 
 const (
 	// A member is saturated above saturationFactor times the usual round trip, and minSaturationFactor
-	// times SlowRoundTrip. Lower limits mark members of an evenly overloaded cluster (journal/saturation.md).
+	// times SlowRoundTrip. Lower limits mark members of an evenly overloaded cluster (journal/design/saturation.md).
 	saturationFactor, minSaturationFactor = 8, 5
 	// At most one in saturationDivisor members sheds work, which adds a third to that of the others.
 	saturationDivisor = 4

@@ -40,7 +40,7 @@ func (c *coordinator) recordCampaign() {
 // campaigns. Members without a leader load the coordinators and each other, so a
 // timeout that congestion has exceeded once would otherwise be exceeded for ever.
 // It also doubles with each term that fails, until a vote fits into it on any disk
-// and link. Safety does not depend on it. See journal/scaling.md.
+// and link. Safety does not depend on it. See journal/measurements/scaling.md.
 func (c *coordinator) getElectionTimeout() time.Duration {
 	l := c.layer
 	leaseFactor := min(max(float64(l.member.leaseDuration)/float64(l.config.LeaseDuration), 1), maxLeaseScale)

@@ -13,7 +13,7 @@ type keepaliveCycle struct {
 
 // sendKeepalive keeps a follower connected to every member. A new leader could
 // otherwise renew no lease before a TLS handshake with its holder, and a thousand
-// of those can outlast a lease. See journal/scaling.md.
+// of those can outlast a lease. See journal/measurements/scaling.md.
 func (c *coordinator) sendKeepalive() {
 	l, cycle := c.layer, &c.keepalive
 	if c.leader != nil || !l.hasLeader() || l.maps.current == nil || len(l.maps.current.Members) == 0 {

@@ -6,7 +6,7 @@ import (
 )
 
 // Config holds the timeouts and limits of this package. Start from DefaultConfig.
-// journal/owner-log.md has the measurements behind them.
+// journal/design/owner-log.md has the measurements behind them.
 type Config struct {
 	// BatchInterval is the least time between the batches of a member with many independent
 	// writers. Each batch costs a sync on every holder, whatever its size.

@@ -110,7 +110,7 @@ type Config struct {
 }
 
 // DampingConfig controls when a plain operation moves a record (O12).
-// journal/damping.md compares the alternatives.
+// journal/design/damping.md compares the alternatives.
 type DampingConfig struct {
 	// FreeMoves is how many moves in quick succession make a record contended.
 	FreeMoves uint32

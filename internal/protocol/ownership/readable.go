@@ -9,7 +9,7 @@ import (
 
 // readableRecord publishes a record from one writer to lock-free readers. It is
 // a sequence lock over the two words of a string, because an atomic pointer to a
-// string would add a cache miss to every read (journal/local-read.md).
+// string would add a cache miss to every read (journal/design/local-read.md).
 type readableRecord struct {
 	// state has the number of invalidations in its high half. Its low half is
 	// the record's length, and readableVisibleBit.

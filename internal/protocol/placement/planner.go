@@ -55,7 +55,7 @@ type Config struct {
 	// links of a smaller one are busy enough to batch direct writes.
 	MinLogMemberCount int
 	// LogHolderCount is the number of copies of an owner log. Two cost less, but after a power
-	// loss of all nodes every key would wait for the last of them (journal/owner-log.md).
+	// loss of all nodes every key would wait for the last of them (journal/design/owner-log.md).
 	LogHolderCount int
 }
 

@@ -11,7 +11,7 @@ import (
 // Replicas go to a selection of the nodes, one in Settings.NodesPerVoter (R12). A
 // voter then receives more writes for each wake-up and each fsync. The selection
 // is a function of the layout and the members, so a new leader arrives at the
-// same one. See journal/voter-subset.md.
+// same one. See journal/design/voter-subset.md.
 
 // preference orders the candidates for replicas, best first.
 type preference int

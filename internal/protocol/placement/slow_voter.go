@@ -7,7 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// This file keeps slow voters out of quorums (R17). See journal/slow-voter.md.
+// This file keeps slow voters out of quorums (R17). See journal/design/slow-voter.md.
 
 func isSlow(member *clustermap.Member) bool {
 	return member.Demotion.Has(clustermap.Slow|clustermap.SlowDisk) && !hasFailedDisk(member)

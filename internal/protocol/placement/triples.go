@@ -9,7 +9,7 @@ import (
 // Where it is possible, the selected nodes form disjoint triples, and each group
 // is on one triple (R15). Only two failures within one triple then stop a partition,
 // and an owner's flushes (L4) share packets. The triples are a function of the layout,
-// so a new leader arrives at the same ones. See journal/proxied-writes.md.
+// so a new leader arrives at the same ones. See journal/design/proxied-writes.md.
 
 // triple holds the nodes of a group in order of name.
 type triple [replicaCount]*node

@@ -8,7 +8,7 @@ import (
 )
 
 // Copies get a fraction of their budget during a burst of loads, because devices wait for
-// those. A crash starts both on the same voters. See journal/resume-trace.md.
+// those. A crash starts both on the same voters. See journal/measurements/resume-trace.md.
 const (
 	minBurstLoadsPerTick = 16
 	maxBurstTickCount    = 200

@@ -12,7 +12,7 @@ import (
 // A write asks two of its three voters for an acknowledgement. The third, the
 // spare, gets its copy in the background, and is asked only if one of the two is
 // late. A load has a spare too. Safety does not depend on the choice. See
-// journal/write-path.md.
+// journal/design/write-path.md.
 
 // latePenalty names a voter that was recently late with an acknowledgement.
 type latePenalty struct {

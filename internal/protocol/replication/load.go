@@ -13,7 +13,7 @@ import (
 // A load needs the versions of a read quorum, but only the value of the highest
 // (R4). So it first asks no more voters than a quorum, and only one of them for
 // its value. The other, the witness, answers from its index. See
-// journal/takeovers.md.
+// journal/design/takeovers.md.
 
 // loadState is the part of a request that only a load uses.
 type loadState struct {

@@ -10,7 +10,7 @@ import (
 
 // A write may carry a patch in place of its value (R11). A version names one
 // value, so a replica that holds the base stores the same copy either way. Any
-// other asks for the whole value. See journal/patches.md.
+// other asks for the whole value. See journal/design/patches.md.
 
 // makePatch returns the zero Patch if copied should be sent whole.
 func (c *Client) makePatch(base, copied *versioned.Copy) versioned.Patch {

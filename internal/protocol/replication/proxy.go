@@ -12,7 +12,7 @@ import (
 //	owner <--WriteReply---- proxy <--ProxiedReply-- partner
 //
 // Each voter applies R1 and R2 to the owner, which counts the quorum. Delete this file
-// and its messages together with format 3. See journal/proxied-writes.md.
+// and its messages together with format 3. See journal/design/proxied-writes.md.
 
 // handleProxyRequest passes on only a write that this voter has accepted, so the
 // partner's reply stands for both. It skips a congested peer (B5).

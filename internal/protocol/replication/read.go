@@ -9,7 +9,7 @@ import (
 // A Voter never waits for the disk. A request that needs a value queues a Read,
 // which the node takes with TakeRead and completes with OnRead. Writes and maps
 // may arrive in between, so the request then passes its checks again. See
-// journal/disk-reads.md.
+// journal/design/disk-reads.md.
 
 // Read asks for the copy of one key.
 type Read struct {

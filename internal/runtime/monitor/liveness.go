@@ -27,7 +27,7 @@ const (
 
 // Liveness corrects the node's map. Without a leader nobody is expelled, so the map keeps
 // listing dead nodes. A member that has lost its lease therefore asks the others directly.
-// See journal/status.md.
+// See journal/design/status.md.
 type Liveness struct {
 	source *Source
 	signal wakeup.Signal

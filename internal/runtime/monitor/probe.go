@@ -12,7 +12,7 @@ const (
 	ProbeFailed ProbeState = "failed"
 )
 
-// GetProbeState follows two rules, so that no fault turns a whole fleet away (journal/probes.md):
+// GetProbeState follows two rules, so that no fault turns a whole fleet away (journal/design/probes.md):
 //
 //   - A node that reaches nobody cannot tell its own fault from that of the whole network.
 //     It fails only if acceptingCount, from the balancer, shows that others still serve.

@@ -9,7 +9,7 @@ import (
 // Goroutines have no priorities, so in overload the control loop and the control
 // lane's reader wait behind thousands of callers, for longer than a lease lasts.
 // The data path therefore watches the control loop, and starts a substitute for
-// a tick that is overdue. See journal/overload.md.
+// a tick that is overdue. See journal/design/overload.md.
 
 const (
 	// maxControlDelay is the age of the last tick from which the next is overdue.

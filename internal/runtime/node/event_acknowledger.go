@@ -14,7 +14,7 @@ import (
 
 const (
 	// acknowledgementsPerSecond paces a small backlog, so that it delays neither the
-	// rest of a crash's events nor clients. See journal/event-delivery.md.
+	// rest of a crash's events nor clients. See journal/design/event-delivery.md.
 	acknowledgementsPerSecond = 5000
 	// maxRunningAcknowledgements keeps a backlog out of the core, where it would time out.
 	maxRunningAcknowledgements = 256

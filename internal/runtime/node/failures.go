@@ -33,7 +33,7 @@ const (
 // otherwise keep the node's own goroutines from running, and so fail for ever.
 //
 // Failures get half of the time while other calls succeed, and all of it otherwise.
-// See journal/deadlines.md.
+// See journal/design/deadlines.md.
 type failurePacer struct {
 	origin time.Time
 	// refilledAt is the time since origin at which a whole burst is allowed again.
@@ -87,7 +87,7 @@ func (p *failurePacer) waitForPermit(ctx context.Context) {
 func isCancelled(ctx context.Context) bool { return errors.Is(ctx.Err(), context.Canceled) }
 
 // takeCredit is a token bucket. The frames of rate.Limiter doubled the stack of
-// every caller that had failed once (journal/back-pressure.md).
+// every caller that had failed once (journal/design/back-pressure.md).
 func (p *failurePacer) takeCredit() bool {
 	const interval = int64(time.Second / unthrottledFailureRate)
 	now, burst := int64(time.Since(p.origin)), int64(unthrottledFailureBurst)

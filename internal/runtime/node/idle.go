@@ -5,7 +5,7 @@ import "time"
 // A tick wakes up to four threads, and ticks are most of what an idle node costs.
 // So a node that sends no data frames ticks less often. Only background work is
 // then waiting, because whatever has a short timeout begins with a frame. See
-// journal/overload.md.
+// journal/design/overload.md.
 
 const (
 	idleTickInterval = 100 * time.Millisecond

@@ -21,7 +21,7 @@ const (
 // readerPool serves a burst from the page cache with one reader, which takes the
 // voter's mutex once for readerCount reads. More would only contend for it. Each
 // slow read adds a reader, so all of them serve a burst from the disk. See
-// journal/disk-reads.md.
+// journal/design/disk-reads.md.
 type readerPool struct {
 	signal   wakeup.Signal
 	isWaking atomic.Bool

@@ -20,7 +20,7 @@ const (
 )
 
 // voterQueue lets a busy voter run beside the owner, instead of sharing the
-// poller's goroutine with it. Its frames keep their order. See journal/locking.md.
+// poller's goroutine with it. Its frames keep their order. See journal/design/locking.md.
 type voterQueue struct {
 	signal    wakeup.Signal
 	isEnabled atomic.Bool

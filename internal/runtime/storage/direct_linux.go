@@ -12,7 +12,7 @@ import (
 )
 
 // directFile makes each write durable with one system call, and bypasses the page cache.
-// That spares the kernel's threads most of their work. See journal/owner-log.md.
+// That spares the kernel's threads most of their work. See journal/design/owner-log.md.
 type directFile struct{ osFile }
 
 // OpenDirect implements FileSystem.

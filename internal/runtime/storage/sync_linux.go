@@ -23,7 +23,7 @@ func (f osFile) Sync() error { return f.syncData(mayBlock()) }
 // has idle processors it leaves a blocked thread its own, and a
 // blocking call is the cheapest. Otherwise it would wake two threads to take over
 // the processor, and the goroutine would return to the end of the run queue.
-// See journal/group-commit.md.
+// See journal/design/group-commit.md.
 func mayBlock() bool {
 	schedulerSamples.Do(func() { isBlockingCheap.Store(hasIdleProcessors()) })
 	return isBlockingCheap.Load()
@@ -161,7 +161,7 @@ func (s *asyncSyncer) run(request controlBlock) (isSubmitted bool, err error) {
 		return errno == 0 && count == 1
 	}
 	// A runtime that is never idle notices the eventfd up to 10 ms late, but it
-	// runs timers on time. See journal/recovery-time.md.
+	// runs timers on time. See journal/design/recovery-time.md.
 	const firstInterval, maxInterval = 500 * time.Microsecond, 100 * time.Millisecond
 	for start := time.Now(); ; {
 		interval := min(max(firstInterval, time.Since(start)/4), maxInterval)

@@ -11,7 +11,7 @@ const (
 
 // throttle spreads a compaction over time. The runtime preempts a goroutine only
 // after 10 ms, and until then no other runs on its processor. See
-// journal/overload.md.
+// journal/design/overload.md.
 type throttle struct {
 	runTime  time.Duration
 	runStart time.Time

@@ -11,7 +11,7 @@ import (
 // dialWindow limits the dials in progress, and admits them in order of arrival.
 // A node that meets 1,000 peers at once would otherwise interleave all of the
 // handshakes, and most would time out just before they finish. See
-// journal/scaling.md.
+// journal/measurements/scaling.md.
 type dialWindow chan struct{}
 
 // dialSlot is one dial's share of the window. It expires, so that dead or

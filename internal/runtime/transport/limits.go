@@ -17,7 +17,7 @@ const (
 	// maxRunningHandshakes limits the handshakes that use a processor at once.
 	maxRunningHandshakes = 4
 	handshakeTimeout     = 10 * time.Second
-	// An acceptor begins no handshake after maxHandshakeWait (journal/back-pressure.md).
+	// An acceptor begins no handshake after maxHandshakeWait (journal/design/back-pressure.md).
 	maxHandshakeWait = handshakeTimeout * 3 / 4
 
 	// maxConcurrentDials is the size of the dialWindow. A dial leaves it after

@@ -11,7 +11,7 @@ import (
 // The kernel notices a peer that stops acknowledging, but not a proxy that
 // acknowledges and stops forwarding. So a connection that has written and then
 // reads nothing gets an echo request, and is closed if it stays silent. The next frame dials a
-// new one. An idle connection is left alone. See journal/silent-connections.md.
+// new one. An idle connection is left alone. See journal/design/silent-connections.md.
 
 const (
 	// Silence is counted in checks, so that a pause of this process closes nothing.

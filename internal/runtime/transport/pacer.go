@@ -36,7 +36,7 @@ const (
 // Pacing adds up to one period to each hop. Traffic from many independent
 // devices does not notice, but clients that wait for each reply would slow down.
 // So the pacer tries it, and keeps it only while the frame rate holds.
-// See journal/write-path.md and journal/pacing.md.
+// See journal/design/write-path.md and journal/design/pacing.md.
 type pacer struct {
 	origin   time.Time
 	period   atomic.Int64 // a time.Duration

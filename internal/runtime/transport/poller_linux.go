@@ -109,7 +109,7 @@ func (p *poller) run() {
 		frameCount := p.pollUntilEmpty()
 		if p.lane == wire.DataLane && frameCount >= minYieldFrames && t.pacer.isPacing.Load() {
 			// A timer puts the poller in front of all runnable goroutines, so on a
-			// busy processor it would starve the sync loop. See journal/recovery-time.md.
+			// busy processor it would starve the sync loop. See journal/design/recovery-time.md.
 			runtime.Gosched()
 		}
 		return p.lane == wire.DataLane && t.pacer.recordRound(frameCount, time.Since(t.pacer.origin))
@@ -171,7 +171,7 @@ func (p *poller) readReady() (frameCount uint64, isComplete bool) {
 	reading := p.unfinished
 	p.unfinished = p.unfinished[:0]
 	// A pass takes longer the more sockets are ready. With one read in each, a saturated node
-	// would never catch up with the few peers that send it their logs. See journal/fleet-overload.md.
+	// would never catch up with the few peers that send it their logs. See journal/measurements/fleet-overload.md.
 	maxReadCount := (len(reading) + 1) / 2
 	for _, c := range reading {
 		p.readConnection(c, maxReadCount)

@@ -39,7 +39,7 @@ func (s *handshakeScheduler) acquireSlot(lane wire.Lane, hasBegun bool) {
 	s.mutex.Unlock()
 	<-granted
 	// A woken goroutine runs next, so a chain of handshakes would starve one that
-	// was preempted while it renewed a lease. See journal/overload.md.
+	// was preempted while it renewed a lease. See journal/design/overload.md.
 	runtime.Gosched()
 }
 

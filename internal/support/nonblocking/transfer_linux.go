@@ -20,7 +20,7 @@ func Write(descriptor uintptr, bytes []byte) (int, error) {
 
 // transferBytes uses RawSyscall because the call cannot block, and because
 // Syscall wakes the runtime's monitor thread whenever the process was idle.
-// See journal/transport.md.
+// See journal/design/transport.md.
 func transferBytes(trap, descriptor uintptr, bytes []byte) (int, error) {
 	for {
 		count, _, errno := unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(bytes))), uintptr(len(bytes)))

@@ -26,9 +26,9 @@ const (
 )
 
 var (
-	rowPattern       = regexp.MustCompile(`(?m)^\| \[(K\d+)\]\((\S+)\) \|.+\| ([^|]+) \|$`)
+	rowPattern       = regexp.MustCompile(`(?m)^\| \[(K\d+)\]\(\.\./(\S+)\) \|.+\| ([^|]+) \|$`)
 	testNamePattern  = regexp.MustCompile(`Test\w+`)
-	journalPattern   = regexp.MustCompile(`^bug-k(\d+)-`)
+	journalPattern   = regexp.MustCompile(`^k(\d+)-`)
 	openStatePattern = regexp.MustCompile(`(?im)^\W*State\W+open\b`)
 )
 
@@ -40,12 +40,12 @@ func readFile(t *testing.T, path string) string {
 
 // listOpenJournalFiles maps the id of each open bug to its file.
 func listOpenJournalFiles(t *testing.T) map[string]string {
-	entries, err := os.ReadDir(filepath.Join(rootDirectory, "journal"))
+	entries, err := os.ReadDir(filepath.Join(rootDirectory, "journal/bugs"))
 	require.NoError(t, err)
 	allPaths, openPaths := map[string]string{}, map[string]string{}
 	for _, entry := range entries {
 		if match := journalPattern.FindStringSubmatch(entry.Name()); match != nil {
-			bugID, path := "K"+match[1], "journal/"+entry.Name()
+			bugID, path := "K"+match[1], "journal/bugs/"+entry.Name()
 			assert.Empty(t, allPaths[bugID], "%s has a second file, %s", bugID, path)
 			if allPaths[bugID] = path; openStatePattern.MatchString(readFile(t, path)) {
 				openPaths[bugID] = path
@@ -93,19 +93,17 @@ func listMarks(t *testing.T, function *ast.FuncDecl) (bugIDs []string) {
 	return slices.Compact(bugIDs)
 }
 
-func TestReadmeJournalAndMarksAgree(t *testing.T) {
-	_, section, _ := strings.Cut(readFile(t, "README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
+func TestListJournalAndMarksAgree(t *testing.T) {
 	markedTests, linkedPaths := listMarkedTests(t), map[string]string{}
-	for _, row := range rowPattern.FindAllStringSubmatch(section, -1) {
+	for _, row := range rowPattern.FindAllStringSubmatch(readFile(t, "docs/known-issues.md"), -1) {
 		bugID, testCell := row[1], row[3]
-		assert.NotContains(t, linkedPaths, bugID, "README.md has two rows for it")
+		assert.NotContains(t, linkedPaths, bugID, "known-issues.md has two rows for it")
 		linkedPaths[bugID] = row[2]
-		assert.ElementsMatch(t, markedTests[bugID], testNamePattern.FindAllString(testCell, -1), "the marked tests of %s, and those in README.md", bugID)
+		assert.ElementsMatch(t, markedTests[bugID], testNamePattern.FindAllString(testCell, -1), "the marked tests of %s, and those in known-issues.md", bugID)
 		assert.True(t, len(markedTests[bugID]) > 0 || testCell == notReproduced, "%s has no expected failure", bugID)
 	}
-	assert.Equal(t, listOpenJournalFiles(t), linkedPaths, "the journal's files with 'State: open', and the links in README.md")
+	assert.Equal(t, listOpenJournalFiles(t), linkedPaths, "the journal's files with 'State: open', and the links in known-issues.md")
 	for _, bugID := range slices.Sorted(maps.Keys(markedTests)) {
-		assert.NotEmpty(t, linkedPaths[bugID], "%s has a mark in %s, but no row in README.md", bugID, markedTests[bugID])
+		assert.NotEmpty(t, linkedPaths[bugID], "%s has a mark in %s, but no row in known-issues.md", bugID, markedTests[bugID])
 	}
 }

@@ -9,7 +9,7 @@
 //		require.NoError(t, holder.Err())
 //	})
 //
-// Each id needs a row in the README's known issues, and an open file in journal/.
+// Each id needs a row in docs/known-issues.md, and an open file in journal/bugs/.
 package knownissue
 
 import (
@@ -41,7 +41,7 @@ type Test interface {
 func ExpectFailure(t Test, bugID string, check func(T)) {
 	t.Helper()
 	if !skipOnFailure(t, bugID, check) {
-		t.Fatalf("the check of known issue %s passed; if the bug is fixed, remove this mark and its row in README.md, and close its journal file", bugID)
+		t.Fatalf("the check of known issue %s passed; if the bug is fixed, remove this mark and its row in docs/known-issues.md, and close its journal file", bugID)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // This file has the faults that take several steps in a fixed order, which
-// independent faults would almost never produce. See journal/mutations.md.
+// independent faults would almost never produce. See journal/design/mutations.md.
 
 // runWhen polls condition, and runs action once it holds or timeout has passed.
 func (j *injector) runWhen(timeout time.Duration, condition func() bool, action func()) {

@@ -18,7 +18,7 @@ const (
 	minFailoverShardCount = 3
 )
 
-// settings are the values of --target-option. journal/peer-setup.md has the
+// settings are the values of --target-option. journal/measurements/peer-setup.md has the
 // measurements behind the defaults.
 type settings struct {
 	shardCount, replicaCount int

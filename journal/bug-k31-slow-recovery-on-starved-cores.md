@@ -1,11 +1,0 @@
-# K31: clusters on starved cores recover slowly or never form
-
-State: open
-
-- **Found by:** models that reviewed the project, in its journal or manual. A model saw it again, as a tester.
-- **Symptom:** three [emulated machines](process-environment.md#running-the-deployment-files) took up to three minutes to recover. 200 nodes on 14 saturated cores were still `degraded` 3 minutes after a crash of all.
-- **Cause:** not traced. Peer handshakes timed out for over 100 s. [K70](bug-k70-long-raft-log.md) may have been a part of it.
-- **Tried:** 132 nodes recovered in 24 s. One run of 24 nodes on a single core formed its cluster, and all devices resumed 28 s after a crash of all nodes.
-- **Seen again:** 50 nodes on two cores formed no cluster in 60 s. Twice, nine or more clusters of 3 to 6 nodes shared two cores with compilers or linters, and most were not healthy after 2 minutes. In the one whose logs were read, each leader lasted 1 to 2 s.
-- **At 240 nodes:** on 32 otherwise idle cores, with 120,000 records and 5,000 operations/s at c68ee08, all devices resumed 3.0 s after the loss of a zone, but 64 s after a crash of all nodes. That run had 987,711 errors and no violation. The devices' retries probably saturated the cores; it was not traced.
-- **Test:** none, since nothing reproduces it on demand.
