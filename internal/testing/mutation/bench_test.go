@@ -46,7 +46,7 @@ var benchMutations = []struct {
 		"every lock is granted and every unlock succeeds",
 		[]Patch{
 			{"model/record", "if found && lock.Holder != holder {", "if found = found && lock.Holder == holder; false {"},
-			{"..#Unlock", `if token == "" {`, `defer func() { unlocked = true }(); if token == "" {`},
+			{"..#Unlock", "(unlocked bool, err error) {\n\tif token", "(unlocked bool, err error) { defer func() { unlocked = true }(); if token"},
 		},
 		history.LockNotExclusive,
 	},

@@ -98,7 +98,7 @@ func readPackageSources(directory string) (map[string]string, error) {
 			switch {
 			case err != nil:
 				return err
-			case entry.Name() == "testdata" || entry.Name() == ".git":
+			case entry.IsDir() && (entry.Name() == "testdata" || entry.Name() == ".git"):
 				return fs.SkipDir
 			case !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go"):
 				return nil
