@@ -2,7 +2,6 @@ package faulttest
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -172,23 +171,30 @@ func (k *scanChecker) writeAndScan(client *redis.Client) {
 type noticeChecker struct {
 	cluster     *cluster
 	holder      *node
+	lease       string
+	cursor      int64
 	noticeCount int
 }
 
 func (k *noticeChecker) takeOverHandle(client *redis.Client) {
 	t, ctx, key, holder := k.cluster.t, k.cluster.t.Context(), newKey("noticed"), k.holder.getRedisClient()
-	token, err := holder.Do(ctx, "ROAM.ACQUIRE", key, "QUEUE", "lost").Text()
+	if k.lease == "" {
+		if k.lease, _ = holder.Do(ctx, "ROAM.LEASE", time.Hour.Milliseconds()).Text(); k.lease == "" {
+			return
+		}
+	}
+	token, err := holder.Do(ctx, "ROAM.ACQUIRE", key, "LEASE", k.lease).Text()
 	if err != nil || client.Do(ctx, "ROAM.ACQUIRE", key).Err() != nil {
 		return
 	}
 	assert.Error(t, holder.Do(ctx, "ROAM.FENCED", token, "EXISTS", key).Err(), "a read of %s after the takeover", key)
-	expected := fmt.Sprint([]string{key, token})
 	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); {
-		notices, err := holder.Do(ctx, "ROAM.LOST", "lost", 100).Slice()
+		reply, err := holder.Do(ctx, "ROAM.NOTICES", k.lease, k.cursor, 100).Slice()
 		if err != nil {
-			return // The lost reply may have had the notice.
+			return // The node is isolated.
 		}
-		if slices.ContainsFunc(notices, func(notice any) bool { return fmt.Sprint(notice) == expected }) {
+		k.cursor = reply[0].(int64)
+		if slices.ContainsFunc(reply[1].([]any), func(notice any) bool { return slices.Equal(notice.([]any)[:2], []any{key, token}) }) {
 			k.noticeCount++
 			return
 		}

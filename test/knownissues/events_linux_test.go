@@ -87,13 +87,14 @@ func TestEventIsRepeatedAfterCrashOfNextHolder(t *testing.T) {
 func TestLossNoticeOutlastsReconnect(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	holder := c.nodes[0].connect()
-	holder.runCommand("ROAM.ACQUIRE", "device", "QUEUE", "lost")
-	broken := c.nodes[0].sendInline("ROAM.LOST lost 120000")
+	lease := holder.runCommand("ROAM.LEASE", 600_000)
+	token := holder.runCommand("ROAM.ACQUIRE", "device", "LEASE", lease)
+	broken := c.nodes[0].sendInline(fmt.Sprint("ROAM.NOTICES ", lease, " 0 0"))
 	c.nodes[1].connect().runCommand("ROAM.ACQUIRE", "device")
 	// The connection breaks after the first byte of the notice.
 	_, err := broken.Read(make([]byte, 1))
 	require.NoError(t, err)
 	require.NoError(t, broken.Close())
 
-	require.Len(t, holder.listRows("ROAM.LOST", "lost", 20000), 1)
+	require.Equal(t, []any{int64(1), []any{[]any{"device", token, "takeover"}}}, holder.runCommand("ROAM.NOTICES", lease, 0, 20000))
 }

@@ -11,7 +11,8 @@ import (
 func TestAcquireTransactionIsAllOrNothing(t *testing.T) {
 	_, servers := startThreeNodes(t)
 	first, second := connectClient(t, servers[0]), connectClient(t, servers[1])
-	replies := first.runTransaction("ROAM.ACQUIRE key QUEUE lost", "HSET key name text", "ECHO x", "HGETALL key").([]any)
+	lease := first.callForString("ROAM.LEASE 600000")
+	replies := first.runTransaction("ROAM.ACQUIRE key LEASE "+lease, "HSET key name text", "ECHO x", "HGETALL key").([]any)
 	require.Equal(t, []any{int64(1), "x", []any{"name", "text"}}, replies[1:])
 	fenced := "ROAM.FENCED " + replies[0].(string)
 
@@ -35,7 +36,7 @@ func TestAcquireTransactionIsAllOrNothing(t *testing.T) {
 
 	require.Len(t, second.runTransaction("ROAM.ACQUIRE key"), 1)
 	first.requireError(fenced+" HLEN key", "FENCED")
-	first.requireReply("ROAM.LOST lost 10000", []any{[]any{"key", replies[0]}})
+	first.requireReply("ROAM.NOTICES "+lease+" 0 0", []any{int64(1), []any{[]any{"key", replies[0], "takeover"}}})
 }
 
 func TestRepeatedAcquireTransactionAppliesOnce(t *testing.T) {

@@ -78,10 +78,6 @@ type connection struct {
 	// autoReleased holds the handles that end with the connection.
 	autoReleased map[*acquisition]struct{}
 	unsentTokens []unsentToken
-	// deliveries has the replies of ROAM.LOST that no later command has confirmed.
-	deliveries []*delivery
-	// isReset is set if the input has ended with a reset.
-	isReset bool
 	// stalledAt is when the reader began to wait for the first call in the pipeline, or zero.
 	stalledAt time.Time
 	// receivedBytesAtStall is the budget's receivedBytes at stalledAt.
@@ -133,7 +129,6 @@ func (c *connection) serveClient() {
 	c.waitUntilIdle()
 	c.releaseHandles()
 	c.flushOutput()
-	c.repeatDeliveries(c.isReset || c.isBroken)
 	c.mutex.Unlock()
 	close(stopResponder)
 	responder.Wait()

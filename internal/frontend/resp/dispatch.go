@@ -120,6 +120,9 @@ func (c *connection) rejectUnknownCommand(arguments []string) error {
 		c.isClosing = true
 		return protocolError("this port does not serve HTTP")
 	}
+	if strings.EqualFold(arguments[0], "ROAM.LOST") {
+		return errRemovedNotices
+	}
 	var quoted string
 	for _, argument := range arguments[1:] {
 		if len(quoted) >= maxQuotedBytes {

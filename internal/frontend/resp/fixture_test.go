@@ -25,7 +25,6 @@ type (
 	errorReply  string
 	nullArray   struct{}
 	mapReply    []any
-	pushReply   []any
 )
 
 const okReply = statusReply("OK")
@@ -205,8 +204,6 @@ func (c *testClient) receiveReply() any {
 		return c.receiveElements(number)
 	case line[0] == '%':
 		return mapReply(c.receiveElements(2 * number))
-	case line[0] == '>':
-		return pushReply(c.receiveElements(number))
 	}
 	require.Contains(c.t, "$=", line[:1])
 	value := make([]byte, number+2)

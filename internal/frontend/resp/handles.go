@@ -18,7 +18,6 @@ var handleCommands = []*command{
 	{name: "roam.release", arity: -3, flags: isWrite | hasKey, run: (*connection).runRelease},
 	{name: "roam.locate", arity: 2, flags: hasKey, run: (*connection).runLocate},
 	{name: "roam.departures", arity: 3, run: (*connection).runWaitForDepartures},
-	{name: "roam.lost", arity: -3, flags: isWrite, run: (*connection).runWaitForNotices},
 	{name: "roam.events", arity: -2, flags: isWrite, run: (*connection).runWaitForEvents},
 	{name: "roam.lease", arity: 2, flags: isWrite, run: (*connection).runCreateLease},
 	{name: "roam.notices", arity: 4, flags: isWrite, run: (*connection).runRenewLease},
@@ -29,16 +28,15 @@ var handleCommands = []*command{
 // acquisition tracks a handle whose end the client must hear of, or must cause.
 type acquisition struct {
 	notice
-	isAutoReleased, isPushed bool
-	queueName                string
-	lease                    *lease
-	// The connection's mutex guards these two. A handle can end before the reply
+	isAutoReleased bool
+	lease          *lease
+	// The connection's mutex guards isLost. A handle can end before the reply
 	// that carries its token has been written.
-	isReplied, isLost bool
+	isLost bool
 }
 
 // runAcquire runs: ROAM.ACQUIRE key [GENERATION n] [IFTOKEN token [ATTEMPT client-id n]]
-// [LEASE id [CHANGES] | [AUTORELEASE] [PUSH] [QUEUE name]] [GRACE ms] [ONLOSS data] [ONEXPIRY]
+// [LEASE id [CHANGES] | AUTORELEASE] [GRACE ms] [ONLOSS data] [ONEXPIRY]
 func (c *connection) runAcquire(arguments []string, _ requestOptions) error {
 	if err := c.checkPipelineTime(); err != nil {
 		return err
@@ -61,9 +59,6 @@ func (c *connection) newAcquireCall(arguments []string) (*call, error) {
 		return nil, errCloseHidden
 	}
 	tracked := options.tracked
-	if tracked.isPushed && !c.output.isRESP3 {
-		return nil, replyError("ERR the PUSH option requires RESP3: send HELLO 3, or use the QUEUE option")
-	}
 	if options.hasLease {
 		if tracked.lease, err = c.server.leases.findLease(options.leaseID); err != nil {
 			return nil, err
@@ -83,7 +78,7 @@ func (c *connection) newAcquireCall(arguments []string) (*call, error) {
 	if tracked != (acquisition{}) {
 		pending.acquisition = new(tracked)
 		pending.acquisition.key = request.Key
-		request.OnLost = pending.acquisition.bindOnLost(c.inbox, &c.server.notices)
+		request.OnLost = pending.acquisition.bindOnLost(c.inbox)
 	}
 	return pending, nil
 }
@@ -104,7 +99,7 @@ func (o *acquireOptions) checkCombination() error {
 	case o.reportsChanges && !o.hasLease:
 		return replyError("ERR the CHANGES option requires LEASE")
 	case o.hasLease && o.tracked != (acquisition{}):
-		return replyError("ERR the LEASE option replaces AUTORELEASE, PUSH and QUEUE")
+		return replyError("ERR the LEASE option replaces AUTORELEASE")
 	}
 	return nil
 }
@@ -122,9 +117,6 @@ func parseAcquireOptions(arguments []string) (options acquireOptions, err error)
 		case option == "ATTEMPT" && len(rest) > 2 && rest[1] != "":
 			options.condition.ClientID, rest = strings.Clone(rest[1]), rest[2:]
 			options.condition.Attempt, err = parsePositiveInteger("attempt number", rest[0])
-		case option == "QUEUE" && len(rest) > 1:
-			rest = rest[1:]
-			options.tracked.queueName, err = parseQueueName(rest[0])
 		case option == "AUTORELEASE":
 			options.tracked.isAutoReleased = true
 		case option == "LEASE" && len(rest) > 1:
@@ -138,8 +130,8 @@ func parseAcquireOptions(arguments []string) (options acquireOptions, err error)
 			options.stored.ReportsLoss, options.stored.LossData, rest = true, strings.Clone(rest[1]), rest[1:]
 		case option == "ONEXPIRY":
 			options.stored.ReportsExpiry = true
-		case option == "PUSH":
-			options.tracked.isPushed = true
+		case option == "PUSH", option == "QUEUE":
+			err = errRemovedNotices
 		default:
 			err = errSyntax
 		}
@@ -165,15 +157,12 @@ func parsePositiveInteger(name, argument string) (uint64, error) {
 
 // bindOnLost returns the callback for the end of the handle. It runs under the
 // node's lock, and does not retain the connection.
-func (a *acquisition) bindOnLost(inbox *inbox, queues *noticeQueues) func(*node.Handle) {
+func (a *acquisition) bindOnLost(inbox *inbox) func(*node.Handle) {
 	return func(lost *node.Handle) {
 		if a.lease != nil {
 			a.lease.addNotice(lost)
 		}
-		if a.queueName != "" {
-			queues.addNotice(a.queueName, notice{key: lost.Key(), token: lost.Token(), reason: lost.LossReason()})
-		}
-		if a.isPushed || a.isAutoReleased {
+		if a.isAutoReleased {
 			inbox.addLost(a)
 		}
 	}
@@ -190,12 +179,10 @@ func (c *connection) trackHandle(done *call) {
 	if tracked == nil {
 		return
 	}
-	tracked.isReplied = true
 	switch {
 	case tracked.lease != nil && !tracked.lease.addHandle(done.request.Handle):
 		c.detachHandle(tracked.key, tracked.token)
 	case tracked.isLost:
-		c.pushNotice(tracked)
 	case tracked.isAutoReleased && c.autoReleased == nil:
 		c.autoReleased = map[*acquisition]struct{}{tracked: {}}
 	case tracked.isAutoReleased:
@@ -208,10 +195,7 @@ func formatToken(token uint64) string { return strconv.FormatUint(token, 10) }
 func (c *connection) handleLostHandles() {
 	for _, tracked := range c.inbox.takeLost() {
 		tracked.isLost = true
-		if tracked.isReplied {
-			delete(c.autoReleased, tracked)
-			c.pushNotice(tracked)
-		}
+		delete(c.autoReleased, tracked)
 	}
 }
 

@@ -3,7 +3,6 @@ package resp
 import (
 	"errors"
 	"os"
-	"syscall"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/access"
@@ -26,9 +25,6 @@ func (c *connection) readCommands() {
 		c.updateStallBudget(size, followsEmptySocket, len(input) > size)
 		if errors.Is(err, errSlowClient) {
 			c.handleSocketError(err)
-		}
-		if c.isReset = errors.Is(err, syscall.ECONNRESET); size > 0 {
-			c.confirmDeliveries()
 		}
 		c.readAheadInSlowPipeline()
 		consumed := c.runBatch(input)

@@ -246,5 +246,5 @@ func (c *connection) runRenewLease(arguments []string, _ requestOptions) error {
 func (b noticeBatch) writeReply(w *replyWriter) {
 	w.writeArrayHeader(2)
 	w.writeInteger(b.cursor)
-	writeNotices(w, b.notices, true)
+	writeNotices(w, b.notices)
 }

@@ -156,7 +156,7 @@ func TestIsolatedNodeDoesNotAnswerFromLocalState(t *testing.T) {
 	client := connectClient(t, servers[0])
 	lease := client.callForString("ROAM.LEASE 600000")
 	waitingClients := map[string]*testClient{}
-	for _, line := range []string{"ROAM.NOTICES " + lease + " 0", "ROAM.LOST queue", "ROAM.EVENTS", "ROAM.DEPARTURES 0"} {
+	for _, line := range []string{"ROAM.NOTICES " + lease + " 0", "ROAM.EVENTS", "ROAM.DEPARTURES 0"} {
 		waitingClients[line] = connectClient(t, servers[0])
 	}
 

@@ -11,7 +11,6 @@ func (s *Server) IsAtConnectionLimit() bool {
 }
 
 func (s *Server) listLimits() (limits []monitor.Limit) {
-	const unreadRepair = "look for a client that does not read its notices"
 	addLimit := func(name string, used int64, limit int, effect, repair string) {
 		limits = append(limits, monitor.Limit{Name: name, Usage: clientapi.NewUsage(used, int64(limit)), Effect: effect, Repair: repair})
 	}
@@ -20,11 +19,7 @@ func (s *Server) listLimits() (limits []monitor.Limit) {
 		"stops reading from Redis clients", "look for clients that do not read their replies, or raise max_client_memory_bytes")
 	addLimit("client_leases", int64(s.leases.leaseCount.Load()), maxLeases,
 		"refuses ROAM.LEASE", "look for a client that keeps taking new leases, which end only after their duration")
-	addLimit("lease_notices", s.leases.unreadLossCount.Load(), maxQueuedNotices, "ends the leases that are behind", unreadRepair)
-
-	s.notices.mutex.Lock()
-	defer s.notices.mutex.Unlock()
-	addLimit("notice_queues", int64(len(s.notices.queues)), maxNoticeQueues, "drops a queue of notices", unreadRepair)
-	addLimit("queued_notices", int64(s.notices.noticeCount), maxQueuedNotices, "drops a queue of notices", unreadRepair)
+	addLimit("lease_notices", s.leases.unreadLossCount.Load(), maxQueuedNotices,
+		"ends the leases that are behind", "look for a client that does not read its notices")
 	return limits
 }

@@ -241,7 +241,7 @@ func (c *connection) waitUntilIdle() {
 	}
 }
 
-// runResponder writes replies and notices as they become ready.
+// runResponder writes replies as they become ready.
 func (c *connection) runResponder(stop <-chan struct{}) {
 	for {
 		select {

@@ -111,7 +111,7 @@ func TestWaitingCommandEndsWhenRepliesBehindItExhaustBudget(t *testing.T) {
 	server := startSingleNode(t, Config{MaxMemoryBytes: 512 << 10})
 	writer, value := connectClient(t, server), strings.Repeat("x", 1_000_000)
 	writer.requireReply("SET large "+value, okReply)
-	for _, waitingCommand := range []string{"ROAM.DEPARTURES 0 0", "ROAM.EVENTS 0", "ROAM.LOST queue 0"} {
+	for _, waitingCommand := range []string{"ROAM.DEPARTURES 0 0", "ROAM.EVENTS 0", "ROAM.NOTICES " + writer.callForString("ROAM.LEASE 600000") + " 0 0"} {
 		client := connectClient(t, server)
 		client.sendCommands(waitingCommand, "GET large")
 		require.NoError(t, client.SetDeadline(time.Now().Add(maxWaitTimeout/2)))

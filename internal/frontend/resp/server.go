@@ -33,7 +33,6 @@ type Server struct {
 	throttle  *acceptThrottle
 	listeners []net.Listener
 	startedAt time.Time
-	notices   noticeQueues
 	leases    leaseTable
 	budget    *budget
 	poller    socketPoller

@@ -67,7 +67,7 @@ func TestCloseCancelsCommandsInProgress(t *testing.T) {
 	cluster, servers := startThreeNodes(t)
 	client := connectClient(t, servers[0])
 	cluster.Stop(1, 2)
-	client.sendCommands("PING", "INCR a", "ROAM.LOST q 0", "DBSIZE")
+	client.sendCommands("PING", "INCR a", "ROAM.EVENTS 0", "DBSIZE")
 	require.Equal(t, statusReply("PONG"), client.receiveReply())
 	require.NoError(t, servers[0].Close())
 	client.requireClosed()
@@ -86,7 +86,7 @@ func TestPasswordsSelectRoles(t *testing.T) {
 
 	require.IsType(t, mapReply{}, client.callCommand("HELLO 3 AUTH default reader"))
 	client.requireReply("GET a", "1")
-	for _, line := range []string{"SET a 2", "GETEX a EX 1", "ROAM.ACQUIRE a", "ROAM.FENCED 1 DEL a", "ROAM.ONCE id GET a", "ROAM.LOST q 1"} {
+	for _, line := range []string{"SET a 2", "GETEX a EX 1", "ROAM.ACQUIRE a", "ROAM.FENCED 1 DEL a", "ROAM.ONCE id GET a", "ROAM.EVENTS 1"} {
 		client.requireError(line, "NOPERM")
 	}
 	client.sendCommands("MULTI", "DEL a", "EXEC", "GET a", "RESET", "GET a")

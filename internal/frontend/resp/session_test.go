@@ -125,51 +125,26 @@ func TestDisconnectReleasesHandleAndStartsIdleExpiry(t *testing.T) {
 	server := startSingleNode(t, Config{})
 	holder, observer := connectClient(t, server), connectClient(t, server)
 	keptToken := holder.callForString("ROAM.ACQUIRE kept")
-	token := holder.callForString("ROAM.ACQUIRE d AUTORELEASE QUEUE q")
+	holder.callForString("ROAM.ACQUIRE d AUTORELEASE")
 	holder.requireReply("SET d 1", okReply)
 	holder.requireReply("ROAM.SETIDLE d 1", int64(1))
 	observer.requireReply("ROAM.GETIDLE d", int64(1))
 	observer.requireReply("PTTL d", int64(-1))
 
-	holder.sendCommands("ROAM.LOST other 0") // a blocked client is seen to disconnect too
+	holder.sendCommands("ROAM.EVENTS 0") // a blocked client is seen to disconnect too
 	require.NoError(t, holder.Close())
-	observer.requireReply("ROAM.LOST q 0", []any{[]any{"d", token}})
 	observer.waitForReply("EXISTS d", int64(0))
 	observer.requireReply("ROAM.FENCED "+keptToken+" SET kept 1", okReply)
 }
 
-func TestTakeoverNotices(t *testing.T) {
-	_, servers := startThreeNodes(t)
-	holder, waiter, taker := connectClient(t, servers[0]), connectClient(t, servers[0]), connectClient(t, servers[1])
-	holder.requireError("ROAM.ACQUIRE d PUSH", "ERR the PUSH option requires RESP3")
-	holder.callCommand("HELLO 3")
-	token := holder.callForString("ROAM.ACQUIRE d PUSH QUEUE q")
-	waiter.requireReply("ROAM.LOST q 1", []any{})
-	waiter.sendCommands("ROAM.LOST q 0")
-	taker.callForString("ROAM.ACQUIRE d")
-	require.Equal(t, pushReply{"roam.lost", "d", token}, holder.receiveReply())
-	require.Equal(t, []any{[]any{"d", token}}, waiter.receiveReply())
-
-	holder.sendCommands("ROAM.ACQUIRE e PUSH", "ROAM.ACQUIRE e")
-	replies := holder.receiveElements(3)
-	require.Contains(t, replies[1:], pushReply{"roam.lost", "e", replies[0]}, "a notice must follow its token")
-}
-
-func TestNoticeQueuesDropTheStalestQueue(t *testing.T) {
-	var queues noticeQueues
-	queues.addNotice("abandoned", notice{key: "old"})
-	queues.queues["abandoned"].readAt = time.Time{}
-	for index := range maxNoticeQueues {
-		queues.addNotice(fmt.Sprint(index), notice{token: uint64(index)})
+func TestNoticesWithoutCursorAreRefused(t *testing.T) {
+	client := connectClient(t, startSingleNode(t, Config{}))
+	client.callCommand("HELLO 3")
+	token := client.callForString("ROAM.ACQUIRE d")
+	for _, line := range []string{"ROAM.ACQUIRE d PUSH", "ROAM.ACQUIRE d queue q", "ROAM.LOST q 1", "roam.lost q 1 WITHREASONS"} {
+		client.requireError(line, string(errRemovedNotices))
 	}
-	require.Equal(t, maxNoticeQueues, queues.noticeCount)
-	_, err := queues.waitForNotices(t.Context(), "abandoned")
-	require.Equal(t, errDroppedNotices, err)
-	require.False(t, queues.takeGap("abandoned"), "a gap is reported once")
-	taken, _ := queues.takeNotices("abandoned")
-	require.Empty(t, taken)
-	taken, _ = queues.takeNotices("7")
-	require.Equal(t, []notice{{token: 7}}, taken.notices)
+	client.requireReply("ROAM.FENCED "+token+" INCR d", int64(1))
 }
 
 func TestRequestIDsBeyondTheLimitAreRefusedAndNeverAppliedTwice(t *testing.T) {
