@@ -49,7 +49,10 @@ func TestClusterOpensDataDirectoriesOfEveryFormat(t *testing.T) {
 			requireRecords(t, reader)
 			if format >= firstSessionFormat {
 				requireQueues(t, reader)
-				requireSessions(t, reader)
+				requireSessions(t, reader, format)
+			}
+			if format >= firstUnfinishedFormat {
+				requireUnfinishedState(t, reader)
 			}
 		})
 	})

@@ -74,6 +74,7 @@ func writeCluster(t *testing.T, outputDirectory string, nodeCount int) {
 	writeSessions(t, cluster.Node(0))
 	_, err := backup.Create(t.Context(), backuptest.Connect(t, cluster.Node(0)), filepath.Join(outputDirectory, backupFileName), backuptest.IgnoreProgress)
 	require.NoError(t, err)
+	writeUnfinishedState(t, cluster)
 	cluster.StopAll()
 
 	for index := range nodeCount {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"strconv"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,16 +48,14 @@ func requireQueues(t *testing.T, reader *roamkv.Node) {
 	}
 }
 
-// requireSessions checks the tokens and the pending event, which a backup omits.
-func requireSessions(t *testing.T, reader *roamkv.Node) {
+// requireSessions checks the tokens and the pending events, which a backup omits.
+func requireSessions(t *testing.T, reader *roamkv.Node, format int) {
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
 	readToken := func(key string) uint64 {
 		stored, err := reader.Get(ctx, key)
 		require.NoError(t, err)
-		token, err := strconv.ParseUint(stored.Value(), 10, 64)
-		require.NoError(t, err)
-		return token
+		return parseToken(t, stored.Value())
 	}
 	for key, expected := range map[string]error{"attached": nil, "detached": nil, "released": roamkv.ErrFenced, "abandoned": roamkv.ErrFenced} {
 		_, err := reader.Acquire(ctx, key, roamkv.IfToken(readToken(key)))
@@ -66,16 +65,19 @@ func requireSessions(t *testing.T, reader *roamkv.Node) {
 		return // A new event is repeated only after 15 s.
 	}
 
-	expected := roamkv.Event{Kind: roamkv.HolderLost, Key: "abandoned", Token: readToken("abandoned"), Data: binaryValue}
-	events := make(chan roamkv.Event, 1)
+	expected := map[roamkv.Event]bool{{Kind: roamkv.HolderLost, Key: "abandoned", Token: readToken("abandoned"), Data: binaryValue}: true}
+	if format >= firstUnfinishedFormat {
+		expected[roamkv.Event{Kind: roamkv.RecordExpired, Key: "expired", Token: readToken("expired token")}] = true
+	}
+	var mutex sync.Mutex
+	received := map[roamkv.Event]bool{}
 	require.Error(t, reader.HandleEvents(ctx, func(_ context.Context, event roamkv.Event) error {
-		select {
-		case events <- event:
+		mutex.Lock()
+		defer mutex.Unlock()
+		if received[event] = true; len(received) == len(expected) {
 			cancel()
-		default:
 		}
 		return nil
 	}))
-	require.Len(t, events, 1)
-	require.Equal(t, expected, <-events)
+	require.Equal(t, expected, received)
 }

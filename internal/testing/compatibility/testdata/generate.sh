@@ -1,6 +1,7 @@
 #!/bin/sh
 # Usage: generate.sh COMMIT
 # Writes format-N.tar.gz with the code of COMMIT, whose newest wire format is N.
+# The tests in the parent directory must compile with that code, so run it before changing the API.
 set -eu
 commit=${1:?usage: generate.sh COMMIT}
 cd "$(dirname "$0")"
@@ -9,21 +10,13 @@ checkout=$(mktemp -d)
 trap 'rm -rf "$checkout"' EXIT
 git -C ../../../.. archive "$commit" | tar -x -C "$checkout"
 cd "$checkout/internal"
-package=$(find . -type d -name compatibility)
+package=./testing/compatibility
 rm "$package"/*_test.go
-cp "$testdata/../fixture_test.go" "$package"
-if [ "$package" = ./compatibility ]; then
-	# The commits of format 2 have their packages directly in internal/.
-	sed -E -i.original 's#/internal/[a-z]+/#/internal/#' "$package/fixture_test.go"
-	echo 'func writeSessions(*testing.T, *roamkv.Node) {}' >>"$package/fixture_test.go"
-else
-	cp "$testdata/../sessions_test.go" "$package"
-fi
+cp "$testdata/../fixture_test.go" "$testdata/../sessions_test.go" "$testdata/../unfinished_test.go" "$package"
 
 # Request ids, events and the generation of a tombstone must outlive the fixture, so all last 100 years.
-sed -E -i.original 's/((RetryWindow|EventRetention|GenerationRetention): +).*,/\1100 * 365 * 24 * time.Hour,/' "$(find . -path '*/ownership/config.go')"
-format=2
-if [ -f model/wire/version.go ]; then
-	format=$(sed -nE 's/^	Version = ([0-9]+)$/\1/p' model/wire/version.go)
-fi
+# The second substitution avoids an overflow.
+sed -E -i.original -e 's/((RetryWindow|EventRetention|GenerationRetention): +).*,/\1100 * 365 * 24 * time.Hour,/' \
+	-e 's#RetryWindow \* 3 / 4#RetryWindow / 4 * 3#' "$(find . -path '*/ownership/config.go')"
+format=$(sed -nE 's/^	Version = ([0-9]+)$/\1/p' model/wire/version.go)
 go test "$package" -count 1 -run TestWriteFixture -write-fixture "$testdata/format-$format.tar.gz"
