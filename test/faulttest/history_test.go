@@ -29,14 +29,12 @@ type operation struct {
 	CalledAt, ReturnedAt time.Time
 	// process is the one that answered, if it was not draining, or nil.
 	process *process
-	// hasPreviousRelease is that of the history.
-	hasPreviousRelease bool
 }
 
 // isIndeterminate reports whether the operation may take effect at any time
-// after its call, or never. The previous release can also apply an acquire that it reports as unavailable.
+// after its call, or never.
 func (o *operation) isIndeterminate() bool {
-	return o.Reply.Outcome == call.Unknown || o.hasPreviousRelease && o.Request.Action.IsAcquire() && o.Reply.IsRetryable()
+	return o.Reply.Outcome == call.Unknown
 }
 
 // isRelevant is false for operations that can have no effect and return nothing.
@@ -63,8 +61,6 @@ func (o *operation) String() string {
 type history struct {
 	mutex      sync.Mutex
 	operations map[string][]*operation
-	// hasPreviousRelease is set if some nodes have run the second release.
-	hasPreviousRelease bool
 }
 
 func newHistory() *history { return &history{operations: map[string][]*operation{}} }
@@ -99,7 +95,6 @@ func (h *history) check(t *testing.T, outputDirectory string) {
 	outcomeCounts, startedAt := map[call.Outcome]int{}, time.Now()
 	for key, operations := range h.operations {
 		for _, o := range operations {
-			o.hasPreviousRelease = h.hasPreviousRelease
 			outcomeCounts[o.Reply.Outcome]++
 			require.NotEqual(t, call.Invalid, o.Reply.Outcome, "%s", o)
 		}

@@ -22,27 +22,24 @@ import (
 
 // M12, with the real code of both releases. Much of the time is the minute before the format rises.
 func TestRollFromPreviousRelease(t *testing.T) {
-	secondDirectory, previousDirectory := buildPreviousRelease(t, release.SecondCommit), buildPreviousRelease(t, release.Commit)
-	loggingPreviousDirectory := buildPreviousRelease(t, release.Commit, setMinLogMemberCount(logHolderCount), logLoneWrites)
+	previousDirectory := buildPreviousRelease(t)
+	loggingPreviousDirectory := buildPreviousRelease(t, setMinLogMemberCount(logHolderCount), logLoneWrites)
 	t.Parallel()
-	for name, roll := range map[string]struct{ commit, fromDirectory, toDirectory string }{
-		"format 3 without logs": {release.SecondCommit, secondDirectory, binaryDirectory},
-		"format 3 with logs":    {release.SecondCommit, secondDirectory, loggingBinaryDirectory},
-		"format 4 without logs": {release.Commit, previousDirectory, binaryDirectory},
-		"format 4 with logs":    {release.Commit, loggingPreviousDirectory, loggingBinaryDirectory},
+	for name, roll := range map[string]struct{ fromDirectory, toDirectory string }{
+		"without logs": {previousDirectory, binaryDirectory},
+		"with logs":    {loggingPreviousDirectory, loggingBinaryDirectory},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, clusterOptions{binaryDirectory: roll.fromDirectory, isPreviousRelease: true, timeout: retryWindow / 2}, func(c *cluster) {
-				c.rollFromPreviousRelease(roll.commit, roll.toDirectory)
+				c.rollFromPreviousRelease(roll.toDirectory)
 			})
 		})
 	}
 }
 
-// rollFromPreviousRelease begins with the release commit, and ends with the executables in directory on every node.
-func (c *cluster) rollFromPreviousRelease(commit, directory string) {
+// rollFromPreviousRelease begins with the previous release, and ends with the executables in directory on every node.
+func (c *cluster) rollFromPreviousRelease(directory string) {
 	t, previousDirectory := c.t, c.options.binaryDirectory
-	c.history.hasPreviousRelease = commit == release.SecondCommit
 	u := startUpgrade(c)
 	// Each release gets nodes of both interfaces, and a coordinator.
 	first, last := c.nodes[:2], c.nodes[2:]
@@ -56,7 +53,7 @@ func (c *cluster) rollFromPreviousRelease(commit, directory string) {
 	u.rollNodes(previousDirectory, first[0])
 	first[1].binaryDirectory = previousDirectory
 	u.crashNode(first[1])
-	require.EqualValues(t, release.FormatVersions[commit], c.waitUntilHealthy().FormatVersion)
+	require.EqualValues(t, release.FormatVersion, c.waitUntilHealthy().FormatVersion)
 
 	u.rollNodes(directory, slices.Concat(last, first)...)
 	c.waitUntil("the format rises", func() bool { return c.waitUntilHealthy().FormatVersion == wire.Version })
@@ -85,11 +82,11 @@ func (c *cluster) rollFromPreviousRelease(commit, directory string) {
 }
 
 // buildPreviousRelease returns a value for clusterOptions.binaryDirectory.
-func buildPreviousRelease(t *testing.T, commit string, patches ...mutation.Patch) (outputDirectory string) {
+func buildPreviousRelease(t *testing.T, patches ...mutation.Patch) (outputDirectory string) {
 	if testing.Short() {
 		t.Skip("the fault suite does not run with -short")
 	}
-	suiteDirectory, outputDirectory := filepath.Join(release.Extract(t, commit), "test/faulttest"), t.TempDir()
+	suiteDirectory, outputDirectory := filepath.Join(release.Extract(t, release.Commit), "test/faulttest"), t.TempDir()
 	for _, path := range []string{"embeddednode/messaging.go", "internal/call/messaging.go"} {
 		source, err := os.ReadFile(path)
 		require.NoError(t, err)

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/release"
 )
 
@@ -50,20 +49,6 @@ func TestNodeWithoutJoinCanReturnToFirstRelease(t *testing.T) {
 	require.Equal(t, identity, readIdentity())
 }
 
-func TestQueueNumbersSurviveDeletionBeforeFormatIsRaised(t *testing.T) {
-	c := createClusterOfRelease(t, release.SecondCommit, 3)
-	upgraded := c.nodes[0]
-	upgraded.executablePath = defaultExecutable.getPath(t)
-	c.startAll()
-	holder := upgraded.connect()
-	token := holder.runCommand("ROAM.ACQUIRE", "inbox")
-	firstSequence := holder.runCommand("ROAM.FENCED", token, "ROAM.ENQUEUE", "inbox", "first")
-	holder.runCommand("DEL", "inbox")
-
-	secondSequence := holder.runCommand("ROAM.FENCED", token, "ROAM.ENQUEUE", "inbox", "second")
-	knownissue.AllowFailure(t, "K40", func(t knownissue.T) { require.Greater(t, secondSequence, firstSequence) })
-}
-
 func TestFormatAwaitsNodeThatCrashedBeforeRoll(t *testing.T) {
 	const formatRaiseDelay = time.Minute
 	c := createClusterOfRelease(t, release.Commit, 4)
@@ -81,6 +66,6 @@ func TestFormatAwaitsNodeThatCrashedBeforeRoll(t *testing.T) {
 		})
 	}
 
-	isRaised := pollUntil(formatRaiseDelay*5/4, func() bool { return int(c.nodes[0].getStatus().FormatVersion) > release.FormatVersions[release.Commit] })
+	isRaised := pollUntil(formatRaiseDelay*5/4, func() bool { return int(c.nodes[0].getStatus().FormatVersion) > release.FormatVersion })
 	require.False(t, isRaised)
 }

@@ -9,9 +9,9 @@ import (
 // visits a field that version N added only if Codec.Version is at least N.
 const (
 	// Version is the newest format that this release reads and writes.
-	Version = 5
+	Version = 6
 	// MinVersion is the oldest format of a cluster that it can join.
-	MinVersion = 3
+	MinVersion = 5
 	// UnprefixedVersion is the format of stored values that do not state theirs.
 	UnprefixedVersion = 2
 )

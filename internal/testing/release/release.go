@@ -15,16 +15,17 @@ import (
 )
 
 const (
-	// Commit is the previous release.
-	Commit = "54dce993737a6d67783ffa264bbbdc0c70db4db5"
+	// Commit is the previous release, the only one whose clusters can roll to this one.
+	Commit = "596ef6667ea8c7b8838bbe4b31e5c44253111d8e"
+	// FormatVersion is the newest format of Commit.
+	FormatVersion = 5
+	// ThirdCommit is the third release.
+	ThirdCommit = "54dce993737a6d67783ffa264bbbdc0c70db4db5"
 	// SecondCommit is the second release.
 	SecondCommit = "d0155760b476df31bf9d392fbc07436bf8459393"
 	// FirstCommit is the first release.
 	FirstCommit = "57e5915c1bdfc31b70e631f7c9a91b1fa4e4a89c"
 )
-
-// FormatVersions has the newest format of each release whose clusters can roll to this one.
-var FormatVersions = map[string]int{SecondCommit: 3, Commit: 4}
 
 // RunOnEach runs test in parallel on the files of each earlier release.
 func RunOnEach(t *testing.T, test func(t *testing.T, commit, sourceDirectory string)) {
@@ -32,7 +33,7 @@ func RunOnEach(t *testing.T, test func(t *testing.T, commit, sourceDirectory str
 		t.Skip("builds other programs")
 	}
 	t.Parallel()
-	for _, commit := range []string{FirstCommit, SecondCommit, Commit} {
+	for _, commit := range []string{FirstCommit, SecondCommit, ThirdCommit, Commit} {
 		t.Run(commit[:7], func(t *testing.T) {
 			t.Parallel()
 			test(t, commit, Extract(t, commit))

@@ -47,7 +47,6 @@ var experimentPlans = slices.Concat(
 	}),
 	planExperiments(addWatchers, watcherExperiments),
 	planExperiments(useDefaultCoordinators, coordinatorExperiments),
-	planExperiments(useFormerFormat, []experimentKind{{"unreachable node in the former format", 4, 6, (*experiment).cutOffNode}}),
 	planExperiments(prolongReplacement, replacementExperiments),
 	planExperiments(useThreeZones, zoneExperiments),
 	planExperiments(enableLogs, logExperiments),

@@ -246,9 +246,7 @@ func (e *experiment) cutOffNode() {
 	e.dropDataFrames(n, e.nodes, variant == 1)
 	e.sendToEveryHome(n.process)
 	e.expectWithin(40*e.lease, "M8: the expulsion of an unreachable member", e.watchExpulsion(n))
-	if !e.settings.beginsInFormerFormat {
-		e.expectAbsence(n, "M8: no join without most links")
-	}
+	e.expectAbsence(n, "M8: no join without most links")
 }
 
 func (e *experiment) expectAbsence(n *node, description string) {

@@ -255,7 +255,6 @@ func (j *injector) degradeNetwork() {
 		lossRate:      drawOne(j.random, 0, 0, 0.01, 0.03, 0.1),
 		duplicateRate: drawOne(j.random, 0, 0.02, 0.15),
 		replayRate:    drawOne(j.random, 0, 0, 0.05, 0.3),
-		proxyRate:     drawOne(j.random, 0, 0.3, 0.7),
 		delayRate:     drawOne(j.random, 0, 0.02, 0.15),
 		maxDelay:      drawOne(j.random, lease/8, lease, 6*lease),
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/core"
-	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
 // packet is a frame in transit. Its receiver is whichever process has the
@@ -46,8 +45,6 @@ type linkQuality struct {
 	lossRate, duplicateRate float64
 	// replayRate is the share of packets that a copy of an earlier one of their kind precedes.
 	replayRate float64
-	// proxyRate is the share of the writes in the former format that go through a proxy (R13).
-	proxyRate float64
 	// A packet is delayed with probability delayRate, by up to maxDelay.
 	delayRate float64
 	maxDelay  time.Duration
@@ -122,9 +119,6 @@ func (n *network) send(sent *packet) {
 	quality := n.qualityByKind[sent.getKind()]
 	if quality == nil {
 		quality = &n.quality
-	}
-	if sent.getKind() == replication.KindWriteRequest && sent.header.Version == wire.MinVersion && c.drawChance(quality.proxyRate) {
-		sent = c.convertToProxyRequest(sent)
 	}
 	if quality.replayRate > 0 {
 		n.replayStream(sent, quality.replayRate)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -49,7 +48,7 @@ type slowMemberRules struct{ *process }
 func (r slowMemberRules) checkStep(s *step) {
 	for sent, report := range listSent[*ownership.Report](s) {
 		member := s.after.installed.FindMember(sent.getSender())
-		if !s.installsMap() && sent.header.Version > wire.MinVersion && member.Demotion.Has(clustermap.Slow|clustermap.Saturated) && !report.IsCompressed {
+		if !s.installsMap() && member.Demotion.Has(clustermap.Slow|clustermap.Saturated) && !report.IsCompressed {
 			r.failRule("R17", "is demoted as %v, but sent an uncompressed report", member.Demotion)
 		}
 	}

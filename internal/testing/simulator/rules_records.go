@@ -67,7 +67,7 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 	if len(next.listEventIDs()) > 0 && next.Holder == 0 {
 		p.failRule("H11", "committed an event of %q that its header does not show", key)
 	}
-	if len(next.listEventIDs()) > 0 && next.getHolder() == 0 && versioned.DecodeEventOwner(next.Holder) == 0 && !p.cluster.settings.beginsInFormerFormat {
+	if len(next.listEventIDs()) > 0 && next.getHolder() == 0 && versioned.DecodeEventOwner(next.Holder) == 0 {
 		p.failRule("N11", "committed the events of %q without naming their owner", key)
 	}
 	if next.Tombstone && next.Log.Data != "" && next.Deadline < (wallOrigin+p.cluster.settings.config.Ownership.RetryWindow/2).Milliseconds() {
@@ -105,7 +105,7 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 // checkTombstoneDeadline asserts that the cutoff of a purge will cover the batches that ran on key (O19).
 func checkTombstoneDeadline(p *process, key string, committed *recordVersion) {
 	// In a cluster that is being upgraded, the write may precede the format.
-	if !committed.Tombstone || p.cluster.settings.beginsInFormerFormat {
+	if !committed.Tombstone {
 		return
 	}
 	metadata, window := committed.getMetadata(), p.cluster.settings.config.Ownership.BatchWindow.Milliseconds()

@@ -36,7 +36,7 @@ func (r *requestRules) checkStep(s *step) {
 		r.checkSubmission(s, s.submitted.operation)
 	}
 	for _, lookup := range listSent[*ownership.Lookup](s) {
-		if batch := &lookup.Batch; len(batch.Calls) > 0 && (batch.CreatedAt == 0 || batch.ConfigNumber != 0 && !r.cluster.settings.beginsInFormerFormat) {
+		if batch := &lookup.Batch; len(batch.Calls) > 0 && (batch.CreatedAt == 0 || batch.ConfigNumber != 0) {
 			r.failRule("O19", "forwarded a batch of %q with the creation time %d and the number %d", lookup.Key, batch.CreatedAt, batch.ConfigNumber)
 		}
 	}

@@ -49,7 +49,6 @@ type settings struct {
 	faultPhase            time.Duration
 	faultsDuringFormation bool
 	favorsLogFaults       bool
-	beginsInFormerFormat  bool
 }
 
 // isLarge reports whether checks that are linear in the cluster size would

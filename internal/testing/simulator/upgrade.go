@@ -2,10 +2,7 @@ package simulator
 
 import (
 	"errors"
-	"math/rand/v2"
-	"slices"
 
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -14,18 +11,12 @@ import (
 // begins in an earlier format, and raises it among the faults (M12).
 const upgradeRate = 0.3
 
-// useFormerFormat runs the former release on all nodes.
-func useFormerFormat(s *settings, _ *rand.Rand) {
-	s.config.Membership.MaxFormatVersion, s.beginsInFormerFormat = wire.MinVersion, true
-}
-
 // configureForUpgrade is configure for a cluster that the former release has created.
 // It starts up to two nodes with that release. All later processes run the current one.
 func (c *cluster) configureForUpgrade(chosen settings) (outdated []*process) {
 	membership := &chosen.config.Membership
-	membership.MaxFormatVersion = wire.MinVersion + c.random.Uint32N(wire.Version-wire.MinVersion)
+	membership.MaxFormatVersion = wire.MinVersion
 	membership.FormatRaiseDelay = c.drawDuration(0, chosen.faultPhase/2)
-	chosen.beginsInFormerFormat = membership.MaxFormatVersion == wire.MinVersion
 	c.configure(chosen)
 	for range drawOne(c.random, 0, 1, 1, 2) {
 		c.startNode(drawOne(c.random, c.nodes...))
@@ -54,20 +45,6 @@ func (j *injector) scheduleUpgrades(outdated []*process) {
 			}
 		})
 	}
-}
-
-// convertToProxyRequest returns the write of sent as the former release would send it, or
-// else sent itself (R13).
-func (c *cluster) convertToProxyRequest(sent *packet) *packet {
-	write := sent.message.(*replication.WriteRequest)
-	configuration := c.invariants.configurations[configurationID{c.invariants.newest.HashKey(write.Key), write.ConfigNumber}]
-	if write.IsSpare || sent.envelope != nil || configuration == nil || len(configuration.Voters) < fullCopyCount || len(configuration.Next) > 0 {
-		return sent
-	}
-	partners := slices.DeleteFunc(slices.Clone(configuration.Voters), func(voter clustermap.Replica) bool { return voter.Incarnation == sent.getRecipient() })
-	request := &replication.ProxyRequest{Partner: drawOne(c.random, partners...).Incarnation, WriteRequest: *write}
-	c.counters["proxied writes"]++
-	return c.newPacket(sent.source, sent.fromAddress, sent.toAddress, wire.AppendFrame(nil, sent.header, request))
 }
 
 // findWrite returns the write that message asks a voter to store, or nil.
