@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,19 +17,20 @@ import (
 // The protocol has one command per line:
 //
 //	HELLO device generation    WELCOME message_count    resumes the session
-//	SEND message_id            ACK message_count        counts a message once
-//	                           BYE reason               the gateway hangs up
+//	MESSAGE number             ACK number               counts a message once
+//	                           BYE reason               the gateway closes the connection
 //
-// Spaces or tabs separate the arguments, which may contain any other bytes.
-// A device raises its generation with every connection. A real gateway would
-// authenticate the device before it acquires the session. A session remembers the ids of its
-// last maxRememberedIDs messages, so a device must have no more than that without an ACK.
+// Spaces or tabs separate the arguments, and a device's name may contain any other bytes.
+// A device raises its generation with every connection. A real gateway would authenticate
+// the device before it acquires the session.
+//
+// A device numbers its messages consecutively from 1, and after a reconnect repeats those
+// above message_count. A message_count below its last ACK means that the session has expired.
 
 const (
 	helloTimeout = 10 * time.Second
 	// sessionTimeout is how long a session outlives its device's connection.
-	sessionTimeout   = time.Hour
-	maxRememberedIDs = 1000
+	sessionTimeout = time.Hour
 	// byeTimeout is how long a lost session's connection has for its last lines.
 	byeTimeout       = time.Second
 	acceptRetryDelay = 100 * time.Millisecond
@@ -91,10 +91,14 @@ func serveDevice(connection net.Conn, node *roamkv.Node) error {
 	}
 	fmt.Fprintln(connection, "WELCOME", messageCount)
 	for lines.Scan() {
-		if messageCount, err = countMessage(ctx, session, lines.Text()); err != nil {
+		number, err := parseMessage(lines.Text())
+		if err != nil {
 			return err
 		}
-		fmt.Fprintln(connection, "ACK", messageCount)
+		if messageCount, err = countMessage(ctx, session, messageCount, number); err != nil {
+			return err
+		}
+		fmt.Fprintln(connection, "ACK", number)
 	}
 	select {
 	case <-session.Lost():
@@ -124,7 +128,7 @@ func readHello(connection net.Conn, lines *bufio.Scanner) (device string, genera
 	return arguments[0], generation, connection.SetReadDeadline(time.Time{})
 }
 
-// parseCommand keeps every byte of the arguments. fmt.Sscanf would map distinct ids to one:
+// parseCommand keeps every byte of the arguments. fmt.Sscanf would map distinct names to one:
 // it replaces invalid UTF-8, and ignores the rest of the line.
 func parseCommand(line, name string, argumentCount int) (arguments []string, isValid bool) {
 	words := strings.FieldsFunc(line, func(character rune) bool { return character == ' ' || character == '\t' })
@@ -144,62 +148,26 @@ func resumeSession(ctx context.Context, session *roamkv.Handle) (int64, error) {
 	return messageCount, err
 }
 
-// sessionRecord is the part of a [roamkv.Handle] that counts messages.
-type sessionRecord interface {
-	Get(context.Context, ...roamkv.Option) (roamkv.Record, error)
-	Apply(context.Context, []roamkv.Change, ...roamkv.Option) ([]roamkv.Result, error)
+func parseMessage(line string) (number int64, err error) {
+	arguments, isValid := parseCommand(line, "MESSAGE", 1)
+	if isValid {
+		number, err = strconv.ParseInt(arguments[0], 10, 64)
+	}
+	if !isValid || err != nil || number < 1 {
+		return 0, errors.New("expected MESSAGE number")
+	}
+	return number, nil
 }
 
-// countMessage runs a SEND command. A device that missed the ACK sends the
-// message again, possibly to another gateway, and it still counts once.
-func countMessage(ctx context.Context, session sessionRecord, line string) (int64, error) {
-	arguments, isValid := parseCommand(line, "SEND", 1)
-	if !isValid {
-		return 0, errors.New("expected SEND message_id")
+// countMessage returns the new messageCount. A device that missed an ACK sends the message
+// again, possibly to another gateway, and it still counts once: the handle is exclusive,
+// and any error ends the connection, so messageCount is the stored one.
+func countMessage(ctx context.Context, session *roamkv.Handle, messageCount, number int64) (int64, error) {
+	switch {
+	case number <= messageCount:
+		return messageCount, nil
+	case number > messageCount+1:
+		return 0, fmt.Errorf("message number is %d, expected at most %d", number, messageCount+1)
 	}
-	messageID := arguments[0]
-	// The request id recognizes a message that a gateway of another version has counted.
-	messageCount, err := countMessageID(ctx, session, messageID, roamkv.WithRequestID(messageID))
-	if errors.Is(err, roamkv.ErrRequestIDExpired) { // The queue alone decides.
-		return countMessageID(ctx, session, messageID)
-	}
-	return messageCount, err
-}
-
-func countMessageID(ctx context.Context, session sessionRecord, messageID string, options ...roamkv.Option) (int64, error) {
-	// A request id lasts only 30 s for certain, so the record's queue has the latest ids.
-	// No other write can come between this read and the commit, since the handle is exclusive.
-	record, err := session.Get(ctx)
-	if err != nil {
-		return 0, err
-	}
-	text, _ := record.Field("messages")
-	messageCount, err := strconv.ParseInt(cmp.Or(text, "0"), 10, 64)
-	if err != nil {
-		return 0, err
-	}
-	for _, entry := range record.QueueAfter(0) {
-		if countText, isCounted := strings.CutPrefix(entry, messageID+" "); isCounted {
-			return strconv.ParseInt(countText, 10, 64)
-		}
-	}
-	changes := append([]roamkv.Change{roamkv.Increment("messages", 1)}, buildIDChanges(record, messageID, messageCount+1)...)
-	results, err := session.Apply(ctx, changes, options...)
-	if errors.Is(err, roamkv.ErrRequestIDReused) { // A gateway of another version has counted it, without storing its id.
-		_, err = session.Apply(ctx, buildIDChanges(record, messageID, messageCount))
-		return messageCount, err
-	}
-	if err != nil {
-		return 0, err
-	}
-	return results[0].Sum, nil
-}
-
-// buildIDChanges stores messageID, which has no space, with the messageCount of its ACK.
-func buildIDChanges(record roamkv.Record, messageID string, messageCount int64) []roamkv.Change {
-	changes := []roamkv.Change{roamkv.Enqueue(fmt.Sprintf("%s %d", messageID, messageCount))}
-	if record.QueueLength() >= maxRememberedIDs {
-		changes = append(changes, roamkv.TrimQueue(record.LastSequence()+1-maxRememberedIDs))
-	}
-	return changes
+	return session.Increment(ctx, "messages", 1)
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"fmt"
-	"maps"
 	"net"
 	"net/http"
 	"syscall"
@@ -15,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/roamkvtest"
 	"github.com/roamkv/roamkv/server"
 )
@@ -76,7 +74,7 @@ func TestSessionFollowsDeviceThroughMoveAndCrash(t *testing.T) {
 
 	first := connectDevice(t, addresses[0])
 	require.Equal(t, "WELCOME 0", first.sendCommand("HELLO phone 1"))
-	require.Equal(t, "ACK 1", first.sendCommand("SEND a"))
+	require.Equal(t, "ACK 1", first.sendCommand("MESSAGE 1"))
 
 	// The device moves, and its old connection is closed.
 	second := connectDevice(t, addresses[1])
@@ -87,127 +85,58 @@ func TestSessionFollowsDeviceThroughMoveAndCrash(t *testing.T) {
 	// A delayed older connection cannot take the session back.
 	delayed := connectDevice(t, addresses[2])
 	require.Contains(t, delayed.sendCommand("HELLO phone 1"), "BYE stale generation")
-	require.Equal(t, "ACK 2", second.sendCommand("SEND b"))
+	require.Equal(t, "ACK 2", second.sendCommand("MESSAGE 2"))
 
 	// The gateway crashes. The device resumes and repeats its last message.
 	cluster.Stop(1)
 	third := connectDevice(t, addresses[2])
 	require.Equal(t, "WELCOME 2", third.sendCommand("HELLO phone 3"))
-	require.Equal(t, "ACK 2", third.sendCommand("SEND b"))
-	require.Equal(t, "ACK 3", third.sendCommand("SEND c"))
+	require.Equal(t, "ACK 2", third.sendCommand("MESSAGE 2"))
+	require.Equal(t, "ACK 3", third.sendCommand("MESSAGE 3"))
 }
 
-func TestDistinctIDsAreNeverMerged(t *testing.T) {
+func TestDistinctNamesAreNeverMerged(t *testing.T) {
 	address := startGateway(t, roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0))
-	for _, name := range []string{"m\xe4x", "m\xf6x"} {
+	for _, name := range []string{"m\xe4x", "m\xf6x", "m\u00a01", "m\u00a02"} {
 		connected := connectDevice(t, address)
 		require.Equal(t, "WELCOME 0", connected.sendCommand("HELLO "+name+" 1"))
-		for range 2 {
-			for index, messageID := range []string{"m\x80", "m\x81", "order\u00a01", "order\u00a02"} {
-				require.Equal(t, fmt.Sprint("ACK ", index+1), connected.sendCommand("SEND "+messageID))
-			}
-		}
-		require.Equal(t, "BYE expected SEND message_id", connected.sendCommand("SEND order 1"))
-	}
-	for _, line := range []string{"HELLO phone 1 2", "HELLO phone 1x", "HELLO phone", ""} {
-		require.Equal(t, "BYE expected HELLO device generation", connectDevice(t, address).sendCommand(line))
+		require.Equal(t, "ACK 1", connected.sendCommand("MESSAGE 1"))
 	}
 }
 
-func TestMessageThatEarlierVersionCountedIsAcknowledged(t *testing.T) {
+// Every released gateway has stored the count, whatever else it kept of a message.
+func TestMessageThatEarlierVersionCountedCountsOnce(t *testing.T) {
 	node := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0)
-	earlier, err := node.Acquire(t.Context(), "device:phone")
-	require.NoError(t, err)
-	_, err = earlier.Increment(t.Context(), "messages", 1, roamkv.WithRequestID("a"))
+	_, err := node.Increment(t.Context(), "device:phone", "messages", 2000)
 	require.NoError(t, err)
 
 	connected := connectDevice(t, startGateway(t, node))
-	require.Equal(t, "WELCOME 1", connected.sendCommand("HELLO phone 1"))
-	require.Equal(t, "ACK 1", connected.sendCommand("SEND a"))
-	require.Equal(t, "ACK 2", connected.sendCommand("SEND b"))
-	// Only the stored id gives the first count, and outlasts the request id.
-	require.Equal(t, "ACK 1", connected.sendCommand("SEND a"))
-}
-
-func TestResendsAreAcknowledgedWithTheirCountsBesideEarlierVersion(t *testing.T) {
-	handle, err := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0).Acquire(t.Context(), "device:phone")
-	require.NoError(t, err)
-	countInEarlierVersion := func(messageID string) {
-		_, err := handle.Increment(t.Context(), "messages", 1, roamkv.WithRequestID(messageID))
-		require.NoError(t, err)
+	require.Equal(t, "WELCOME 2000", connected.sendCommand("HELLO phone 1"))
+	for _, number := range []string{"1", "2000", "2001", "2001", "2000", "2002"} {
+		require.Equal(t, "ACK "+number, connected.sendCommand("MESSAGE "+number))
 	}
-	requireCount := func(messageID string, expected int64) {
-		messageCount, err := countMessage(t.Context(), handle, "SEND "+messageID)
-		require.NoError(t, err)
-		require.Equal(t, expected, messageCount, messageID)
-	}
-
-	countInEarlierVersion("a")
-	requireCount("b", 2)
-	requireCount("a", 2)
-	requireCount("b", 2)
-	countInEarlierVersion("c")
-	countInEarlierVersion("d")
-	requireCount("b", 2)
-}
-
-// expiredIDSession refuses each request id, as a node does whose first attempt with it failed over 70 s ago.
-type expiredIDSession struct{ *roamkv.Handle }
-
-func (s expiredIDSession) Apply(ctx context.Context, changes []roamkv.Change, options ...roamkv.Option) ([]roamkv.Result, error) {
-	if len(options) > 0 {
-		return nil, roamkv.ErrRequestIDExpired
-	}
-	return s.Handle.Apply(ctx, changes)
-}
-
-func TestMessageWhoseRequestIDHasExpiredCountsOnce(t *testing.T) {
-	handle, err := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0).Acquire(t.Context(), "device:phone")
+	record, err := node.Get(t.Context(), "device:phone")
 	require.NoError(t, err)
-
-	for range 2 {
-		messageCount, err := countMessage(t.Context(), expiredIDSession{handle}, "SEND a")
-		require.NoError(t, err)
-		require.EqualValues(t, 1, messageCount)
-	}
-}
-
-// A node also answers ErrRequestIDExpired for a request id that data directory format 2 has stored.
-func TestMessageThatFirstReleaseCountedCountsOnce(t *testing.T) {
-	handle, err := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0).Acquire(t.Context(), "device:phone")
-	require.NoError(t, err)
-	_, err = handle.Increment(t.Context(), "messages", 1, roamkv.WithRequestID("a"))
-	require.NoError(t, err)
-
-	messageCount, err := countMessage(t.Context(), expiredIDSession{handle}, "SEND a")
-
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "K720", func(t knownissue.T) { require.EqualValues(t, 1, messageCount) })
-}
-
-func TestInvalidUTF8IDThatEarlierVersionCountedCountsOnce(t *testing.T) {
-	handle, err := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0).Acquire(t.Context(), "device:phone")
-	require.NoError(t, err)
-	// An earlier version replaced each invalid byte of the message id.
-	_, err = handle.Increment(t.Context(), "messages", 1, roamkv.WithRequestID("m\ufffd"))
-	require.NoError(t, err)
-
-	messageCount, err := countMessage(t.Context(), handle, "SEND m\xe4")
-
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "K781", func(t knownissue.T) { require.EqualValues(t, 1, messageCount) })
+	messageCount, _ := record.Field("messages")
+	require.Equal(t, "2002", messageCount)
 }
 
 func TestGatewayRejectsMalformedCommands(t *testing.T) {
-	cluster := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1})
-	address := startGateway(t, cluster.Node(0))
+	address := startGateway(t, roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0))
+	for _, line := range []string{"HI", "HELLO phone 1 2", "HELLO phone 1x", "HELLO phone", ""} {
+		require.Equal(t, "BYE expected HELLO device generation", connectDevice(t, address).sendCommand(line))
+	}
 
-	require.Equal(t, "BYE expected HELLO device generation", connectDevice(t, address).sendCommand("HI"))
-
-	connected := connectDevice(t, address)
-	require.Equal(t, "WELCOME 0", connected.sendCommand("HELLO phone 1"))
-	require.Equal(t, "BYE expected SEND message_id", connected.sendCommand("SEND"))
-	connected.requireClosed()
+	const syntaxError = "BYE expected MESSAGE number"
+	for line, expectedReply := range map[string]string{
+		"SEND a": syntaxError, "MESSAGE": syntaxError, "MESSAGE 0": syntaxError, "MESSAGE -1": syntaxError, "MESSAGE 1x": syntaxError,
+		"MESSAGE 1 2": syntaxError, "MESSAGE 9223372036854775808": syntaxError, "MESSAGE 2": "BYE message number is 2, expected at most 1",
+	} {
+		connected := connectDevice(t, address)
+		require.Equal(t, "WELCOME 0", connected.sendCommand("HELLO phone 1"))
+		require.Equal(t, expectedReply, connected.sendCommand(line))
+		connected.requireClosed()
+	}
 }
 
 func TestGatewayServesProbesMetricsAndStatus(t *testing.T) {
@@ -235,40 +164,13 @@ func TestTruncatedLineIsIgnored(t *testing.T) {
 	}
 	first := connectDevice(t, address)
 	require.Equal(t, "WELCOME 0", first.sendCommand("HELLO phone 1"))
-	sendTruncated(first, "SEND message-10")
+	sendTruncated(first, "MESSAGE 1")
 	first.requireClosed()
 
 	second := connectDevice(t, address)
 	sendTruncated(second, "HELLO phone 2")
 	require.Equal(t, "BYE expected HELLO device generation", second.readLine())
 	require.Equal(t, "WELCOME 0", connectDevice(t, address).sendCommand("HELLO phone 21"))
-}
-
-func TestMessageCountsOnceAfterItsRequestIDIsForgotten(t *testing.T) {
-	const messageCount = maxRememberedIDs + 2
-	node := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0)
-	address := startGateway(t, node)
-	first := connectDevice(t, address)
-	require.Equal(t, "WELCOME 0", first.sendCommand("HELLO phone 1"))
-	for count := 1; count <= messageCount; count++ {
-		require.NoError(t, first.connection.SetDeadline(time.Now().Add(roamkvtest.Timeout)))
-		require.Equal(t, fmt.Sprint("ACK ", count), first.sendCommand(fmt.Sprint("SEND m", count)))
-	}
-
-	// A copy of the contents has no request ids, like the record itself after a minute.
-	record, err := node.Get(t.Context(), "device:phone")
-	require.NoError(t, err)
-	require.LessOrEqual(t, record.QueueLength(), maxRememberedIDs)
-	require.NoError(t, node.SetFields(t.Context(), "device:copy", maps.Collect(record.Fields())))
-	for _, entry := range record.QueueAfter(0) {
-		_, err := node.Enqueue(t.Context(), "device:copy", entry)
-		require.NoError(t, err)
-	}
-	second := connectDevice(t, address)
-	require.Equal(t, fmt.Sprint("WELCOME ", messageCount), second.sendCommand("HELLO copy 1"))
-	require.Equal(t, "ACK 3", second.sendCommand("SEND m3"))
-	require.Equal(t, fmt.Sprint("ACK ", messageCount), second.sendCommand(fmt.Sprint("SEND m", messageCount)))
-	require.Equal(t, fmt.Sprint("ACK ", messageCount+1), second.sendCommand("SEND new"))
 }
 
 // failingListener fails its first Accept.
