@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
 	mqtt "github.com/mochi-mqtt/server/v2"
 	"github.com/mochi-mqtt/server/v2/packets"
@@ -19,9 +20,31 @@ type sessionHook struct{ mqtt.HookBase }
 func getSession(client *mqtt.Client) *session { return client.Net.Conn.(*session) }
 
 func (*sessionHook) Provides(event byte) bool {
-	return slices.Contains([]byte{mqtt.OnSessionEstablish, mqtt.OnPacketEncode, mqtt.OnSessionEstablished,
+	return slices.Contains([]byte{mqtt.OnPacketRead, mqtt.OnSessionEstablish, mqtt.OnPacketEncode, mqtt.OnSessionEstablished,
 		mqtt.OnSubscribed, mqtt.OnUnsubscribe, mqtt.OnPublish, mqtt.OnPacketProcessed}, event)
 }
+
+// OnPacketRead closes the connection for a packet that mochi-mqtt would misinterpret or drop
+// silently. MQTT 3.1.1 has no other way to refuse one.
+func (*sessionHook) OnPacketRead(client *mqtt.Client, packet packets.Packet) (packets.Packet, error) {
+	isSupported := true
+	switch header, connect := packet.FixedHeader, packet.Connect; header.Type {
+	case packets.Connect:
+		getSession(client).keepAlive = time.Duration(connect.Keepalive) * time.Second
+		isSupported = !connect.WillFlag || isPublishable(connect.WillTopic)
+	case packets.Publish:
+		isSupported = header.Qos <= 1 && isPublishable(packet.TopicName)
+	case packets.Pubrec, packets.Pubrel, packets.Pubcomp, packets.Auth:
+		isSupported = false
+	}
+	if !isSupported {
+		slog.Warn("disconnecting a client that uses QoS 2, MQTT 5 or an invalid topic", "address", client.Net.Remote, "packet_type", packets.PacketNames[packet.FixedHeader.Type])
+		return packet, packets.ErrRejectPacket
+	}
+	return packet, nil
+}
+
+func isPublishable(topic string) bool { return topic != "" && mqtt.IsValidFilter(topic, true) }
 
 func (*sessionHook) OnSessionEstablish(client *mqtt.Client, packet packets.Packet) {
 	s := getSession(client)

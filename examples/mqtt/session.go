@@ -31,6 +31,8 @@ type session struct {
 	clientID, will string
 	handle         *roamkv.Handle
 	isPresent      bool
+	// keepAlive is that of the CONNECT, or 0 for none.
+	keepAlive time.Duration
 	// stalledAt is when the broker last made the client wait so long that it may have timed out.
 	stalledAt time.Time
 	// wasOpenAtShutdown is valid once closeOnError has ended ctx.
@@ -44,10 +46,18 @@ func newSession(node *roamkv.Node, epochs *epochTracker, socket *net.TCPConn, qu
 	return s
 }
 
+// SetDeadline replaces the keep-alive deadline of mochi-mqtt, which computes 1.5 times the
+// interval in whole seconds of 16 bits: 1 s for an interval of 1 s, and 2 s for one of 43,692 s.
+func (s *session) SetDeadline(deadline time.Time) error {
+	if s.keepAlive > 0 {
+		deadline = time.Now().Add(s.keepAlive * 3 / 2)
+	}
+	return s.bufferedConnection.SetDeadline(deadline)
+}
+
 // acquireHandle takes the session from whichever broker has it.
 func (s *session) acquireHandle(connect packets.ConnectParams) error {
 	options := []roamkv.AcquireOption{
-		// OnLost waits for OnChange, so that must not block.
 		roamkv.OnChange(func(*roamkv.Handle) { s.wakeSender() }),
 		roamkv.OnLost(func(*roamkv.Handle) { s.closeOnError(roamkv.ErrFenced) }),
 	}
