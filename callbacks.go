@@ -2,6 +2,7 @@ package roamkv
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
@@ -12,18 +13,24 @@ import (
 // always starts after the last change. So read the record in callback, and retry
 // that read after [ErrUnavailable].
 //
-// The callbacks of one handle never overlap. They run on a goroutine that exists only
+// Its calls for one handle never overlap. They run on a goroutine that exists only
 // meanwhile, so they may block and use the node. They can start before Acquire returns.
 // Several of one kind run in the order of their options.
 func OnChange(callback func(*Handle)) AcquireOption {
 	return AcquireOption{kind: onChangeOption, callback: &callback}
 }
 
-// OnLost runs callback once, after the handle has ended and any call of [OnChange] has
-// returned. [Handle.LossReason] says why. It replaces a goroutine that waits for [Handle.Lost].
+// OnLost runs callback once, after the handle has ended. [Handle.LossReason] says why.
+// It replaces a goroutine that waits for [Handle.Lost].
+//
+// It waits for a running call of [OnChange] for at most 500 ms, and then runs beside it.
+// So it can close a socket on which that call is blocked.
 func OnLost(callback func(*Handle)) AcquireOption {
 	return AcquireOption{kind: onLostOption, callback: &callback}
 }
+
+// blockedChangeTimeout is how long OnLost waits for a call of OnChange.
+const blockedChangeTimeout = 500 * time.Millisecond
 
 type callbacks struct{ onChange, onLost func(*Handle) }
 
@@ -47,7 +54,8 @@ type callbackRunner struct {
 	handle *Handle
 	// pendingCount counts the notices that no callback has covered. Whoever raises it
 	// from 0 starts the goroutine. It has 1 more until start, and never falls after the loss.
-	pendingCount atomic.Int64
+	pendingCount              atomic.Int64
+	isStarted, isLossReported atomic.Bool
 }
 
 // bindTo returns nil if there is no callback.
@@ -57,15 +65,18 @@ func (c callbacks) bindTo(request *ownership.Request, handle *Handle) *callbackR
 	}
 	r := &callbackRunner{callbacks: c, handle: handle}
 	r.pendingCount.Store(1)
-	if request.OnLost = r.addNotice; r.onChange != nil {
-		request.OnChange = request.OnLost
+	if request.OnLost = r.addLossNotice; r.onChange != nil {
+		request.OnChange = r.addNotice
 	}
 	return r
 }
 
 // start allows callbacks, once the handle is complete.
 func (r *callbackRunner) start() {
-	if r != nil && r.pendingCount.Add(-1) > 0 {
+	if r == nil {
+		return
+	}
+	if r.isStarted.Store(true); r.pendingCount.Add(-1) > 0 {
 		go r.runCallbacks()
 	}
 }
@@ -76,6 +87,15 @@ func (r *callbackRunner) addNotice(*ownership.Handle) {
 	}
 }
 
+func (r *callbackRunner) addLossNotice(*ownership.Handle) {
+	switch {
+	case r.pendingCount.Add(1) == 1:
+		go r.runCallbacks()
+	case r.isStarted.Load():
+		time.AfterFunc(blockedChangeTimeout, r.reportLoss)
+	}
+}
+
 func (r *callbackRunner) runCallbacks() {
 	for count := r.pendingCount.Load(); r.handle.LossReason() == NotLost; {
 		r.onChange(r.handle)
@@ -83,7 +103,11 @@ func (r *callbackRunner) runCallbacks() {
 			return
 		}
 	}
-	if r.onLost != nil {
+	r.reportLoss()
+}
+
+func (r *callbackRunner) reportLoss() {
+	if r.onLost != nil && !r.isLossReported.Swap(true) {
 		r.onLost(r.handle)
 	}
 }

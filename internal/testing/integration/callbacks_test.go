@@ -21,7 +21,7 @@ func receiveValue[T any](t *testing.T, values <-chan T) (value T) {
 	return value
 }
 
-func TestCallbacksMergeAndNeverOverlap(t *testing.T) {
+func TestCallbacksMergeAndBlockedOneDelaysLossBriefly(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
 	calls, proceed := make(chan string, 10), make(chan struct{})
 	_, err := cluster.Node(0).Acquire(ctx, "key",
@@ -41,10 +41,13 @@ func TestCallbacksMergeAndNeverOverlap(t *testing.T) {
 	proceed <- struct{}{}
 	require.Equal(t, "last", receiveValue(t, calls))
 
+	// OnLost waits for the blocked OnChange, but not for ever.
+	takeoverStartedAt := time.Now()
 	acquireHandle(t, cluster.Node(1), "key")
-	require.Empty(t, calls)
-	proceed <- struct{}{}
 	require.Equal(t, "takeover", receiveValue(t, calls))
+	require.GreaterOrEqual(t, time.Since(takeoverStartedAt), 500*time.Millisecond)
+	proceed <- struct{}{}
+	require.Never(t, func() bool { return len(calls) > 0 }, 100*time.Millisecond, time.Millisecond, "OnLost ran twice")
 }
 
 func TestOnLostReportsClose(t *testing.T) {
