@@ -5,17 +5,13 @@ import (
 
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
-	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // buildReport describes the listeners for the status of the cluster.
-func (s *Server) buildReport(policy access.Policy, version, peerAddress string) monitor.ServerReport {
-	report := monitor.ServerReport{Version: version, HasHTTP: s.http != nil}
+func (s *Server) buildReport(policy access.Policy, version, statusURL string) monitor.ServerReport {
+	report := monitor.ServerReport{Version: version, HasHTTP: s.http != nil, URL: statusURL}
 	if s.client != nil {
 		report.IsAtConnectionLimit, report.Limits = s.client.IsAtConnectionLimit(), s.client.Stats().Limits
-	}
-	if s.http != nil {
-		report.URL = buildURL(s.http.Address(), peerAddress, policy.UsesTLS())
 	}
 	var err error
 	if report.PasswordCount, report.ClientCertificateExpiresAt, err = policy.InspectFiles(); err != nil {
@@ -24,9 +20,9 @@ func (s *Server) buildReport(policy access.Policy, version, peerAddress string) 
 	return report
 }
 
-// buildURL returns the status page's URL, or "" if only this host can open it.
-func buildURL(httpAddress, peerAddress string, usesTLS bool) string {
-	link := url.URL{Scheme: "http", Host: node.ResolveListenAddress(httpAddress, peerAddress), Path: "/"}
+// buildURL returns the status page's URL, or "" if httpAddress is.
+func buildURL(httpAddress string, usesTLS bool) string {
+	link := url.URL{Scheme: "http", Host: httpAddress, Path: "/"}
 	if link.Host == "" {
 		return ""
 	}

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -37,6 +38,10 @@ type Config struct {
 	UnixSocket string
 	// HTTPAddress is the host:port of the HTTP interface, or empty for none.
 	HTTPAddress string
+	// AdvertiseClientHost is the name or IP address that ROAM.NODES and the status give clients for
+	// these ports. If empty, it is the host of [roamkv.Config.AdvertiseAddress], or, if the
+	// certificate lacks that, a name in the certificate that resolves to it.
+	AdvertiseClientHost string
 
 	// Password permits everything, and ReadOnlyPassword only reads. Without any
 	// password, TCP ports require the random one in [Server.PasswordFile].
@@ -93,6 +98,9 @@ func (c Config) Validate() error {
 	var problems []error
 	if c.NoPassword && c.hasPassword() {
 		problems = append(problems, errors.New("config: NoPassword: it cannot be combined with a password"))
+	}
+	if host := c.AdvertiseClientHost; net.ParseIP(host) == nil && strings.ContainsAny(host, ":/[]* \t\r\n") {
+		problems = append(problems, fmt.Errorf("config: AdvertiseClientHost: %q is not a host name or an IP address without a port", host))
 	}
 	if c.hasClientListener() {
 		if err := c.buildClientConfig(policy).Validate(); err != nil {
@@ -190,7 +198,9 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 		Version: config.Version, Drain: config.Drain, OnProbe: config.OnProbe, Logger: config.Logger,
 	}
 	if config.hasClientListener() {
-		if s.client, err = resp.Listen(config.buildClientConfig(policy), node.From(embedded)); err != nil {
+		clientConfig := config.buildClientConfig(policy)
+		clientConfig.AdvertiseAddress = func(address string) string { return config.advertiseAddress(address, policy, node.From(embedded)) }
+		if s.client, err = resp.Listen(clientConfig, node.From(embedded)); err != nil {
 			return nil, fmt.Errorf("listen for Redis clients: %w", err)
 		}
 		adminConfig.GetClientStats = s.client.Stats
@@ -205,7 +215,8 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 	go policy.ReadOnlyPasswordFile.FollowChanges(reloadContext)
 	internal := node.From(embedded)
 	s.collector = admin.NewCollector(adminConfig, internal)
-	internal.Monitor().SetServerReporter(func() monitor.ServerReport { return s.buildReport(policy, config.Version, internal.Address()) })
+	statusURL := buildURL(config.advertiseAddress(s.HTTPAddress(), policy, internal), policy.UsesTLS())
+	internal.Monitor().SetServerReporter(func() monitor.ServerReport { return s.buildReport(policy, config.Version, statusURL) })
 	return s, nil
 }
 

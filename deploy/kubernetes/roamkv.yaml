@@ -125,6 +125,10 @@ spec:
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
             # The brackets suit IPv4 and IPv6.
             - {name: ROAMKV_ADVERTISE_ADDRESS, value: "[$(POD_IP)]:7400"}
+            - name: POD_NAMESPACE
+              valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
+            # Clients that fail over verify this name, so the certificate has *.roamkv-peers.NAMESPACE.svc.
+            - {name: ROAMKV_ADVERTISE_CLIENT_HOST, value: "$(ROAMKV_NAME).roamkv-peers.$(POD_NAMESPACE).svc"}
             - {name: ROAMKV_EXIT_WATCHER_FILE, value: /run/roamkv/watcher}
             # For 'kubectl exec POD -- roamkv status'.
             - {name: ROAMKV_ADDRESS, value: "localhost:7402"}

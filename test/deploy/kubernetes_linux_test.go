@@ -5,6 +5,8 @@ package deploy
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"os"
 	"os/exec"
@@ -16,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 )
 
@@ -33,7 +36,7 @@ func createPods(t *testing.T) (pods []*pod) {
 	for index := range statefulSet.Replicas {
 		// The process ID keeps concurrent runs apart.
 		addresses = append(addresses, fmt.Sprintf("127.%d.%d.%d", byte(os.Getpid()>>8), byte(os.Getpid()), 100+index))
-		dnsRecords = append(dnsRecords, fmt.Sprintf("roamkv-%d.roamkv-peers", index), addresses[index])
+		dnsRecords = append(dnsRecords, fmt.Sprintf("roamkv-%d.roamkv-peers:", index), addresses[index]+":")
 	}
 	secrets := createSecrets(t, addresses)
 	for index, address := range addresses {
@@ -127,6 +130,31 @@ func (p *pod) retryCommand(arguments ...string) (output string) {
 	return output
 }
 
+// requireVerifiableNodes checks that a client that fails over accepts each pod under the name in ROAM.NODES.
+func requireVerifiableNodes(t *testing.T, pods []*pod) {
+	secretDirectory := filepath.Join(pods[0].rootDirectory, "etc/roamkv/clients")
+	authorities := x509.NewCertPool()
+	require.True(t, authorities.AppendCertsFromPEM(readFile(t, filepath.Join(secretDirectory, "server-ca.crt"))))
+	client := redis.NewClient(&redis.Options{
+		Addr: pods[0].address + ":7401", TLSConfig: &tls.Config{RootCAs: authorities, ServerName: "roamkv"},
+		Password: strings.TrimSpace(string(readFile(t, filepath.Join(secretDirectory, "password")))),
+	})
+	defer client.Close()
+	var nodes []any
+	require.Eventually(t, func() bool {
+		nodes, _ = client.Do(t.Context(), "ROAM.NODES").Slice()
+		return len(nodes) == len(pods)
+	}, timeout, pollInterval)
+	for _, listed := range nodes {
+		name, address := listed.([]any)[0].(string), listed.([]any)[2].(string)
+		require.Equal(t, name+".roamkv-peers.default.svc:7401", address)
+		podAddress := pods[slices.IndexFunc(pods, func(p *pod) bool { return p.name == name })].address
+		connection, err := tls.Dial("tcp", podAddress+":7401", &tls.Config{RootCAs: authorities, ServerName: strings.TrimSuffix(address, ":7401")})
+		require.NoError(t, err)
+		require.NoError(t, connection.Close())
+	}
+}
+
 func TestManifestsCreateRestartAndRollCluster(t *testing.T) {
 	pods := createPods(t)
 	pods[0].startContainers()
@@ -137,6 +165,7 @@ func TestManifestsCreateRestartAndRollCluster(t *testing.T) {
 	}
 	require.Contains(t, pods[0].retryCommand("status", "--check"), "zone-of-roamkv-2")
 	pods[0].retryCommand("set", "key", "value")
+	requireVerifiableNodes(t, pods)
 
 	// The kubelet restarts a killed container, and leaves its sidecar running.
 	require.Error(t, pods[1].stopLastContainer(syscall.SIGKILL))

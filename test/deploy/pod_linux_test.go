@@ -54,7 +54,7 @@ func (p *pod) mountVolumes(configMap map[string]string, secrets map[string][]str
 
 // newCommand runs the image's entry point in the environment of a container.
 func (p *pod) newCommand(spec container, arguments ...string) *exec.Cmd {
-	fields := map[string]string{"metadata.name": p.name, "status.podIP": p.address, "metadata.labels['topology.kubernetes.io/zone']": "zone-of-" + p.name}
+	fields := map[string]string{"metadata.name": p.name, "metadata.namespace": "default", "status.podIP": p.address, "metadata.labels['topology.kubernetes.io/zone']": "zone-of-" + p.name}
 	command := exec.Command("roamkv")
 	for _, argument := range arguments {
 		command.Args = append(command.Args, p.translator.Replace(argument))

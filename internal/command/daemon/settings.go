@@ -60,6 +60,7 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	flags.StringVar(&listeners.ClientAddress, "client-address", DefaultClientAddress, "`host:port` of the Redis protocol, or \"\" for none")
 	definePath(&listeners.UnixSocket, "unix-socket", "Unix socket of the Redis protocol")
 	flags.StringVar(&listeners.HTTPAddress, "http-address", DefaultHTTPAddress, "`host:port` of the HTTP interface, or \"\" for none")
+	flags.StringVar(&listeners.AdvertiseClientHost, "advertise-client-host", "", "`host` at which clients reach those two ports (default: that of --advertise-address, or its name in the certificate)")
 	definePath(&listeners.PasswordFile, "password-file", "file with the password of the Redis and HTTP ports (default: a random one in DATA_DIR/password)")
 	definePath(&listeners.ReadOnlyPasswordFile, "read-only-password-file", "file with a password that permits only reads")
 	flags.BoolVar(&listeners.NoPassword, "no-password", false, "let every local user read and write through the loopback ports")

@@ -29,6 +29,8 @@ type Config struct {
 	UnixSocket string
 	// Access holds the passwords and the TLS certificate.
 	Access access.Policy
+	// AdvertiseAddress, if not nil, maps the bound TCP address to that of ROAM.NODES.
+	AdvertiseAddress func(boundAddress string) string
 	// MaxConnections limits the open connections.
 	MaxConnections int
 	// MaxRequestBytes limits one command, and the commands of one MULTI.

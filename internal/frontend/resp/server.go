@@ -91,7 +91,11 @@ func Listen(config Config, served Store) (*Server, error) {
 		if err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
-		served.PublishClientAddress(listener.Addr().String())
+		address := listener.Addr().String()
+		if config.AdvertiseAddress != nil {
+			address = config.AdvertiseAddress(address)
+		}
+		served.PublishClientAddress(address)
 		s.startListener(listener, tlsConfig)
 	}
 	if config.UnixSocket != "" {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -33,24 +32,8 @@ type clientEndpointCache struct {
 	addresses map[clustermap.Incarnation]string
 }
 
-// ResolveListenAddress returns the address of a listener for whoever reaches peerAddress,
-// or "" if only this host can open it. It prefers the advertised name, which a certificate can have.
-func ResolveListenAddress(listenAddress, peerAddress string) string {
-	// Both addresses have been listened on or dialled, so they are valid.
-	listenHost, port, _ := net.SplitHostPort(listenAddress)
-	peerHost, _, _ := net.SplitHostPort(peerAddress)
-	switch bound := net.ParseIP(listenHost); {
-	case bound.IsUnspecified(), bound.IsLoopback() && peerHost == "localhost":
-		return net.JoinHostPort(peerHost, port)
-	case bound.IsLoopback() && !net.ParseIP(peerHost).IsLoopback():
-		return ""
-	}
-	return listenAddress
-}
-
-// PublishClientAddress adds this node to the result of ListClientEndpoints on every member.
-func (n *Node) PublishClientAddress(listenAddress string) {
-	address := ResolveListenAddress(listenAddress, n.address)
+// PublishClientAddress adds this node to the result of ListClientEndpoints on every member, unless address is "".
+func (n *Node) PublishClientAddress(address string) {
 	n.clientEndpoints.ownAddress.Store(&address)
 	n.queries.HandleTopic(clientAddressTopic, func(string) any { return address })
 }

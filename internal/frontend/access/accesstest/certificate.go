@@ -19,10 +19,10 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/access"
 )
 
-// WriteCertificate writes a new self-signed certificate for 127.0.0.1 to the
+// WriteCertificate writes a new self-signed certificate for dnsNames, or else for 127.0.0.1, to the
 // files of policy, which it names first if need be. It returns the configuration
 // of a client that trusts only that certificate.
-func WriteCertificate(t testing.TB, policy *access.Policy) *tls.Config {
+func WriteCertificate(t testing.TB, policy *access.Policy, dnsNames ...string) *tls.Config {
 	t.Helper()
 	if !policy.UsesTLS() {
 		directory := t.TempDir()
@@ -32,7 +32,10 @@ func WriteCertificate(t testing.TB, policy *access.Policy) *tls.Config {
 	require.NoError(t, err)
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
 	require.NoError(t, err)
-	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
+	template := &x509.Certificate{DNSNames: dnsNames, NotAfter: time.Now().Add(time.Hour)}
+	if len(dnsNames) == 0 {
+		template.IPAddresses = []net.IP{net.IPv4(127, 0, 0, 1)}
+	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	require.NoError(t, err)
 
@@ -41,5 +44,5 @@ func WriteCertificate(t testing.TB, policy *access.Policy) *tls.Config {
 	require.NoError(t, os.WriteFile(policy.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600))
 	authorities := x509.NewCertPool()
 	require.True(t, authorities.AppendCertsFromPEM(certificatePEM))
-	return &tls.Config{RootCAs: authorities, ServerName: "127.0.0.1"}
+	return &tls.Config{RootCAs: authorities, ServerName: append(dnsNames, "127.0.0.1")[0]}
 }
