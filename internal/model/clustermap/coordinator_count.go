@@ -7,8 +7,6 @@ const (
 	BaseCoordinatorCount = 3
 	// MaxCoordinatorCount is exceeded only while a Raft voter is being replaced.
 	MaxCoordinatorCount = 5
-	// MoreCoordinatorsFormatVersion is the first format in which a small cluster exceeds BaseCoordinatorCount.
-	MoreCoordinatorsFormatVersion = 5
 )
 
 // CountCoordinators returns how many Raft voters members should have (M17). Four or five let the
@@ -33,11 +31,7 @@ func GetCoordinatorZoneLimit(members []Member, coordinatorCount int) int {
 }
 
 // CountExpectedCoordinators returns how many Raft voters the cluster has once it has settled.
-// Before format 5, a leader of an earlier release may keep three.
 func (m *Map) CountExpectedCoordinators() int {
-	if m.GetFormatVersion() < MoreCoordinatorsFormatVersion {
-		return min(BaseCoordinatorCount, len(m.Members))
-	}
 	return min(CountCoordinators(m.Members), len(m.Members))
 }
 

@@ -110,10 +110,8 @@ func (r *LogReport) Code(c *wire.Codec) {
 	wire.Bool(c, &r.CanHold)
 	wire.Slice(c, &r.Obsolete, wire.Struct)
 	wire.Slice(c, &r.Missing, wire.Struct)
-	if c.Version() >= 5 {
-		wire.Uint(c, &r.SyncMark)
-		wire.Slice(c, &r.PartlyObsolete, wire.Struct)
-	}
+	wire.Uint(c, &r.SyncMark)
+	wire.Slice(c, &r.PartlyObsolete, wire.Struct)
 }
 
 // Equal reports whether r and other say the same.
@@ -127,12 +125,6 @@ func (m *Map) MayHaveLogs() bool { return m.Settings.LogEpoch != 0 }
 
 // IsSealed reports whether the owner of log has been expelled.
 func (m *Map) IsSealed(log *Log) bool { return !m.IsMember(log.ID.Owner) }
-
-// HasHolderSyncMarks reports whether the format has LogHolder.SyncMark.
-func (m *Map) HasHolderSyncMarks() bool { return m.GetFormatVersion() >= 5 }
-
-// HasObsoletePartitions reports whether the format has Log.ObsoletePartitions.
-func (m *Map) HasObsoletePartitions() bool { return m.GetFormatVersion() >= 5 }
 
 // IsLogInEffect reports whether loads apply the entries that the log id has for partition (L11, L15).
 func (m *Map) IsLogInEffect(id LogID, partition PartitionID) bool {

@@ -85,18 +85,6 @@ func (m *Map) GetZoneRule() ZoneRule {
 	return ZoneRule(len(zones))
 }
 
-// zoneQuorumFormatVersion is the first format in which no leader plans voters in one of several zones.
-const zoneQuorumFormatVersion = 5
-
-// GetQuorumZoneRule returns the rule for IsWriteQuorum and CanCommit. In an earlier format, a leader of an
-// earlier release may put all voters in one zone for as long as it likes, and they commit as in that release.
-func (m *Map) GetQuorumZoneRule() ZoneRule {
-	if m.GetFormatVersion() < zoneQuorumFormatVersion {
-		return 1
-	}
-	return m.GetZoneRule()
-}
-
 func (m *Map) mayReturn(voter Replica) bool {
 	return !voter.DiskLost && m.FindMemberByName(voter.Name) == nil
 }

@@ -44,7 +44,7 @@ func (a *availability) installMap(next *clustermap.Map, isClusterBlocked bool) {
 	}
 	acceptsAcquires := !isClusterBlocked &&
 		slices.ContainsFunc(next.Members, func(member clustermap.Member) bool { return !member.Draining })
-	zoneRule := next.GetQuorumZoneRule()
+	zoneRule := next.GetZoneRule()
 	for id, partition := range next.Partitions {
 		if !acceptsAcquires || !canCommit(next, zoneRule, partition) {
 			interrupted[clustermap.PartitionID(id)] = true

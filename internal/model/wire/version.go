@@ -12,6 +12,8 @@ const (
 	Version = 6
 	// MinVersion is the oldest format of a cluster that it can join.
 	MinVersion = 5
+	// MaplessVersion is the format of the frames that a node of format 5 sends until it has a map.
+	MaplessVersion = 3
 	// UnprefixedVersion is the format of stored values that do not state theirs.
 	UnprefixedVersion = 2
 )
@@ -22,6 +24,21 @@ const versionMarker = 0
 
 // ErrNewerFormat reports input that only a newer release can decode.
 var ErrNewerFormat = errors.New("the cluster uses a newer format")
+
+// ErrOlderFormat reports a running cluster whose format is below MinVersion.
+var ErrOlderFormat = errors.New("the cluster uses an older format")
+
+// UpgradeAdvice tells the operator of such a cluster how to upgrade it.
+const UpgradeAdvice = "either stop all nodes and start them with this release, or roll the cluster to the previous release " +
+	"and wait until 'roamkv status' shows format 5"
+
+// CheckRunningVersion returns an error that wraps ErrOlderFormat if version is below MinVersion.
+func CheckRunningVersion(version uint32) error {
+	if version < MinVersion {
+		return fmt.Errorf("%w: it runs in format %d and this release needs at least %d; %s", ErrOlderFormat, version, MinVersion, UpgradeAdvice)
+	}
+	return nil
+}
 
 // CheckVersion returns an error that wraps ErrNewerFormat if version exceeds maxVersion.
 func CheckVersion(version, maxVersion uint32) error {

@@ -26,15 +26,10 @@ func (f flowControl) IsCongested(to clustermap.Incarnation) bool {
 	return receiver != nil && receiver.IsCongested()
 }
 
-// send is sendWithMarker for the owner's layers.
+// send sends message, and a marker behind it if one is due.
 func (f flowControl) send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
 	isReply := to == f.core.owner.sender || message.Kind() == ownership.KindTokenReport
-	f.sendWithMarker(to, lane, message, !isReply)
-}
-
-// sendWithMarker sends message, and a marker behind it if one is due.
-func (f flowControl) sendWithMarker(to clustermap.Incarnation, lane wire.Lane, message wire.Message, isRequest bool) {
-	if receiver, frameBytes := f.endpoint.send(to, lane, message, isRequest); receiver != nil {
+	if receiver, frameBytes := f.endpoint.send(to, lane, message, !isReply); receiver != nil {
 		receiver.CountFrame(frameBytes)
 	}
 }

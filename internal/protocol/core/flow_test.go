@@ -62,13 +62,3 @@ func TestUnansweredMarkerBacksOff(t *testing.T) {
 	}
 	require.Equal(t, []int64{0, 125, 250, 500, 875, 1375, 1875}, sentMilliseconds)
 }
-
-func TestProxiedWritesAreFollowedByMarkers(t *testing.T) {
-	n, _ := newProbingNode(t)
-	host := voterHost{n.host, flowControl{n.Core, &n.voter.endpoint}}
-	for range markerSpacing {
-		host.Send(n.Self(), wire.BackgroundLane, &replication.ProxiedWrite{})
-	}
-	n.now.Add(int64(n.config.Membership.Health.PingInterval))
-	require.True(t, host.IsCongested(n.Self()))
-}

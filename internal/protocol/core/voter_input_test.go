@@ -14,7 +14,6 @@ func TestVoterInputIncludesOnlyTheMarkersOfTheDataLane(t *testing.T) {
 	for message, expected := range map[wire.Message]bool{
 		&replication.WriteRequest{}:                      true,
 		&replication.LoadRequest{}:                       true,
-		&replication.ProxiedReply{}:                      true,
 		&health.Ping{Lane: wire.DataLane}:                true,
 		&health.Ping{Lane: wire.DataLane, IsReply: true}: false,
 		&health.Ping{Lane: wire.ControlLane}:             false,

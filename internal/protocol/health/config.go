@@ -63,8 +63,6 @@ func (c *Config) showsQueue(roundTrip, baseline time.Duration) bool {
 }
 
 const (
-	// FormatVersion is the first format with relays, resignations and heartbeats (M12).
-	FormatVersion = 4
 	// HeartbeatInterval is the longest time between two heartbeats of a running node's watcher.
 	HeartbeatInterval = time.Second
 	// SlowRead is the time that the reads of a slow disk exceed, however fast the others are (D2).

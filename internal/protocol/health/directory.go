@@ -27,8 +27,6 @@ type directory struct {
 	markerSpacing int
 }
 
-func (d *directory) canRelay() bool { return d.clusterMap.GetFormatVersion() >= FormatVersion }
-
 func (d *directory) newHeader() wire.Header {
 	header := wire.Header{Version: d.clusterMap.GetFormatVersion(), From: uint64(d.self)}
 	if d.clusterMap != nil {

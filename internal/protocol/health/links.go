@@ -69,7 +69,7 @@ func (m *Monitor) surveyLinks(current *directory) {
 	if !slices.Equal(unreachable, survey.unreachable) {
 		m.logger.Warn("unreachable peers changed", "incarnations", unreachable)
 	}
-	isInMinority := current.canRelay() && (current.self != 0 && counts.requiresResignation() || current.self == 0 && survey.isInMinority && !counts.permitsJoin())
+	isInMinority := current.self != 0 && counts.requiresResignation() || current.self == 0 && survey.isInMinority && !counts.permitsJoin()
 	if isInMinority != survey.isInMinority {
 		m.logger.Warn("reach of the direct links changed", "is_in_minority", isInMinority, "broken_links", counts.broken, "links", counts.total)
 	}

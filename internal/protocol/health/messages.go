@@ -13,10 +13,6 @@ const (
 	KindEnvelope
 )
 
-// SurveyFormatVersion is the first format in which the leader can ask for tests of all links (M8), members
-// report the delay of their reads (D2), and heartbeats say whether their node receives frames (M14).
-const SurveyFormatVersion = 5
-
 // NewMessage returns an empty message of the given kind, or nil if the kind does not
 // belong to this package.
 func NewMessage(kind wire.Kind) wire.Message {
@@ -53,7 +49,7 @@ func (p *Ping) Code(c *wire.Codec) {
 	wire.Uint(c, &p.Lane)
 	wire.Bool(c, &p.IsReply)
 	wire.Int(c, &p.SentAt)
-	if c.Version() >= FormatVersion {
+	if c.Version() > wire.MaplessVersion {
 		wire.Int(c, &p.TestedAt)
 		wire.Bool(c, &p.ProposesRelay)
 		wire.String(c, &p.Padding)
@@ -114,21 +110,11 @@ type Report struct {
 func (r *Report) Code(c *wire.Codec) {
 	wire.Slice(c, &r.RoundTrips, wire.Struct)
 	wire.Int(c, &r.SyncDelay)
-	if c.Version() < FormatVersion {
-		var silentPeers []clustermap.Incarnation
-		var isBacklogged bool
-		wire.Slice(c, &silentPeers, wire.Uint)
-		wire.Bool(c, &r.IsDiskFailed)
-		wire.Bool(c, &isBacklogged)
-		return
-	}
 	wire.Bool(c, &r.IsDiskFailed)
 	wire.Bool(c, &r.IsInMinority)
 	wire.Int(c, &r.FailingLinkCount)
-	if c.Version() >= SurveyFormatVersion {
-		wire.Bool(c, &r.HasUntestedLinks)
-		wire.Int(c, &r.ReadDelay)
-	}
+	wire.Bool(c, &r.HasUntestedLinks)
+	wire.Int(c, &r.ReadDelay)
 }
 
 // RoundTrip is the median time in which a peer answers on the data lane, or that of a
@@ -144,9 +130,7 @@ type RoundTrip struct {
 func (r *RoundTrip) Code(c *wire.Codec) {
 	wire.Uint(c, &r.Peer)
 	wire.Int(c, &r.Delay)
-	if c.Version() >= FormatVersion {
-		wire.Int(c, &r.Baseline)
-	}
+	wire.Int(c, &r.Baseline)
 }
 
 // Assessment is what the leader has concluded from all Reports. Each grant carries it.
@@ -162,10 +146,6 @@ type Assessment struct {
 // Code implements wire.Codable.
 func (a *Assessment) Code(c *wire.Codec) {
 	wire.Bool(c, &a.IsOverloaded)
-	if c.Version() >= FormatVersion {
-		wire.Bool(c, &a.IsSuspected)
-	}
-	if c.Version() >= SurveyFormatVersion {
-		wire.Bool(c, &a.NeedsLinkTests)
-	}
+	wire.Bool(c, &a.IsSuspected)
+	wire.Bool(c, &a.NeedsLinkTests)
 }

@@ -92,7 +92,7 @@ func (m *Monitor) TickData(syncDelay time.Duration) {
 		if hasRejoined {
 			m.links.nextFullTestAt = now
 		}
-		if hasRejoined || m.isSuspected.Load() || len(m.links.unreachable) > 0 && current.canRelay() {
+		if hasRejoined || m.isSuspected.Load() || len(m.links.unreachable) > 0 {
 			m.testAllLinks(now)
 		}
 		m.checkLinks(now)
@@ -131,7 +131,7 @@ func (m *Monitor) ExpectFrame(address string, lane wire.Lane) {
 		if peer := m.FindPeer(address); peer != nil {
 			peer.ExpectFrame()
 		}
-	} else if address != m.self.address && m.directory.Load().canRelay() {
+	} else if address != m.self.address {
 		m.controlRouter.mutex.Lock()
 		defer m.controlRouter.mutex.Unlock()
 		m.controlRouter.expectAnswer(m.ensurePeer(address), m.readClock())
@@ -197,7 +197,7 @@ func (m *Monitor) handleTest(fromAddress string, relay *Peer, test *Ping) {
 	if !test.IsReply && relay == nil && test.Lane == wire.DataLane {
 		m.retestDirectLink(m.FindPeer(fromAddress))
 	}
-	if !test.IsReply && (relay == nil || !test.ProposesRelay) || !m.directory.Load().canRelay() {
+	if !test.IsReply && (relay == nil || !test.ProposesRelay) {
 		return
 	}
 	r := &m.dataRouter

@@ -51,7 +51,7 @@ type testNode struct {
 
 func newTestNetwork(t *testing.T, nodeCount int) *testNetwork {
 	n := &testNetwork{t: t, now: time.Second, isBroken: map[[2]int]bool{}, getDelay: func(packet) time.Duration { return 0 }}
-	n.current = &clustermap.Map{Settings: clustermap.Settings{FormatVersion: FormatVersion}}
+	n.current = &clustermap.Map{Settings: clustermap.Settings{FormatVersion: wire.Version}}
 	for index := range nodeCount {
 		node, name := &testNode{network: n, index: index}, strconv.Itoa(index)
 		node.Monitor = NewMonitor(DefaultConfig(), node, slog.New(slog.DiscardHandler), name, func(name string) bool { return name < "3" && len(name) == 1 })

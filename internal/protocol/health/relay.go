@@ -17,7 +17,7 @@ type envelopeBuffer struct {
 var envelopeBuffers = sync.Pool{New: func() any { return new(envelopeBuffer) }}
 
 func (b *envelopeBuffer) send(host Host, address string) {
-	b.encoded = wire.AppendFrame(b.encoded[:0], wire.Header{Version: FormatVersion}, &b.envelope)
+	b.encoded = wire.AppendFrame(b.encoded[:0], wire.Header{}, &b.envelope)
 	host.Send(address, b.envelope.Lane, b.encoded)
 }
 

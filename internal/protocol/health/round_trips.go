@@ -188,7 +188,7 @@ func (m *Monitor) sampleRoundTrips(now time.Duration) (measured []RoundTrip) {
 		isDue := peer.roundTrips.needsSample(&m.config, isActive, now)
 		delay, isKnown := peer.roundTrips.computeMedian(since, now)
 		// Padding would only add to a queue. It begins before the window is full, or the first reports would show a narrow link as fast.
-		if limit := max(m.config.SlowRoundTrip, slowDelayFactor*baseline); baseline != 0 && delay <= limit && isDue && current.canRelay() {
+		if limit := max(m.config.SlowRoundTrip, slowDelayFactor*baseline); baseline != 0 && delay <= limit && isDue {
 			ping.Padding = peer.roundTrips.beginBandwidthTest(&m.config, limit, now)
 		}
 		if isKnown {

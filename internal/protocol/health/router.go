@@ -233,7 +233,7 @@ func (r *router) runRound(peer *Peer, now time.Duration) {
 		peer.sendPing(nil, &Ping{Lane: wire.ControlLane})
 	}
 	switch {
-	case s.roundCount == 1 || !m.directory.Load().canRelay():
+	case s.roundCount == 1:
 	case s.roundCount == s.candidateRound:
 		peer.sendPing(s.candidate, proposal)
 	default:

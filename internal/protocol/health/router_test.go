@@ -169,22 +169,10 @@ func TestControlLaneTestsNoRelayThatDataLaneCannotReach(t *testing.T) {
 	}
 }
 
-func TestFormat3HasNoRelays(t *testing.T) {
-	n := startTestNetwork(t, 6)
-	n.changeMap(func(next *clustermap.Map) { next.Settings.FormatVersion = FormatVersion - 1 })
-	n.getDelay = func(sent packet) time.Duration {
-		require.True(t, sent.frame[0] >= requestKind || sent.frame[1] < FormatVersion, "frame %x", sent.frame)
-		return 0
-	}
-	n.breakLinks(4, 5)
-	n.run(3*time.Second, flow{4, 5, wire.DataLane}, flow{4, 5, wire.ControlLane})
-	require.Equal(t, []string{"5"}, n.nodes[4].GetStatus().UnreachablePeers)
-}
-
 func TestInvalidEnvelopeIsRejected(t *testing.T) {
 	node := newTestNetwork(t, 2).nodes[0]
 	for _, envelope := range []Envelope{{}, {Lane: 9, Frame: []byte{requestKind}}, {Frame: []byte{byte(KindEnvelope)}}} {
-		_, _, err := node.OpenEnvelope("1", wire.AppendFrame(nil, wire.Header{Version: FormatVersion}, &envelope))
+		_, _, err := node.OpenEnvelope("1", wire.AppendFrame(nil, wire.Header{}, &envelope))
 		require.ErrorIs(t, err, wire.ErrMalformed)
 	}
 }

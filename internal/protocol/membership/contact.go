@@ -12,10 +12,6 @@ import (
 // This file is the member's side of M20. A declaration of lost disks waives the quorums
 // that otherwise fence an expelled node, so such a node must stop by itself.
 
-// contactFormatVersion is the first format with M20. A node that supports it applies the timeout
-// in any format, because one that is cut off during a roll never learns that the format has risen.
-const contactFormatVersion = 5
-
 // pollsPerTimeout is how many times within ContactTimeout a poll repeats its queries.
 const pollsPerTimeout = 10
 
@@ -71,7 +67,7 @@ func (l *Layer) recordContact(provedAt clock.Instant) {
 }
 
 func (l *Layer) publishContact() {
-	if l.member.incarnation == 0 || l.config.MaxFormatVersion < contactFormatVersion {
+	if l.member.incarnation == 0 {
 		return
 	}
 	deadline := contactDeadline{l.member.incarnation, l.member.contactAt.Add(l.config.ContactTimeout)}
@@ -85,8 +81,7 @@ func (l *Layer) tickContact() {
 	l.publishContact()
 	poll, timeout := &l.member.poll, l.config.ContactTimeout
 	switch {
-	case l.maps.self == 0 || l.config.MaxFormatVersion < contactFormatVersion ||
-		l.now.Before(l.member.contactAt.Add(timeout/2)) && !l.needsPeerTime():
+	case l.maps.self == 0 || l.now.Before(l.member.contactAt.Add(timeout/2)) && !l.needsPeerTime():
 		*poll = contactPoll{}
 		return
 	case poll.nextQueryAt == 0:
@@ -100,7 +95,7 @@ func (l *Layer) tickContact() {
 	}
 	poll.nextQueryAt = l.now.Monotonic + timeout/pollsPerTimeout
 	for _, member := range l.maps.current.Members {
-		if member.Incarnation != l.maps.self && member.MaxFormatVersion >= contactFormatVersion && !poll.witnesses[member.Incarnation] {
+		if member.Incarnation != l.maps.self && !poll.witnesses[member.Incarnation] {
 			l.host.Send(member.Address, &contactMessage{Asker: l.maps.self, Witness: member.Incarnation, StartedAt: poll.startedAt.Monotonic})
 		}
 	}

@@ -240,7 +240,7 @@ func (c *coordinator) findMissingID(name, address string) uint64 {
 func (c *coordinator) isReplaceable() bool {
 	l := c.layer
 	coordinators, minCount := l.discovery.registry.Coordinators, defaultRaftVoterCount
-	if l.departure.decommissioning || c.role.RaftState == raft.StateLeader || l.maps.current.GetFormatVersion() < suspensionFormatVersion {
+	if l.departure.decommissioning || c.role.RaftState == raft.StateLeader {
 		minCount = minRaftVoterCount
 	}
 	if len(coordinators) > minCount {

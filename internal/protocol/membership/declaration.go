@@ -28,9 +28,6 @@ func getRequiredWitnessCount(current *clustermap.Map) int {
 // hasLostContact advances wait, and reports whether no expelled incarnation of name takes data messages any more.
 func (d *leader) hasLostContact(name string, wait *contactWait) bool {
 	current := d.getMap()
-	if d.layer.config.MaxFormatVersion < contactFormatVersion {
-		return true
-	}
 	var holder clustermap.Incarnation
 	if member := current.FindMemberByName(name); member != nil {
 		holder = member.Incarnation
@@ -38,8 +35,7 @@ func (d *leader) hasLostContact(name string, wait *contactWait) bool {
 	if wait.epoch == 0 || wait.holder != holder {
 		*wait = contactWait{holder: holder, epoch: current.Epoch}
 	}
-	// Members report no epoch in format 3.
-	if wait.endsAt == 0 && (current.GetFormatVersion() < 4 || d.countMembersWithEpoch(wait.epoch) >= getRequiredWitnessCount(current)) {
+	if wait.endsAt == 0 && d.countMembersWithEpoch(wait.epoch) >= getRequiredWitnessCount(current) {
 		config := &d.layer.config
 		wait.endsAt = d.getTableTime() + time.Duration(float64(config.ContactTimeout)*(1+config.MaxClockDrift))
 	}
@@ -60,7 +56,7 @@ func (d *leader) updatePeakMemberCount(next *clustermap.Settings, planned *clust
 	current := d.getMap()
 	memberCount := len(current.Members)
 	switch {
-	case planned == nil || current.GetFormatVersion() < contactFormatVersion:
+	case planned == nil:
 	case len(planned.Removed) > 0:
 		next.PeakMemberCount = max(next.PeakMemberCount, uint32(memberCount))
 	case int(next.PeakMemberCount) > memberCount && d.countMembersWithEpoch(current.Epoch) == memberCount && !hasExpelledReplica(current):

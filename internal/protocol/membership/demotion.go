@@ -90,7 +90,6 @@ func (d *leader) reviewDemotions() {
 		return
 	}
 	table.reviewedAt = now
-	d.selectReportedMember()
 	found := d.compareReports()
 	isSpread := d.isSlownessSpread(found)
 	for _, member := range d.getMap().Members {
@@ -286,7 +285,7 @@ func (d *leader) listDemotionChanges() (changes map[clustermap.Incarnation]clust
 		if record := d.demotions.records[member.Name]; record != nil {
 			reasons = record.reasons
 		}
-		if current.GetFormatVersion() >= health.FormatVersion && !reasons.Has(clustermap.Slow) && d.leases.detector.IsSaturated(member.Incarnation, now) {
+		if !reasons.Has(clustermap.Slow) && d.leases.detector.IsSaturated(member.Incarnation, now) {
 			reasons |= clustermap.Saturated
 		}
 		if reasons != member.Demotion {

@@ -147,18 +147,12 @@ func (c *cluster) countPersistent() int {
 }
 
 func TestSlowLeaderOfThreeHandsOverAndStaysCoordinator(t *testing.T) {
-	for _, version := range []uint32{suspensionFormatVersion - 1, suspensionFormatVersion} {
-		c := newCluster(t, 1, 3, func(config *Config) { config.MaxFormatVersion = version })
-		for _, node := range c.nodes {
-			node.zone = "zone0" // Otherwise its zone would need it too.
-		}
-		c.startAll()
-		c.waitUntilStable()
-		requireSlowLeaderStaysCoordinator(t, c)
+	c := newCluster(t, 1, 3, nil)
+	for _, node := range c.nodes {
+		node.zone = "zone0" // Otherwise its zone would need it too.
 	}
-}
-
-func requireSlowLeaderStaysCoordinator(t *testing.T, c *cluster) {
+	c.startAll()
+	c.waitUntilStable()
 	slow := c.findLeader()
 	raftID := slow.layer.Status().RaftID
 	c.reportRoundTrips(c.nodes, slow)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
-	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
 // campaignSlotsPerTimeout spaces the campaigns that follow the leader's exit: each
@@ -42,7 +41,7 @@ type ExitPlan struct {
 	MemberCount  int
 	// StarvationNotice is the frame that it repeats while the node is starved (M14).
 	StarvationNotice []byte
-	// Heartbeat is the frame that it repeats while the node ticks. It is empty before format 4.
+	// Heartbeat is the frame that it repeats while the node ticks.
 	Heartbeat []byte
 }
 
@@ -66,10 +65,8 @@ func (l *Layer) TakeExitPlan() (plan ExitPlan, hasChanged bool) {
 	l.exitPlanInputs = inputs
 	plan = ExitPlan{Incarnation: l.maps.self, MemberCount: len(l.maps.current.Members)}
 	plan.StarvationNotice = wire.AppendFrame(nil, wire.Header{Version: inputs.formatVersion}, &watcherNotice{Incarnation: l.maps.self})
-	if inputs.formatVersion >= health.FormatVersion {
-		heartbeat := &watcherNotice{Incarnation: l.maps.self, IsHeartbeat: true, IsReceiving: inputs.isReceiving}
-		plan.Heartbeat = wire.AppendFrame(nil, wire.Header{Version: inputs.formatVersion}, heartbeat)
-	}
+	heartbeat := &watcherNotice{Incarnation: l.maps.self, IsHeartbeat: true, IsReceiving: inputs.isReceiving}
+	plan.Heartbeat = wire.AppendFrame(nil, wire.Header{Version: inputs.formatVersion}, heartbeat)
 	plan.Notice = wire.AppendFrame(nil, wire.Header{Version: inputs.formatVersion}, new(inputs.notice))
 	for _, entry := range l.discovery.registry.Coordinators {
 		if address := l.resolveAddress(&entry); address != "" && address != l.config.Address {

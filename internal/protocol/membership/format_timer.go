@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 // This file decides when the cluster may adopt a newer format (M12).
@@ -81,6 +82,8 @@ func (l *Layer) ReportRemoval(name string) {
 // raiseFormatVersion adopts the newest format that all nodes have supported for FormatRaiseDelay.
 func (d *leader) raiseFormatVersion(next *clustermap.Settings, changedMembers []clustermap.Member) {
 	t, config := &d.coordinator.formatTimer, &d.layer.config
+	// After a full stop, the stored format can be one that this release only reads.
+	next.FormatVersion = max(next.FormatVersion, wire.MinVersion)
 	if next.FormatVersion >= config.MaxFormatVersion || len(d.getMap().Members) == 0 {
 		return
 	}

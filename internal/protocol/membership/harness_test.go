@@ -123,9 +123,8 @@ func (c *cluster) listFirstNames(initialNodeCount int) (names []string) {
 	return names
 }
 
-// keepThreeCoordinators selects the coordinator count of a small cluster before format 5,
-// or of one with two single-node zones.
-func keepThreeCoordinators(config *Config) { config.LargeClusterSize = earlierLargeClusterSize }
+// keepThreeCoordinators selects the coordinator count of a cluster with two single-node zones.
+func keepThreeCoordinators(config *Config) { config.LargeClusterSize = 50 }
 
 // startCluster returns a stable cluster. Only a cluster of over five nodes has plain members.
 func startCluster(t testing.TB, nodeCount int) *cluster {

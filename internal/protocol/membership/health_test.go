@@ -240,22 +240,18 @@ func TestMemberStaysWhenOnlyEverySecondRenewalArrives(t *testing.T) {
 	c.requireNoChange(5 * time.Second)
 }
 
-func TestReportedMemberIsExpelledOnlyInFormat3(t *testing.T) {
-	for _, version := range []uint32{3, 4} {
-		c := newCluster(t, 1, 5, func(config *Config) { config.MaxFormatVersion = version })
-		c.startAll()
-		c.waitUntilStable()
-		reported := c.listPlainMembers()[0]
-		incarnation := reported.self
-		for _, node := range c.nodes[:3] {
-			node.layer.SetHealth(health.Report{Unreachable: []clustermap.Incarnation{incarnation}})
-		}
-		c.run(3 * time.Second)
-		assessment, _ := reported.layer.GetAssessment()
-		require.Equal(t, version == 4, assessment.IsSuspected)
-		require.Equal(t, version == 4, c.latestMap.IsMember(incarnation))
-		require.LessOrEqual(t, c.nodes[0].layer.Stats().Expulsions, uint64(1))
+func TestReportedMemberIsSuspectedButNotExpelled(t *testing.T) {
+	c := startCluster(t, 7)
+	reported := c.listPlainMembers()[0]
+	incarnation := reported.self
+	for _, node := range c.nodes[:3] {
+		node.layer.SetHealth(health.Report{Unreachable: []clustermap.Incarnation{incarnation}})
 	}
+	c.run(3 * time.Second)
+	assessment, _ := reported.layer.GetAssessment()
+	require.True(t, assessment.IsSuspected)
+	require.True(t, c.latestMap.IsMember(incarnation))
+	require.LessOrEqual(t, c.nodes[0].layer.Stats().Expulsions, uint64(1))
 }
 
 func TestSlowThirdOfMembersIsDemotedAndIsNoOverload(t *testing.T) {

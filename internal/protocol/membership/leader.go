@@ -22,7 +22,6 @@ type leader struct {
 	leases      *leaseTable
 	rounds      roundQueue
 	joiners     map[string]*joiner
-	reported    reportedMember
 	demotions   *demotionTable
 	removals    []operatorRemoval
 	time        timeSource

@@ -52,7 +52,6 @@ type lease struct {
 	relinquished  bool
 	// hasFailedWithOthers is set with removalReason if many members were silent (D5).
 	hasFailedWithOthers bool
-	unreachable         []clustermap.Incarnation
 	time                timeSample
 	// epoch is that of the newest map that the member has reported.
 	epoch uint64
@@ -142,7 +141,7 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 	entry.epoch = max(entry.epoch, request.Epoch)
 	entry.time.update(request, grant.receivedAt)
 	d.inheritAvailability(request)
-	entry.unreachable, entry.awaitsFirstRenewal = request.Health.Unreachable, false
+	entry.awaitsFirstRenewal = false
 	d.logPlanner.RecordReport(request.Incarnation, &request.Logs)
 	for _, report := range request.Reports {
 		if int(report.Partition) < len(current.Partitions) {
@@ -210,7 +209,7 @@ func (d *leader) listDepartures() (removed, draining, decommissioning []clusterm
 		switch entry := d.leases.members[member.Incarnation]; {
 		case entry.relinquished || entry.removalReason != 0 && entry.renewedAt <= cutoff:
 			removed = append(removed, member.Incarnation)
-		case entry.draining && entry.decommissioning && !member.Decommissioning && d.getMap().GetFormatVersion() >= 3:
+		case entry.draining && entry.decommissioning && !member.Decommissioning:
 			draining, decommissioning = append(draining, member.Incarnation), append(decommissioning, member.Incarnation)
 		case entry.draining && !member.Draining:
 			draining = append(draining, member.Incarnation)

@@ -157,8 +157,13 @@ func (l *Layer) announceMap() {
 	if m.hasEpoch(m.fetch.epoch) {
 		m.fetch = mapFetch{}
 	}
-	previousSelf := m.self
-	m.self = l.updateSelf(m.current)
+	previousSelf, self := m.self, l.updateSelf(m.current)
+	// A leader of this release raises a stored format before it admits a member (M12).
+	if err := wire.CheckRunningVersion(m.current.Settings.FormatVersion); err != nil && self != 0 {
+		l.Stop(err)
+		return
+	}
+	m.self = self
 	l.timeline.Store(l.GetTimeline().WithMap(m.current))
 	l.host.InstallMap(m.current, m.self)
 	if m.self == 0 || m.self == previousSelf {

@@ -68,6 +68,13 @@ func NewMessage(kind wire.Kind) wire.Message {
 	}
 }
 
+// RequiresMinVersion reports whether messages of kind decode only from wire.MinVersion on.
+// A node of the previous release sends the others before it has a map, and its leader
+// answers a join with them in a cluster that has not raised its format (M12).
+func RequiresMinVersion(kind wire.Kind) bool {
+	return kind == leaseRequestKind || kind == leaseReplyKind || kind == removalReplyKind || kind == watcherNoticeKind
+}
+
 // leaderInfo identifies the leader of a Raft term. Term 0 means none.
 type leaderInfo struct {
 	Term          uint64
@@ -146,7 +153,7 @@ func (m *joinRequest) Code(c *wire.Codec) {
 	m.Limits.Code(c)
 	wire.Bool(c, &m.IsRejoin)
 	wire.Bool(c, &m.NeedsZoneCheck)
-	if c.Version() >= 4 {
+	if c.Version() > wire.MaplessVersion {
 		wire.Uint(c, &m.Process)
 		wire.Bool(c, &m.IsWaiting)
 	}
@@ -225,18 +232,12 @@ func (m *leaseRequest) Code(c *wire.Codec) {
 	wire.Bool(c, &m.Leaving)
 	wire.Slice(c, &m.Health.Unreachable, wire.Uint)
 	wire.Slice(c, &m.Reports, wire.Struct)
-	if c.Version() >= 4 {
-		m.Logs.Code(c)
-	}
+	m.Logs.Code(c)
 	m.Health.Code(c)
 	m.Time.Code(c)
-	if c.Version() >= 4 {
-		wire.Int(c, &m.AvailableSince)
-		wire.Uint(c, &m.Epoch)
-	}
-	if c.Version() >= health.SurveyFormatVersion {
-		wire.Bool(c, &m.IsReceiving)
-	}
+	wire.Int(c, &m.AvailableSince)
+	wire.Uint(c, &m.Epoch)
+	wire.Bool(c, &m.IsReceiving)
 }
 
 // leaseReply grants a lease of Duration from SentAt, or refuses it with Duration 0.
@@ -267,9 +268,7 @@ func (m *leaseReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.RegistryIndex)
 	m.Assessment.Code(c)
 	m.Time.Code(c)
-	if c.Version() >= 4 {
-		wire.Int(c, &m.AvailableSince)
-	}
+	wire.Int(c, &m.AvailableSince)
 }
 
 // mapRequest asks any node for the maps after Epoch.
@@ -342,9 +341,7 @@ func (*removalReply) Kind() wire.Kind { return removalReplyKind }
 func (m *removalReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ID)
 	wire.Bool(c, &m.IsRunning)
-	if c.Version() >= contactFormatVersion {
-		wire.Int(c, &m.MissingMemberCount)
-	}
+	wire.Int(c, &m.MissingMemberCount)
 }
 
 // payloadKind says what a coordinatorMessage carries besides its start vector.

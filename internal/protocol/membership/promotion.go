@@ -16,9 +16,6 @@ const (
 	// another Raft voter to confirm the log of a restarted one.
 	minRaftVoterCount     = 2
 	defaultRaftVoterCount = clustermap.BaseCoordinatorCount
-	// earlierLargeClusterSize is the member count below which a leader of an earlier release
-	// shrinks the Raft voters to three, in an order that can lose the quorum (M17).
-	earlierLargeClusterSize = 50
 
 	learnerStartTimeout = 2 * logWriteTimeout
 )
@@ -239,7 +236,7 @@ func (d *leader) getMinRaftVoterCount(stopping clustermap.Coordinator) int {
 	if removal := d.findLastRemoval(stopping.Name); removal != nil {
 		member = &removal.Member
 	}
-	if !d.supportsSuspension() || member != nil && member.Decommissioning {
+	if member != nil && member.Decommissioning {
 		return minRaftVoterCount
 	}
 	return defaultRaftVoterCount
@@ -278,8 +275,7 @@ func (d *leader) planRelocation(raftVoters coordinatorList) *coordinatorChange {
 
 func (d *leader) getTargetRaftVoterCount() int {
 	members := d.getMap().Members
-	mayHaveEarlierLeader := d.getMap().GetFormatVersion() < clustermap.MoreCoordinatorsFormatVersion
-	if len(members) < d.layer.config.LargeClusterSize || mayHaveEarlierLeader && len(members) < earlierLargeClusterSize {
+	if len(members) < d.layer.config.LargeClusterSize {
 		return defaultRaftVoterCount
 	}
 	return clustermap.CountCoordinators(members)

@@ -6,9 +6,6 @@ import "github.com/roamkv/roamkv/internal/model/clustermap"
 // due (O19). It skips those that have just had an outage, because clients have yet to
 // repeat the request ids in those tombstones (O20).
 func (d *leader) raisePurgeCutoffs(delta *clustermap.Delta) {
-	if !d.getMap().HasPurgeCutoffs() {
-		return
-	}
 	// The default is 75 s, which exceeds the retention of a request id.
 	delay := d.layer.config.Placement.RepairInterval / 8
 	timeline := d.layer.GetTimeline()

@@ -79,9 +79,7 @@ func (d *leader) addSettingsChange(planned *clustermap.Delta, absentNodes []clus
 	}
 	next.AbsentZones = placement.PlanAbsentZones(current, delta, removedNames, absentNodes)
 	if d.settings.isRestoreComplete && next.AwaitedBackup != "" && d.time.current.IsSynchronized() {
-		if next.AwaitedBackup = ""; current.GetFormatVersion() >= 5 {
-			next.RestoredAt = d.time.current.UnixMilli()
-		}
+		next.AwaitedBackup, next.RestoredAt = "", d.time.current.UnixMilli()
 	}
 	// After a step back, the former value would postpone every new idle timeout.
 	if d.time.current.IsSynchronized() {

@@ -23,12 +23,8 @@ func (*watcherNotice) Kind() wire.Kind { return watcherNoticeKind }
 
 func (m *watcherNotice) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Incarnation)
-	if c.Version() >= health.FormatVersion {
-		wire.Bool(c, &m.IsHeartbeat)
-	}
-	if c.Version() >= health.SurveyFormatVersion {
-		wire.Bool(c, &m.IsReceiving)
-	}
+	wire.Bool(c, &m.IsHeartbeat)
+	wire.Bool(c, &m.IsReceiving)
 }
 
 // heartbeatLog has the monotonic time of each member's last heartbeat. Every coordinator

@@ -12,10 +12,6 @@ import (
 // it (M18): it fences the absent process with a start number that no process uses, and
 // then commits that number. The suspension ends when the start vector exceeds it.
 
-// suspensionFormatVersion is the first format with Coordinator.FencedCounter. In earlier
-// ones, the leader removes the Raft voter instead.
-const suspensionFormatVersion = 5
-
 // isFence reports whether the leader chose the start number, rather than a process.
 func (s start) isFence() bool { return s.Counter > 0 && s.Random == 0 }
 
@@ -34,10 +30,6 @@ func (v *startVector) excludeSuspended(raftVoters coordinatorList) coordinatorLi
 		return raftVoters
 	}
 	return slices.Delete(slices.Clone(raftVoters), index, index+1)
-}
-
-func (d *leader) supportsSuspension() bool {
-	return d.getMap().GetFormatVersion() >= suspensionFormatVersion
 }
 
 // findLastRemoval returns the removal of the named node's latest incarnation, or nil.
@@ -66,7 +58,7 @@ func (d *leader) hasStopped(entry clustermap.Coordinator) bool {
 // fenceStoppedVoter begins a suspension. Like any change of the start vector, it costs an election.
 func (c *coordinator) fenceStoppedVoter() {
 	d, set := c.leader, &c.state.Coordinators
-	if d == nil || len(set.Current) != defaultRaftVoterCount || set.NeedsCheckpoint || c.applied < c.log.getLastIndex() || !d.supportsSuspension() {
+	if d == nil || len(set.Current) != defaultRaftVoterCount || set.NeedsCheckpoint || c.applied < c.log.getLastIndex() {
 		return
 	}
 	dead := findFunc(set.Current, d.isDead)

@@ -170,16 +170,3 @@ func TestOneBootClockDoesNotCancelLead(t *testing.T) {
 		c.requireTimeErrorAfterStart(0)
 	}
 }
-
-// M12: a node of the previous release cannot read the record.
-func TestBootOriginIsNotStoredBeforeItsFormat(t *testing.T) {
-	c := newCluster(t, 1, 3, func(config *Config) { config.MaxFormatVersion = storedTimeFormatVersion - 1 })
-	for _, node := range c.nodes {
-		node.readBootClock = func() (uint64, time.Duration) { return 1, c.now }
-	}
-	c.startAll()
-	c.waitForFirstTime()
-	c.run(3 * time.Second)
-	c.crashAllForOutage(time.Minute)
-	c.requireTimeErrorAfterStart(0)
-}

@@ -158,22 +158,3 @@ func TestLeaderSurvivesCrashesOfAnyZone(t *testing.T) {
 		}
 	}
 }
-
-// M17.
-func TestCoordinatorsGrowOnlyAfterRoll(t *testing.T) {
-	formatVersion := uint32(clustermap.MoreCoordinatorsFormatVersion - 1)
-	c := newCluster(t, 1, 6, func(config *Config) {
-		config.MaxFormatVersion = formatVersion
-	})
-	c.startAll()
-	c.waitUntilPlacedAndStable()
-	formatVersion++
-	for _, node := range c.nodes {
-		require.Len(t, c.findLeader().layer.Status().Coordinators, defaultRaftVoterCount)
-		node.restartWithDisk(node.disk)
-		c.waitUntilStable()
-	}
-	c.run(2 * time.Minute)
-	require.Equal(t, formatVersion, c.latestMap.GetFormatVersion())
-	require.Len(t, c.findLeader().layer.Status().Coordinators, clustermap.MaxCoordinatorCount)
-}

@@ -98,3 +98,33 @@ func TestSettingsAndRestoreEndOfFormat2Decode(t *testing.T) {
 	expected.AwaitedBackup = ""
 	require.Equal(t, expected, state.Map.Settings)
 }
+
+// setStoredFormat gives the map the format that an earlier release would have left.
+func (c *cluster) setStoredFormat(version uint32) {
+	leading := c.findLeader().layer.coordinator
+	settings := leading.state.Map.Settings
+	settings.FormatVersion = version
+	leading.leader.propose(&command{Kind: mapCommand, MapChange: mapChange{Delta: clustermap.Delta{BaseEpoch: leading.state.Map.Epoch, Settings: &settings}}})
+	c.waitUntil("the map has the format", func() bool { return leading.state.Map.Settings.FormatVersion == version })
+}
+
+func TestMemberStopsInClusterOfOlderFormat(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	c.setStoredFormat(wire.MinVersion - 1)
+	c.run(time.Second)
+	for _, node := range c.nodes {
+		require.ErrorIs(t, node.layer.Status().FatalError, wire.ErrOlderFormat)
+		require.ErrorContains(t, node.layer.Status().FatalError, wire.UpgradeAdvice)
+	}
+}
+
+func TestFullRestartRaisesOlderFormatBeforeAnyJoin(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	c.setStoredFormat(wire.MinVersion - 1)
+	c.crashAll()
+	c.startAll()
+	c.waitUntilStable()
+	require.GreaterOrEqual(t, c.latestMap.Settings.FormatVersion, uint32(wire.MinVersion))
+}

@@ -82,7 +82,7 @@ const (
 	blockedLogFactor    = 2
 	repetitionLogFactor = 3
 	// Such a copy may take a third of MaxLogBytes, which covers the default limits of a record and its
-	// request ids. A grant with two of them then fits in a frame of format 4, unless both have large patches.
+	// request ids.
 	largeCopyDivisor = 3
 	// A round of a barrier delays the next one by at most roundOverlapFactor times RetryInterval.
 	roundOverlapFactor = 2

@@ -160,7 +160,7 @@ func (h *Holder) acknowledgeWrite(held *logCopy) {
 
 // Tick stores sync marks, and repeats the requests of merges.
 func (h *Holder) Tick() {
-	if h.self != 0 && h.clusterMap.MayHaveLogs() && h.clusterMap.HasHolderSyncMarks() {
+	if h.self != 0 && h.clusterMap.MayHaveLogs() {
 		if now := h.host.Now().Monotonic; now >= h.nextSyncMarkAt {
 			h.nextSyncMarkAt = now + h.config.SyncMarkInterval
 			h.storeRecord(makeSyncMarkRecord(h.self, h.syncMarks[h.self]+1))

@@ -204,7 +204,5 @@ func (*BarrierReply) Kind() wire.Kind { return KindBarrierReply }
 func (m *BarrierReply) Code(c *wire.Codec) {
 	m.BarrierRequest.Code(c)
 	wire.Bool(c, &m.IsReached)
-	if c.Version() >= 5 {
-		wire.String(c, &m.ReachedPartitions)
-	}
+	wire.String(c, &m.ReachedPartitions)
 }

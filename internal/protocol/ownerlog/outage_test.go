@@ -12,7 +12,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // outageNode is a writerNode whose holders acknowledge every batch, and whose voters answer nothing.
@@ -96,33 +95,4 @@ func TestWritesLeaveRoomForEntriesOfClosedLog(t *testing.T) {
 
 	require.Len(t, n.writer.ListObsoleteLogs(), 1)
 	require.True(t, n.writer.CanLog("0"), "the log has %d bytes", n.writer.Stats().Bytes)
-}
-
-// L9: a closed log and its successor each have a whole value and a patch of the largest size.
-func TestGrantFitsFrameOfFormat4(t *testing.T) {
-	const maxFormat4FrameBytes = 16 << 20
-	valueBytes := DefaultConfig().MaxLogBytes/largeCopyDivisor - 1<<10
-	n := newOutageNode()
-	replacePrefix := func(filler string, byteCount int) {
-		n.writeValue("key", strings.Repeat(filler, byteCount)+n.latest["key"].Value[byteCount:])
-		n.runTick()
-	}
-	n.writeValue("key", strings.Repeat("x", valueBytes))
-	replacePrefix("a", 30<<10)
-	replacePrefix("b", valueBytes/2-1<<10)
-	n.changeHolders()
-	for range 200 {
-		n.runTick()
-	}
-	replacePrefix("c", 30<<10)
-	replacePrefix("d", valueBytes/2-1<<10)
-
-	tails := NewTails(n.writer.clusterMap, n)
-	for _, log := range n.writer.clusterMap.Logs {
-		records, err := (&Tail{log.ID, n.batches[log.ID]}).listRecords()
-		require.NoError(t, err)
-		tails.HandleReport(1, &TailReport{TailReply: TailReply{Log: log.ID}, Records: records})
-	}
-	grantBytes := len(tails.EncodeEntries("key"))
-	knownissue.ExpectFailure(t, "K750", func(t knownissue.T) { require.Less(t, grantBytes, maxFormat4FrameBytes) })
 }

@@ -66,12 +66,12 @@ type homeReport struct {
 
 // NewRecovery returns the Recovery of incarnation self.
 func NewRecovery(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, hint HintFunc) *Recovery {
-	return &Recovery{config: config, self: self, clusterMap: clusterMap, zoneRule: clusterMap.GetQuorumZoneRule(), host: host, hint: hint}
+	return &Recovery{config: config, self: self, clusterMap: clusterMap, zoneRule: clusterMap.GetZoneRule(), host: host, hint: hint}
 }
 
 // InstallMap forgets the removed logs, and reports the others to any new homes.
 func (r *Recovery) InstallMap(clusterMap *clustermap.Map) {
-	r.clusterMap, r.zoneRule = clusterMap, clusterMap.GetQuorumZoneRule()
+	r.clusterMap, r.zoneRule = clusterMap, clusterMap.GetZoneRule()
 	r.logs = slices.DeleteFunc(r.logs, func(log *recoveringLog) bool { return clusterMap.FindLog(log.id) == nil })
 	r.invalidLogs = slices.DeleteFunc(r.invalidLogs, func(id clustermap.LogID) bool { return clusterMap.FindLog(id) == nil })
 	for _, log := range r.logs {
@@ -246,7 +246,7 @@ func (l *recoveringLog) recordAnswer(partition clustermap.PartitionID) {
 
 // updateObsoletePartitions waits until only stuck partitions remain, so an ordinary recovery changes the map once.
 func (r *Recovery) updateObsoletePartitions(log *recoveringLog, now time.Duration) {
-	if now < log.nextProgressAt || !r.clusterMap.HasObsoletePartitions() {
+	if now < log.nextProgressAt {
 		return
 	}
 	for _, progress := range log.unanswered {

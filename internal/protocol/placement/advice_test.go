@@ -72,21 +72,19 @@ var zoneRepairs = map[string]func(c *testCluster, lostNames []string){
 func TestAdviceForLostZonesRestoresWrites(t *testing.T) {
 	// The zones after the slash are lost.
 	for _, layout := range []string{"aa/b", "aaa/b", "aa/bb", "aaa/bb", "aaaa/bb", "aaaaa/bb", "aaa/bbb", "aaa/bc", "aaaa/bbcc", "aabb/c", "aabb/cc", "aaab/ccc", "aabbcc/dd"} {
-		for _, formatVersion := range []uint32{4, 5} {
-			for _, settlesBetween := range []bool{false, true} {
-				for name, repair := range zoneRepairs {
-					t.Run(fmt.Sprint(layout, " ", formatVersion, " ", settlesBetween, " ", name), func(t *testing.T) {
-						t.Parallel()
-						remaining, lost, _ := strings.Cut(layout, "/")
-						c := newZonedCluster(t, formatVersion, remaining+lost)
-						repair(c, c.loseZones(lost, settlesBetween))
+		for _, settlesBetween := range []bool{false, true} {
+			for name, repair := range zoneRepairs {
+				t.Run(fmt.Sprint(layout, " ", settlesBetween, " ", name), func(t *testing.T) {
+					t.Parallel()
+					remaining, lost, _ := strings.Cut(layout, "/")
+					c := newZonedCluster(t, remaining+lost)
+					repair(c, c.loseZones(lost, settlesBetween))
 
-						health := Diagnose(c.current)
-						require.NotContains(t, fmt.Sprint(health.Warnings), "no running node")
-						health.Warnings = nil
-						require.Equal(t, Health{IsPlaced: true, IsSettled: true}, health)
-					})
-				}
+					health := Diagnose(c.current)
+					require.NotContains(t, fmt.Sprint(health.Warnings), "no running node")
+					health.Warnings = nil
+					require.Equal(t, Health{IsPlaced: true, IsSettled: true}, health)
+				})
 			}
 		}
 	}
@@ -94,7 +92,7 @@ func TestAdviceForLostZonesRestoresWrites(t *testing.T) {
 
 func TestZoneCountsUntilEachOfItsNodesIsRemoved(t *testing.T) {
 	for _, order := range [][]string{{"c0", "c1"}, {"c1", "c0"}} {
-		c := newZonedCluster(t, 5, "aabbcc")
+		c := newZonedCluster(t, "aabbcc")
 		c.loseZones("c", true)
 		c.removeNode(order[0])
 		require.EqualValues(t, 3, c.current.GetZoneRule())

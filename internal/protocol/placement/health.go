@@ -69,7 +69,7 @@ func CountPartitions(m *clustermap.Map) Health {
 	}
 	health := Health{IsPlaced: true}
 	health.Logs, health.SealedLogs, health.BlockedLogs = len(m.Logs), len(m.ListSealedLogs()), m.CountBlockedLogs()
-	hasDrainingVoter, canUseMoreZones, zoneRule, quorumRule := false, false, m.GetZoneRule(), m.GetQuorumZoneRule()
+	hasDrainingVoter, canUseMoreZones, zoneRule := false, false, m.GetZoneRule()
 	usableZoneCount := len(collectZones(m, func(member *clustermap.Member) bool { return !isGivingUpReplicas(member) }))
 	for _, partition := range m.Partitions {
 		health.IsPlaced = health.IsPlaced && len(partition.Voters) > 0
@@ -78,7 +78,7 @@ func CountPartitions(m *clustermap.Map) Health {
 		if liveCount < max(1, len(partition.Voters), min(replicaCount, len(m.Members))) {
 			health.DegradedPartitions++
 		}
-		if !quorumRule.CanCommit(partition, m.IsWritable) {
+		if !zoneRule.CanCommit(partition, m.IsWritable) {
 			health.UnavailablePartitions++
 		}
 		if !zoneRule.SurvivesZoneLoss(partition.Voters) || !zoneRule.KeepsMajorityAfterZoneLoss(partition.Voters) {
@@ -98,7 +98,7 @@ func listWaiting(m *clustermap.Map) []Waiting {
 	for _, member := range m.Members {
 		isPresent[member.Name] = true
 	}
-	byNode, hasDecisiveAdvice, zoneRule := map[string]Waiting{}, map[string]bool{}, m.GetQuorumZoneRule()
+	byNode, hasDecisiveAdvice, zoneRule := map[string]Waiting{}, map[string]bool{}, m.GetZoneRule()
 	zoneDeclarations := listZoneDeclarations(m)
 	for id, partition := range m.Partitions {
 		addWaiting := func(name string, isDecisive bool, formatAdvice func(name string) string) {

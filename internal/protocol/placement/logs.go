@@ -77,7 +77,7 @@ func (p *LogPlanner) needsLogs(m *clustermap.Map) bool {
 	if m.MayHaveLogs() {
 		minMemberCount -= minMemberCount / 3
 	}
-	return len(m.Members) >= minMemberCount && m.GetFormatVersion() >= 4 && m.Settings.AwaitedBackup == "" && isPlaced(m)
+	return len(m.Members) >= minMemberCount && m.Settings.AwaitedBackup == "" && isPlaced(m)
 }
 
 // isAnnounced reports whether every member and every voter knows that the cluster may have
@@ -130,9 +130,6 @@ func (p *LogPlanner) planLogs(draft *clustermap.Map, delta *clustermap.Delta, lo
 // planSyncMarks gives the logs that delta changes, and periodically all others, the latest marks
 // of their holders. The disk of a holder is known to be old if it lacks its mark (L8).
 func (p *LogPlanner) planSyncMarks(draft *clustermap.Map, delta *clustermap.Delta, now time.Duration) {
-	if !draft.HasHolderSyncMarks() {
-		return
-	}
 	// A new leader has no reports yet.
 	marks := map[clustermap.Incarnation]uint64{}
 	for _, log := range draft.Logs {

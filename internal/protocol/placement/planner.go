@@ -267,7 +267,7 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	reconfigurePartitions(draft, p.layout, p.reports)
 	if now >= p.repairAt {
 		startRepairs(draft, p.repairStep)
-		if hasRepairStep(draft) && p.repairStep < len(draft.Partitions) {
+		if p.repairStep < len(draft.Partitions) {
 			draft.Settings.RepairStep = uint32((p.repairStep + 1) % min(repairStepCount, len(draft.Partitions)))
 		}
 		p.repairStep = (p.repairStep + 1) % repairStepCount
@@ -275,13 +275,10 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	}
 }
 
-// hasRepairStep reports whether the format has Settings.RepairStep.
-func hasRepairStep(m *clustermap.Map) bool { return m.GetFormatVersion() >= 5 }
-
 // resumeRepairs continues the previous leader's round at once, because only a repair
 // makes the sync mark of an old disk outdated (R8, R9).
 func (p *Planner) resumeRepairs(draft *clustermap.Map, now time.Duration) {
-	if !hasRepairStep(draft) || !isPlaced(draft) {
+	if !isPlaced(draft) {
 		// A start that varies with the epoch repairs every partition even if leaders are short-lived.
 		p.repairStep = int(draft.Epoch % repairStepCount)
 		p.scheduleRepair(now)

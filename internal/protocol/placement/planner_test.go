@@ -199,7 +199,7 @@ func runRandomFaults(t *testing.T, seed uint64) *clustermap.Map {
 	random := rand.New(rand.NewPCG(seed, 0))
 	nodes := makeJoiners(0, 1+random.IntN(9), 1+random.IntN(3))
 	c := newEmptyCluster(t, 1+random.IntN(len(nodes)), 1+random.IntN(48))
-	c.current.Settings.NodesPerVoter, c.current.Settings.FormatVersion = uint32(seed%3*2), uint32(4+seed%2)
+	c.current.Settings.NodesPerVoter = uint32(seed % 3 * 2)
 	c.config.RepairInterval, c.config.MinVoterNodeCount, c.config.RetirementDelay = time.Minute, replicaCount, 5*time.Second
 	c.changeLeader()
 	for range 150 {
@@ -273,7 +273,7 @@ func TestElectionsPostponeNoRepair(t *testing.T) {
 	for _, partitionCount := range []int{16, 256} {
 		for _, termDuration := range []time.Duration{5 * time.Second, 4 * time.Minute} {
 			c := newSettledCluster(t, 3, 1, partitionCount)
-			c.current.Settings.FormatVersion, c.config.RepairInterval = 5, DefaultConfig().RepairInterval
+			c.config.RepairInterval = DefaultConfig().RepairInterval
 			for range 2 {
 				before := c.current
 				for end := c.now + c.config.RepairInterval + 5*time.Second; c.now < end; {

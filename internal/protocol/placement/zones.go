@@ -8,14 +8,11 @@ import (
 
 // This file keeps every partition in two zones, and records the zones that are down (R19).
 
-// absentZonesFormatVersion is the first format that has Settings.AbsentZones.
-const absentZonesFormatVersion = 5
-
 // PlanAbsentZones returns Settings.AbsentZones for the map that follows current by delta. removedNames
 // lists the nodes that an operator is removing, and absentNodes those that left before delta and may return.
 // It keeps only as many zones as the members lack to MaxZoneCount, and none before a partition has had voters in two.
 func PlanAbsentZones(current *clustermap.Map, delta *clustermap.Delta, removedNames []string, absentNodes []clustermap.Member) (planned clustermap.AbsentZones) {
-	if current.GetFormatVersion() < absentZonesFormatVersion || len(delta.Removed)+len(delta.Members)+len(removedNames) == 0 {
+	if len(delta.Removed)+len(delta.Members)+len(removedNames) == 0 {
 		return current.Settings.AbsentZones
 	}
 	next := mustApply(current, &clustermap.Delta{BaseEpoch: current.Epoch, Removed: delta.Removed, Members: delta.Members})

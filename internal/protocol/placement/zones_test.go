@@ -11,9 +11,8 @@ import (
 )
 
 // newZonedCluster has one node for each letter of zones. The second node of zone a is a1.
-func newZonedCluster(t *testing.T, formatVersion uint32, zones string) *testCluster {
+func newZonedCluster(t *testing.T, zones string) *testCluster {
 	c := newEmptyCluster(t, len(zones), 32)
-	c.current.Settings.FormatVersion = formatVersion
 	var names []string
 	counts := map[rune]int{}
 	for _, zone := range zones {
@@ -55,30 +54,28 @@ var voterFaults = map[string]func(c *testCluster, name string){
 
 func TestPartitionNeverShrinksOntoOneZone(t *testing.T) {
 	for name, applyFault := range voterFaults {
-		for _, formatVersion := range []uint32{3, 5} {
-			t.Run(fmt.Sprint(name, " in format ", formatVersion), func(t *testing.T) {
-				c := newZonedCluster(t, formatVersion, "aabbcc")
-				c.expel("c0", "c1")
-				c.runUntilStable()
-				applyFault(c, "b0")
-				for range 5 {
-					c.run(tickInterval)
-					require.Equal(t, 2, c.countFewestZones())
-				}
-				require.Zero(t, CountPartitions(c.current).UnavailablePartitions, "b1 takes the copies without the replacement delay")
-
-				applyFault(c, "b1")
-				c.runUntilStable()
+		t.Run(name, func(t *testing.T) {
+			c := newZonedCluster(t, "aabbcc")
+			c.expel("c0", "c1")
+			c.runUntilStable()
+			applyFault(c, "b0")
+			for range 5 {
+				c.run(tickInterval)
 				require.Equal(t, 2, c.countFewestZones())
-				if name == "crash" || name == "failed disk" {
-					require.Equal(t, len(c.current.Partitions), CountPartitions(c.current).UnavailablePartitions)
-				}
+			}
+			require.Zero(t, CountPartitions(c.current).UnavailablePartitions, "b1 takes the copies without the replacement delay")
 
-				c.joinZones("c0")
-				c.run(5 * tickInterval)
-				require.Zero(t, CountPartitions(c.current).UnavailablePartitions)
-			})
-		}
+			applyFault(c, "b1")
+			c.runUntilStable()
+			require.Equal(t, 2, c.countFewestZones())
+			if name == "crash" || name == "failed disk" {
+				require.Equal(t, len(c.current.Partitions), CountPartitions(c.current).UnavailablePartitions)
+			}
+
+			c.joinZones("c0")
+			c.run(5 * tickInterval)
+			require.Zero(t, CountPartitions(c.current).UnavailablePartitions)
+		})
 	}
 }
 
@@ -103,7 +100,7 @@ func TestOnlyOperatorReducesClusterToOneZone(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newZonedCluster(t, 5, "aaab")
+			c := newZonedCluster(t, "aaab")
 			removeZone(c)
 			c.runUntilStable()
 			require.EqualValues(t, 1, c.current.GetZoneRule())
@@ -113,7 +110,7 @@ func TestOnlyOperatorReducesClusterToOneZone(t *testing.T) {
 }
 
 func TestSecondZoneGetsCopiesAtOnceAndBlocksNoWrite(t *testing.T) {
-	c := newZonedCluster(t, 5, "aaaa")
+	c := newZonedCluster(t, "aaaa")
 	c.joinZones("b0")
 	require.Zero(t, CountPartitions(c.current).UnavailablePartitions)
 	c.run(3 * tickInterval)
@@ -122,7 +119,7 @@ func TestSecondZoneGetsCopiesAtOnceAndBlocksNoWrite(t *testing.T) {
 
 func TestHealthCountsPartitionsThatDependOnOneZone(t *testing.T) {
 	for _, zones := range []string{"aabbcc", "aabbc", "aaabc"} {
-		c := newZonedCluster(t, 5, zones)
+		c := newZonedCluster(t, zones)
 		names := []string{"c0", "c1"}[:len(slices.DeleteFunc([]rune(zones), func(zone rune) bool { return zone != 'c' }))]
 		c.expel(names...)
 		c.runUntilStable()
@@ -142,7 +139,7 @@ func TestHealthCountsPartitionsThatDependOnOneZone(t *testing.T) {
 }
 
 func TestRemovalEndsAbsenceOfZone(t *testing.T) {
-	c := newZonedCluster(t, 5, "aabbc")
+	c := newZonedCluster(t, "aabbc")
 	c.expel("c0")
 	c.runUntilStable()
 	c.apply(Input{LostDisks: []string{"c0"}})
@@ -150,10 +147,10 @@ func TestRemovalEndsAbsenceOfZone(t *testing.T) {
 }
 
 func TestGuardsKeepSecondZone(t *testing.T) {
-	c := newZonedCluster(t, 5, "aabb")
+	c := newZonedCluster(t, "aabb")
 	require.ErrorContains(t, CheckSafeToStop(c.current, []string{"b0"}), "copies in only one zone")
 	require.NoError(t, CheckSafeToRestart(c.current, []string{"b0"}))
-	c = newZonedCluster(t, 5, "aab")
+	c = newZonedCluster(t, "aab")
 	require.NoError(t, CheckSafeToStop(c.current, []string{"a0"}))
 	require.ErrorContains(t, CheckSafeToRestart(c.current, []string{"b0"}), "only one zone can store copies")
 }

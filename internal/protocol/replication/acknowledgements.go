@@ -11,52 +11,36 @@ import (
 // maxAcknowledgementsPerReply keeps a reply far below wire.MaxFrameBytes.
 const maxAcknowledgementsPerReply = 512
 
-type pendingAcknowledgement[A any] struct {
+type pendingAcknowledgement struct {
 	position        uint64
 	to              clustermap.Incarnation
-	acknowledgement A
+	acknowledgement Acknowledgement
 }
 
 // acknowledgementQueue holds acknowledgements until their writes are durable,
 // then sends one reply to each recipient. It reuses all of its buffers.
-type acknowledgementQueue[A any] struct {
+type acknowledgementQueue struct {
 	sender Sender
-	// batch is the list of acknowledgements in reply.
-	reply wire.Message
-	batch *[]A
+	reply  WriteReply
 
 	syncedPosition uint64
 	// pending is in order of position.
-	pending []pendingAcknowledgement[A]
+	pending []pendingAcknowledgement
 	// order sorts the synced prefix of pending by recipient.
 	order []int32
 }
 
-func newOwnerQueue(sender Sender, reply *WriteReply) acknowledgementQueue[Acknowledgement] {
-	return acknowledgementQueue[Acknowledgement]{sender: sender, reply: reply, batch: &reply.Acknowledgements}
-}
-
-func newProxyQueue(sender Sender) acknowledgementQueue[ProxiedAcknowledgement] {
-	reply := new(ProxiedReply)
-	return acknowledgementQueue[ProxiedAcknowledgement]{sender: sender, reply: reply, batch: &reply.Acknowledgements}
-}
-
 // add sends acknowledgement once the store is durable up to position.
-func (q *acknowledgementQueue[A]) add(position uint64, to clustermap.Incarnation, acknowledgement A) {
+func (q *acknowledgementQueue) add(position uint64, to clustermap.Incarnation, acknowledgement Acknowledgement) {
 	if position <= q.syncedPosition {
-		*q.batch = append(*q.batch, acknowledgement)
+		q.reply.Acknowledgements = append(q.reply.Acknowledgements, acknowledgement)
 		q.sendReply(to)
 		return
 	}
-	// A proxy adds its acknowledgement only when the partner's arrives.
-	index := len(q.pending)
-	for index > 0 && q.pending[index-1].position > position {
-		index--
-	}
-	q.pending = slices.Insert(q.pending, index, pendingAcknowledgement[A]{position, to, acknowledgement})
+	q.pending = append(q.pending, pendingAcknowledgement{position, to, acknowledgement})
 }
 
-func (q *acknowledgementQueue[A]) sendUpTo(position uint64) {
+func (q *acknowledgementQueue) sendUpTo(position uint64) {
 	q.syncedPosition, q.order = position, q.order[:0]
 	for index := 0; index < len(q.pending) && q.pending[index].position <= position; index++ {
 		q.order = append(q.order, int32(index))
@@ -66,16 +50,16 @@ func (q *acknowledgementQueue[A]) sendUpTo(position uint64) {
 	})
 	for rank, index := range q.order {
 		synced := &q.pending[index]
-		*q.batch = append(*q.batch, synced.acknowledgement)
+		q.reply.Acknowledgements = append(q.reply.Acknowledgements, synced.acknowledgement)
 		isLast := rank+1 == len(q.order) || q.pending[q.order[rank+1]].to != synced.to
-		if isLast || len(*q.batch) == maxAcknowledgementsPerReply {
+		if isLast || len(q.reply.Acknowledgements) == maxAcknowledgementsPerReply {
 			q.sendReply(synced.to)
 		}
 	}
 	q.pending = slices.Delete(q.pending, 0, len(q.order))
 }
 
-func (q *acknowledgementQueue[A]) sendReply(to clustermap.Incarnation) {
-	q.sender.Send(to, wire.DataLane, q.reply)
-	*q.batch = (*q.batch)[:0]
+func (q *acknowledgementQueue) sendReply(to clustermap.Incarnation) {
+	q.sender.Send(to, wire.DataLane, &q.reply)
+	q.reply.Acknowledgements = q.reply.Acknowledgements[:0]
 }

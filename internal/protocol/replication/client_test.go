@@ -68,29 +68,27 @@ func TestWriteNeedsMajorityOfNext(t *testing.T) {
 
 func TestMemoryDurabilityNeedsTwoZones(t *testing.T) {
 	for zones, commitsWithoutC := range map[string]bool{"xxy": false, "xyy": true, "xxx": true} {
-		for _, formatVersion := range []uint32{3, 5} {
-			c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true, FormatVersion: formatVersion}, "")
-			c.join("o", "x", replicationtest.NewStore())
-			for index, name := range "abc" {
-				c.join(string(name), zones[index:index+1], replicationtest.NewStore())
-			}
-			c.reconfigure("abc")
-			owner := c.getNode("o")
-			owner.client.Write("key", makeCopy(1, 1, "value"))
-			c.runUntilIdle(matchNodes("oab"))
-			// In format 5, the owner asks for syncs only once the third voter is late.
-			c.now += DefaultConfig().HedgeTimeout
-			owner.client.Tick()
-			c.runUntilIdle(matchNodes("oab"))
-			require.Equal(t, commitsWithoutC, len(owner.committed) == 1, "zones %s in format %d", zones, formatVersion)
-			c.runUntilIdle(allPackets)
-			require.Len(t, owner.committed, 1)
+		c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true}, "")
+		c.join("o", "x", replicationtest.NewStore())
+		for index, name := range "abc" {
+			c.join(string(name), zones[index:index+1], replicationtest.NewStore())
 		}
+		c.reconfigure("abc")
+		owner := c.getNode("o")
+		owner.client.Write("key", makeCopy(1, 1, "value"))
+		c.runUntilIdle(matchNodes("oab"))
+		// The owner asks for syncs only once the third voter is late.
+		c.now += DefaultConfig().HedgeTimeout
+		owner.client.Tick()
+		c.runUntilIdle(matchNodes("oab"))
+		require.Equal(t, commitsWithoutC, len(owner.committed) == 1, "zones %s", zones)
+		c.runUntilIdle(allPackets)
+		require.Len(t, owner.committed, 1)
 	}
 }
 
 func TestSoleRaftVoterSyncsDespiteMemoryDurability(t *testing.T) {
-	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true, FormatVersion: 5}, "a")
+	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true}, "a")
 	c.join("o", "a", replicationtest.NewStore())
 	c.reconfigure("a")
 	owner := c.getNode("o")

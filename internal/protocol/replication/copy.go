@@ -118,11 +118,9 @@ func (v *Voter) stepCopy(task *copyTask) {
 	case len(page.fetches) > 0:
 		v.sendFetch(task)
 	case page.lastHash < math.MaxUint32:
-		if v.clusterMap.GetFormatVersion() >= pagingFormatVersion {
-			// Comparing all remaining keys for each page would be quadratic, so the next range is at most twice this one.
-			hashCount := uint64(page.lastHash-task.firstHash) + 1
-			task.maxHash = uint32(min(uint64(page.lastHash)+2*hashCount, math.MaxUint32))
-		}
+		// Comparing all remaining keys for each page would be quadratic, so the next range is at most twice this one.
+		hashCount := uint64(page.lastHash-task.firstHash) + 1
+		task.maxHash = uint32(min(uint64(page.lastHash)+2*hashCount, math.MaxUint32))
 		task.firstHash, task.page, task.overdue = page.lastHash+1, copyPage{}, overdueExchanges{}
 		task.timeout = max(task.timeout/2, v.config.CopyTimeout)
 	default:

@@ -16,6 +16,8 @@ func TestPurgeWaitsForCommitAndDeadline(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	tombstone := makeTombstone(1, 1)
 	tombstone.Deadline = (c.now + time.Second).Milliseconds()
+	c.changePartitions(func(p *clustermap.Partition) { p.PurgeCutoff = tombstone.Deadline })
+	c.installEverywhere()
 	c.write("ab", "key", tombstone)
 	c.reconfigure("abc")
 	c.requireHeld("abc", "key", tombstone)
@@ -33,7 +35,6 @@ func TestPurgeWaitsForCommitAndDeadline(t *testing.T) {
 
 func TestPurgeStopsAtCutoff(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
-	c.applyDelta(clustermap.Delta{Settings: &clustermap.Settings{PartitionCount: 1, FormatVersion: 4}})
 	tombstone := makeTombstone(1, 1)
 	tombstone.Deadline = c.now.Milliseconds()
 	c.write("abc", "key", tombstone)

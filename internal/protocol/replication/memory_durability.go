@@ -10,21 +10,13 @@ import (
 
 // With memory durability a write commits once all three voters have received it, or else
 // once a write quorum has synced it. It then survives one crash and the loss of another disk (R3).
-// Before format 5 an acknowledgement cannot say which it is, so owners ask for syncs, and voters sync unasked.
-
-// syncedAcknowledgementsFormatVersion is the first format that has Acknowledgement.IsSynced.
-const syncedAcknowledgementsFormatVersion = 5
 
 // unsyncedCopyCount is the number of copies that replace a sync.
 const unsyncedCopyCount = 3
 
-func (c *Client) hasMemoryQuorums() bool {
-	return c.clusterMap.Settings.MemoryDurability && c.clusterMap.GetFormatVersion() >= syncedAcknowledgementsFormatVersion
-}
-
 // needsEveryReplica reports whether the acknowledgements of write may precede their syncs.
 func (c *Client) needsEveryReplica(write *request) bool {
-	return write.kind == writeKind && c.hasMemoryQuorums() && !write.options.NeedsSync
+	return write.kind == writeKind && c.clusterMap.Settings.MemoryDurability && !write.options.NeedsSync
 }
 
 // canAwaitEveryReplica reports whether configuration has enough replicas, and all should answer promptly.

@@ -1,17 +1,15 @@
 package replication
 
 import (
-	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 func newMemoryCluster(t *testing.T, voters string) (*testCluster, *testNode) {
-	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true, FormatVersion: 5}, "abco")
+	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true}, "abco")
 	c.reconfigure(voters)
 	return c, c.getNode("o")
 }
@@ -46,33 +44,12 @@ func TestMemoryDurabilityNeedsSyncsWithoutThirdVoter(t *testing.T) {
 }
 
 func TestMemoryDurabilitySyncsWritesOfRestore(t *testing.T) {
-	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true, FormatVersion: 5, AwaitedBackup: "backup"}, "abco")
+	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true, AwaitedBackup: "backup"}, "abco")
 	c.reconfigure("abc")
 	owner := c.getNode("o")
 	owner.client.Write("key", makeCopy(1, 1, "value"))
 	c.deliver(allPackets)
 	require.Empty(t, owner.committed, "a crash of all nodes would lose it")
-	c.runUntilIdle(allPackets)
-	require.Len(t, owner.committed, 1)
-}
-
-// Either side may run a release that commits on two unsynced copies.
-func TestMemoryDurabilitySyncsBeforeFormat5(t *testing.T) {
-	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true, FormatVersion: 4}, "abco")
-	c.reconfigure("abc")
-	owner := c.getNode("o")
-	owner.client.Write("key", makeCopy(1, 1, "value"))
-	var request WriteRequest
-	c.deliver(func(sent packet) bool {
-		if sent.kind == request.Kind() {
-			_, body, err := wire.SplitFrame(sent.frame)
-			require.NoError(t, cmp.Or(err, wire.Decode(body, &request)))
-		}
-		return true
-	})
-	require.True(t, request.Options.NeedsSync, "an old voter must sync")
-	require.True(t, c.getNode("a").voter.needsSync(c.getMap().Partitions[0]), "an old owner does not ask")
-	require.Empty(t, owner.committed)
 	c.runUntilIdle(allPackets)
 	require.Len(t, owner.committed, 1)
 }

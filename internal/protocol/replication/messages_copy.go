@@ -7,9 +7,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
-// pagingFormatVersion introduced CompareRequest.OmittedHashCount and TombstoneList.HasMore.
-const pagingFormatVersion = 5
-
 // CompareRequest asks a source for the versions that differ from the
 // requester's, among the keys whose hash is at least FirstHash (R6).
 type CompareRequest struct {
@@ -28,9 +25,7 @@ func (*CompareRequest) Kind() wire.Kind { return KindCompareRequest }
 func (m *CompareRequest) Code(c *wire.Codec) {
 	m.Exchange.Code(c)
 	wire.Uint(c, &m.FirstHash)
-	if c.Version() >= pagingFormatVersion {
-		wire.Uint(c, &m.OmittedHashCount)
-	}
+	wire.Uint(c, &m.OmittedHashCount)
 	if m.OmittedHashCount > math.MaxUint32-m.FirstHash {
 		c.Fail("compare request omits %d hashes, which leaves none from %d", m.OmittedHashCount, m.FirstHash)
 	}
@@ -111,7 +106,5 @@ func (m *TombstoneList) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Partition)
 	wire.Uint(c, &m.CopiedConfigNumber)
 	wire.Slice(c, &m.Tombstones, wire.Struct)
-	if c.Version() >= pagingFormatVersion {
-		wire.Bool(c, &m.HasMore)
-	}
+	wire.Bool(c, &m.HasMore)
 }

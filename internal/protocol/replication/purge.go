@@ -43,10 +43,7 @@ type listProgress struct {
 // its cost. It omits tombstones whose Deadline has not passed or exceeds the cutoff (O19),
 // and those with a Holder (H13).
 func (v *Voter) listTombstones(partition clustermap.PartitionID, number uint64) (cost int) {
-	maxDeadline := v.host.Now().UnixMilli()
-	if v.clusterMap.HasPurgeCutoffs() {
-		maxDeadline = min(maxDeadline, v.clusterMap.Partitions[partition].PurgeCutoff)
-	}
+	maxDeadline := min(v.host.Now().UnixMilli(), v.clusterMap.Partitions[partition].PurgeCutoff)
 	var tombstones []KeyVersion
 	v.store.Range(uint32(partition), func(key string, header versioned.Header) bool {
 		cost++
@@ -56,10 +53,6 @@ func (v *Voter) listTombstones(partition clustermap.PartitionID, number uint64) 
 		return true
 	})
 	slices.SortFunc(tombstones, compareKeys)
-	if v.clusterMap.GetFormatVersion() < pagingFormatVersion {
-		// An earlier release takes each page for a whole list. Members that truncate their lists keep the same keys.
-		tombstones = v.getFirstTombstonePage(tombstones)
-	}
 	if len(tombstones) > 0 {
 		v.partitions[partition].purge = &purgeTask{partition: partition, number: number, tombstones: tombstones, listers: make([]replicaSet, len(tombstones))}
 	}

@@ -39,32 +39,12 @@ func TestDiskDurabilityNeedsTwoZones(t *testing.T) {
 	}
 }
 
-// R19: a leader of an earlier release can choose voters in one zone.
-func newClusterWithVotersInOneZone(t *testing.T, formatVersion uint32) *testCluster {
-	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, FormatVersion: formatVersion}, "c")
+func TestWriteWaitsWhileVotersAreInOneOfSeveralZones(t *testing.T) {
+	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1}, "c")
 	for _, name := range "abo" {
 		c.join(string(name), "x", replicationtest.NewStore())
 	}
 	c.reconfigure("ab")
-	return c
-}
-
-func TestVotersInOneZoneCommitUntilFormatIsRaised(t *testing.T) {
-	c := newClusterWithVotersInOneZone(t, 4)
-	owner := c.getNode("o")
-	owner.client.Write("key", makeCopy(1, 1, "value"))
-	c.runUntilIdle(allPackets)
-	require.Len(t, owner.committed, 1)
-
-	c.applyDelta(clustermap.Delta{Settings: &clustermap.Settings{PartitionCount: 1, FormatVersion: 5}})
-	c.installEverywhere()
-	owner.client.Write("other", makeCopy(1, 1, "value"))
-	c.runUntilIdle(allPackets)
-	require.Len(t, owner.committed, 1)
-}
-
-func TestWriteWaitsWhileVotersAreInOneOfSeveralZones(t *testing.T) {
-	c := newClusterWithVotersInOneZone(t, 5)
 	owner := c.getNode("o")
 	owner.client.Write("key", makeCopy(1, 1, "value"))
 	c.runUntilIdle(allPackets)

@@ -59,8 +59,6 @@ type scan struct {
 	startedAt, deadline time.Duration
 	done                func(ScanPage, error)
 	replies             []*ScanReply
-	// hasUnsettledKeys is false if the replies may have a format without that field.
-	hasUnsettledKeys bool
 	// headerVoter is a demoted voter that is asked for no values, or 0. headerReply is its reply.
 	headerVoter clustermap.Incarnation
 	headerReply *ScanReply
@@ -148,7 +146,7 @@ func (c *Client) finishScanWithPage(finished *request) {
 		replies[index], replies[len(replies)-1] = replies[len(replies)-1], replies[index]
 		hasAllVoters = hasAllVoters && voterCount > 1
 	}
-	c.finishScan(finished, mergeScanReplies(finished.scan.replies, voterCount, hasAllVoters && finished.scan.hasUnsettledKeys), nil)
+	c.finishScan(finished, mergeScanReplies(finished.scan.replies, voterCount, hasAllVoters), nil)
 }
 
 func (c *Client) finishScan(finished *request, page ScanPage, err error) {

@@ -10,7 +10,7 @@ import (
 
 func TestScanTakesNoValuesFromDemotedVoter(t *testing.T) {
 	for _, name := range []string{"a", "b", "c"} {
-		c := newScanCluster(t, DefaultConfig())
+		c := newCluster(t, DefaultConfig())
 		committed := Entry{Key: "committed", Copy: makeCopy(1, 1, "value")}
 		c.write("abc", committed.Key, committed.Copy)
 		c.getNode("o").client.Write("uncommitted", makeCopy(1, 1, "value"))

@@ -7,30 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
-
-// newScanCluster returns a cluster whose voters report their unsettled copies.
-func newScanCluster(t *testing.T, config Config) *testCluster {
-	c := newCluster(t, config)
-	c.applyDelta(clustermap.Delta{Settings: &clustermap.Settings{PartitionCount: 1, FormatVersion: unsettledKeysFormatVersion}})
-	c.installEverywhere()
-	return c
-}
-
-func TestScanDoubtsAllKeysInFormat3(t *testing.T) {
-	c := newCluster(t, DefaultConfig())
-	written := []Entry{{Key: "key", Copy: makeCopy(1, 1, "value")}}
-	c.write("abc", "key", written[0].Copy)
-
-	require.Equal(t, written, c.scan("abc").Doubtful)
-}
 
 func TestScanPagesThroughHighestVersionsAndDoubtsThoseOfOneVoter(t *testing.T) {
 	config := DefaultConfig()
 	config.MaxPageKeys, config.MaxPageBytes = 5, 12
-	c := newScanCluster(t, config)
+	c := newCluster(t, config)
 	expected := []Entry{{Key: "", Copy: makeCopy(1, 1, "value of the empty key")}}
 	c.write("abc", "", expected[0].Copy)
 	var expectedDoubtful []Entry
@@ -72,7 +55,7 @@ func TestScanPagesThroughHighestVersionsAndDoubtsThoseOfOneVoter(t *testing.T) {
 }
 
 func TestScanReturnsTombstonesWithDeadlineSeparately(t *testing.T) {
-	c := newScanCluster(t, DefaultConfig())
+	c := newCluster(t, DefaultConfig())
 	retained := makeTombstone(1, 1)
 	retained.Deadline, retained.Value = 1, "locks"
 	c.write("abc", "deleted", makeTombstone(1, 1))
@@ -120,7 +103,7 @@ func (c *testCluster) missAbandonedWrite() (abandoned versioned.Copy) {
 // The new voter d copies the abandoned write, and knows nothing of the load. Any later
 // load that reaches c undoes that write.
 func TestRaceCopySpreadsWriteThatLoadHasMissed(t *testing.T) {
-	c := newScanCluster(t, DefaultConfig())
+	c := newCluster(t, DefaultConfig())
 	abandoned := c.missAbandonedWrite()
 	c.writeUncommitted("p", "c", makeCopy(2, 1, "committed"))
 	c.getNode("p").client.Cancel("key")
@@ -136,7 +119,7 @@ func TestRaceCopySpreadsWriteThatLoadHasMissed(t *testing.T) {
 // The voters lose their memory of the load, and their recovery spreads the abandoned write.
 func TestRaceWriteBackOutlastsConfigurationOfItsLoad(t *testing.T) {
 	for _, isSentEarlier := range []bool{false, true} {
-		c := newScanCluster(t, DefaultConfig())
+		c := newCluster(t, DefaultConfig())
 		abandoned, owner := c.missAbandonedWrite(), c.getNode("p")
 		if isSentEarlier {
 			c.writeUncommitted("p", "", makeCopy(2, 1, "committed"))
@@ -188,7 +171,7 @@ func TestWriteBackContinuesUnderNewConfiguration(t *testing.T) {
 func TestRaceAbandonedCreationFollowsForgottenMiss(t *testing.T) {
 	config := DefaultConfig()
 	config.MaxTrackedMisses = 3
-	c := newScanCluster(t, config)
+	c := newCluster(t, config)
 	c.load("bc", 2)
 	for index := range config.MaxTrackedMisses {
 		c.getNode("p").client.Load(fmt.Sprint(index), uint64(3+index))
@@ -210,7 +193,7 @@ func TestScanDoubtsAllKeysWithoutThirdVoter(t *testing.T) {
 		"congested": {func(c *testCluster) { c.getNode("c").isCongested = true }, tickInterval},
 		"expelled":  {func(c *testCluster) { c.expel("c"); c.install("p") }, tickInterval},
 	} {
-		c := newScanCluster(t, DefaultConfig())
+		c := newCluster(t, DefaultConfig())
 		written := []Entry{{Key: "key", Copy: makeCopy(1, 1, "value")}}
 		c.write("abc", "key", written[0].Copy)
 		test.disable(c)
@@ -222,7 +205,7 @@ func TestScanDoubtsAllKeysWithoutThirdVoter(t *testing.T) {
 }
 
 func TestScanDoubtsUnsyncedCopyOfMajority(t *testing.T) {
-	c := newScanCluster(t, DefaultConfig())
+	c := newCluster(t, DefaultConfig())
 	written := []Entry{{Key: "key", Copy: makeCopy(1, 1, "value")}}
 	c.getNode("o").client.Write("key", written[0].Copy)
 	c.deliver(allPackets)
@@ -234,7 +217,7 @@ func TestScanDoubtsUnsyncedCopyOfMajority(t *testing.T) {
 
 func TestRaceAbandonedWriteReachesMajorityAfterLoad(t *testing.T) {
 	for _, isNewKey := range []bool{false, true} {
-		c := newScanCluster(t, DefaultConfig())
+		c := newCluster(t, DefaultConfig())
 		if !isNewKey {
 			c.write("abc", "key", makeCopy(1, 1, "committed"))
 		}
@@ -249,7 +232,7 @@ func TestRaceAbandonedWriteReachesMajorityAfterLoad(t *testing.T) {
 }
 
 func TestRaceWriteReachesOnlyFormerVotersAfterTheirCopy(t *testing.T) {
-	c := newScanCluster(t, DefaultConfig())
+	c := newCluster(t, DefaultConfig())
 	c.write("abc", "key", makeCopy(1, 1, "committed"))
 	c.write("abc", "other", makeCopy(1, 1, "committed"))
 	c.setNext("def")
@@ -266,7 +249,7 @@ func TestRaceWriteReachesOnlyFormerVotersAfterTheirCopy(t *testing.T) {
 func TestVoterTracksBoundedNumberOfMisses(t *testing.T) {
 	config := DefaultConfig()
 	config.MaxTrackedMisses = 3
-	c := newScanCluster(t, config)
+	c := newCluster(t, config)
 	for index := range 10 {
 		c.getNode("p").client.Load(fmt.Sprint(index), 1)
 	}
@@ -277,7 +260,7 @@ func TestVoterTracksBoundedNumberOfMisses(t *testing.T) {
 func TestScanErrors(t *testing.T) {
 	config := DefaultConfig()
 	config.MaxScans = 1
-	c := newScanCluster(t, config)
+	c := newCluster(t, config)
 	client := c.getNode("p").client
 	var errs []error
 	done := func(_ ScanPage, err error) { errs = append(errs, err) }
@@ -298,7 +281,7 @@ func TestScanErrors(t *testing.T) {
 }
 
 func TestRaceLaggingFormerVotersAnswerScan(t *testing.T) {
-	c := newScanCluster(t, DefaultConfig())
+	c := newCluster(t, DefaultConfig())
 	c.write("abc", "key", makeCopy(1, 1, "old"))
 	c.setNext("def")
 	c.installEverywhere()
@@ -323,7 +306,7 @@ func TestVoterServesScansWithinItsBudget(t *testing.T) {
 	const keyCount, scanCount = 50, 10
 	config := DefaultConfig()
 	config.WorkPerTick = keyCount
-	c := newScanCluster(t, config)
+	c := newCluster(t, config)
 	for index := range keyCount {
 		c.write("abc", fmt.Sprint(index), makeCopy(1, 1, "value"))
 	}

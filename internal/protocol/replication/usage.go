@@ -12,7 +12,7 @@ func (c *Client) AddUsage(usage *Usage) {
 
 // AddUsage fills in the voter's part of usage.
 func (v *Voter) AddUsage(usage *Usage) {
-	usage.Acknowledgements = clientapi.NewUsage(v.countPendingAcknowledgements(), v.config.MaxPendingAcknowledgements)
+	usage.Acknowledgements = clientapi.NewUsage(len(v.acknowledgements.pending), v.config.MaxPendingAcknowledgements)
 	usage.Loads = clientapi.NewUsage(len(v.reads.loads.pending), v.config.MaxPendingLoads)
 	usage.Pages = clientapi.NewUsage(len(v.reads.pages.pending), v.config.MaxPendingPages)
 }

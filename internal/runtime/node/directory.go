@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/runtime/storage"
@@ -35,7 +36,7 @@ func checkSeedVersions(loaded *credentials.Credentials, seeds []string) error {
 			case err == nil:
 				sender.Close()
 			case errors.Is(err, transport.ErrNoCommonVersion):
-				return fmt.Errorf("stop all nodes before this upgrade: %s: %w", seed, err)
+				return fmt.Errorf("%s: %w; %s", seed, err, wire.UpgradeAdvice)
 			}
 			return nil
 		})

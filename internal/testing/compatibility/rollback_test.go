@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/runtime/storage"
 )
@@ -40,7 +41,7 @@ func TestNodeUpgradedAloneKeepsFormatOfItsDirectory(t *testing.T) {
 
 	_, err := roamkv.Start(configs[0])
 
-	require.ErrorContains(t, err, "stop all nodes before this upgrade")
+	require.ErrorContains(t, err, wire.UpgradeAdvice)
 	identity, err := os.ReadFile(filepath.Join(configs[0].DataDir, "identity.json"))
 	require.NoError(t, err)
 	require.Contains(t, string(identity), fmt.Sprintf(`"format":%d,`, storage.OldestFormatVersion))

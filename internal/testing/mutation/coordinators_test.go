@@ -83,10 +83,6 @@ var coordinatorMutations = []mutation{
 		forceFalse("protocol/membership", "len(raftVoters)%2 == 0"),
 	},
 	{
-		"M17 five coordinators precede format 5", "membership.TestCoordinatorsGrowOnlyAfterRoll",
-		forceFalse("protocol/membership", "len(members) < earlierLargeClusterSize"),
-	},
-	{
 		"M18 a stopped Raft voter is not suspended", "membership.TestRestartDoesNotAwaitSuspendedCoordinator",
 		skipStatement("protocol/membership", "c.fenceStoppedVoter()"),
 	},

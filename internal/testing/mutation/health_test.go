@@ -139,10 +139,6 @@ var healthMutations = []mutation{
 		replaceText("protocol/health", "state.demotion&(clustermap.Slow|clustermap.SlowDisk)", "0"),
 	},
 	{
-		"M8 reports expel nobody in format 3", "membership.TestReportedMemberIsExpelledOnlyInFormat3",
-		skipStatement("protocol/membership", "d.selectReportedMember()"),
-	},
-	{
 		"M15 a silent data lane gets no relay", "simulator.TestPartialPartitionExpelsNobody",
 		skipStatement("protocol/health", "m.dataRouter.beginSearch(peer, causeSilence, now)"),
 	},
@@ -173,10 +169,6 @@ var healthMutations = []mutation{
 	{
 		"M15 a draining relay stays", "health.TestUnreliableRelayIsReplacedWithoutLoss",
 		forceFalse("protocol/health", "!currentRelay.isReliable()"),
-	},
-	{
-		"M12 format 3 has relays", "health.TestFormat3HasNoRelays",
-		forceTrue("protocol/health", "d.clusterMap.GetFormatVersion() >= FormatVersion"),
 	},
 	{
 		"D2 slowness is not relative to the others", "simulator.TestWidespreadSlownessDemotesNobody membership.TestSoleMemberWithTwoObserversIsComparedWithTheOthers",

@@ -288,7 +288,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L15 a sealed log stops the barriers of all partitions", "simulator.TestDirtyRecordStopsOnlyBarriersOfItsPartition",
-		forceTrue("protocol/ownerlog", "!r.clusterMap.HasObsoletePartitions()"),
+		forceTrue("protocol/ownerlog#updateObsoletePartitions", "now < log.nextProgressAt"),
 	},
 	{
 		"L15 a load applies the entries of an obsolete partition", "ownerlog.TestRaceGrantIsDelayedPastRemovalAndPurge",

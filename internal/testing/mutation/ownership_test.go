@@ -290,7 +290,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O19 a purge exceeds the cutoff", "replication.TestPurgeStopsAtCutoff",
-		forceFalse("protocol/replication", "v.clusterMap.HasPurgeCutoffs()"),
+		replaceText("protocol/replication", ", v.clusterMap.Partitions[partition].PurgeCutoff)", ")"),
 	},
 	{
 		"O19 an unsynchronized origin forwards", "ownership.TestUnsynchronizedOriginForwardsNothing",

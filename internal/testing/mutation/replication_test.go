@@ -113,7 +113,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R9 a new leader restarts the round of repairs", "placement.TestElectionsPostponeNoRepair",
-		forceTrue("protocol/placement", "!hasRepairStep(draft)"),
+		forceTrue("protocol/placement#resumeRepairs", "!isPlaced(draft)"),
 	},
 	{
 		"R19 voters in one zone commit a write", "replication.TestWriteWaitsWhileVotersAreInOneOfSeveralZones",
@@ -202,10 +202,6 @@ var replicationMutations = []mutation{
 	{
 		"R16 a scan trusts a quorum", "replication.TestScanDoubtsAllKeysWithoutThirdVoter",
 		forceTrue("protocol/replication", "len(c.listSilentVoters(finished)) == 0"),
-	},
-	{
-		"R16 a scan trusts replies of format 3", "replication.TestScanDoubtsAllKeysInFormat3",
-		forceTrue("protocol/replication", "finished.scan.hasUnsettledKeys"),
 	},
 	{
 		"R16 a scan ignores the third voter", "replication.TestRaceCopySpreadsWriteThatLoadHasMissed",
@@ -337,7 +333,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R9 a list has one page", "replication.TestOneReconfigurationPurgesListOfManyPages",
-		forceTrue("protocol/replication", "v.clusterMap.GetFormatVersion() < pagingFormatVersion"),
+		replaceText("protocol/replication", "slices.SortFunc(tombstones, compareKeys)", "slices.SortFunc(tombstones, compareKeys); tombstones = v.getFirstTombstonePage(tombstones)"),
 	},
 	{
 		"R9 pages do not wait for the other voters", "replication.TestTombstonePagesWaitForSlowestVoter",
@@ -345,7 +341,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R5 a page compares all remaining keys", "replication.TestCopyVisitsEachKeyConstantlyOften",
-		forceFalse("protocol/replication", "v.clusterMap.GetFormatVersion() >= pagingFormatVersion"),
+		replaceText("protocol/replication", "uint64(page.lastHash)+2*hashCount", "hashCount+math.MaxUint32"),
 	},
 	{
 		"R9 a purge removes a later write", "replication.TestPurgeNeedsExactVersionInEveryList",

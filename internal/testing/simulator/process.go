@@ -90,9 +90,6 @@ func (p *process) Send(address string, lane wire.Lane, frame []byte) {
 	if err != nil {
 		p.failRule("M15", "sent an invalid envelope: %v", err)
 	}
-	if newest := p.cluster.invariants.newest; newest != nil && max(newest.GetFormatVersion(), p.core.Map().GetFormatVersion()) < health.FormatVersion {
-		p.failRule("M12", "sent an envelope in format %d", newest.GetFormatVersion())
-	}
 	envelope := message.(*health.Envelope)
 	sent := p.cluster.newPacket(p.node, p.address, envelope.Address, envelope.Frame)
 	if !envelope.IsForwarded {

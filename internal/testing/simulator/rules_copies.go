@@ -54,7 +54,7 @@ func (r *copyRules) checkStep(s *step) {
 }
 
 func (r *copyRules) recordFrame(received *packet) {
-	if write := findWrite(received.message); write != nil {
+	if write, isWrite := received.message.(*replication.WriteRequest); isWrite {
 		r.wasOffered[getNumberedVersion(write.ConfigNumber, &write.Entry)] = true
 	}
 	switch message := received.message.(type) {
@@ -141,7 +141,7 @@ func (r *copyRules) checkRemoval(configuration *clustermap.Partition, removal *s
 	if !header.Tombstone || header.Holder != 0 || header.Deadline > latestTime.Milliseconds() {
 		r.failRule("R9", "purged %q, whose header is %+v", removal.key, header)
 	}
-	if r.step.after.installed.HasPurgeCutoffs() && header.Deadline > configuration.PurgeCutoff && configuration.PurgeCutoff != 0 {
+	if header.Deadline > configuration.PurgeCutoff && configuration.PurgeCutoff != 0 {
 		r.failRule("O19", "purged %q, whose deadline %d exceeds the cutoff %d", removal.key, header.Deadline, configuration.PurgeCutoff)
 	}
 	listers := r.listers[numberedVersion{configuration.CopiedConfigNumber, replication.KeyVersion{Key: removal.key, Version: header.Version}}]

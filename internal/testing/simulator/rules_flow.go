@@ -75,8 +75,6 @@ func (r *flowRules) checkFrame(s *step, sent *packet) {
 		} else {
 			r.checkRetransmission(s, sent)
 		}
-	case *replication.ProxiedWrite:
-		r.checkCongestion(s, sent)
 	case *replication.ConfirmRequest, *ownership.Transfer:
 		r.checkRetransmission(s, sent)
 	}

@@ -45,10 +45,6 @@ func findRejectingRule(received *packet, state *processState) string {
 		return checkExchange(message.Exchange)
 	case *replication.FetchReply:
 		return checkExchange(message.Exchange)
-	case *replication.ProxiedWrite:
-		if !installed.IsMember(message.Owner) {
-			return "R13"
-		}
 	}
 	return ""
 }

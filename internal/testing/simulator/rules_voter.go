@@ -8,7 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
-// voterRules compares a voter's replies with its map and its store (R1, R2, R13).
+// voterRules compares a voter's replies with its map and its store (R1, R2).
 type voterRules struct {
 	*process
 	// positions has the position of the store at which each version was first stored.
@@ -33,7 +33,7 @@ func (r *voterRules) checkStep(s *step) {
 	if request, isLoad := s.getReceived().(*replication.LoadRequest); isLoad {
 		r.wasRequested[request.Claim] = true
 	}
-	if write := findWrite(s.getHandled()); write != nil && len(s.mutations) > 0 {
+	if write, isWrite := s.getHandled().(*replication.WriteRequest); isWrite && len(s.mutations) > 0 {
 		r.writtenUnder[replication.KeyVersion{Key: write.Key, Version: write.Copy.Version}] = write.ConfigNumber
 	}
 	if s.installsMap() {
@@ -52,12 +52,6 @@ func (r *voterRules) checkStep(s *step) {
 			for _, acknowledgement := range reply.Acknowledgements {
 				r.checkAcknowledgement(s, acknowledgement)
 			}
-		case *replication.ProxiedReply:
-			for _, proxied := range reply.Acknowledgements {
-				r.checkAcknowledgement(s, proxied.Acknowledgement)
-			}
-		case *replication.ProxiedWrite:
-			r.checkClaim(s, replication.Claim{Key: reply.Key, Sequence: reply.Copy.Version.Sequence, ConfigNumber: reply.ConfigNumber})
 		case *replication.ConfirmReply:
 			r.checkClaim(s, reply.Claim)
 		case *replication.LoadReply:

@@ -16,7 +16,7 @@
 //	disk      lost unsynced writes; an old, empty, corrupt, slow, hung or full disk; failing reads
 //	clock     rate drift; wall clocks that step by hours; an operator's step of cluster time
 //	operator  drain, join, removal, a change of zone or settings, a disk declared lost that returns;
-//	          an upgrade from the former format, some of whose writes go through a proxy
+//	          an upgrade from the former format
 //	log       several holders of an owner log fail just after a write, or during its recovery
 //	client    a burst of requests or scans, with windows of one slot and short deadlines
 //

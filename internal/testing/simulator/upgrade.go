@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
-	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
 // upgradeRate is the share of the schedules with overlapping faults whose cluster
@@ -45,17 +44,4 @@ func (j *injector) scheduleUpgrades(outdated []*process) {
 			}
 		})
 	}
-}
-
-// findWrite returns the write that message asks a voter to store, or nil.
-func findWrite(message wire.Message) *replication.WriteRequest {
-	switch message := message.(type) {
-	case *replication.WriteRequest:
-		return message
-	case *replication.ProxyRequest:
-		return &message.WriteRequest
-	case *replication.ProxiedWrite:
-		return &message.WriteRequest
-	}
-	return nil
 }

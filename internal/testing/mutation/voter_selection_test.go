@@ -1,0 +1,25 @@
+package mutation
+
+// voterSelectionMutations remove rules R12 and R15.
+var voterSelectionMutations = []mutation{
+	{
+		"R12 every member is a voter", "placement.TestSelectionSize",
+		replaceText("protocol/placement", "max(1, int(settings.NodesPerVoter))", "1"),
+	},
+	{
+		"R12 a coordinator is selected like any node", "placement.TestSelectionAvoidsCoordinators",
+		forceFalse("protocol/placement", "slices.Contains(input.Coordinators, known.name)"),
+	},
+	{
+		"R15 several nodes share the replicas of a lost voter", "placement.TestTriplesSurviveSimultaneousReplacements",
+		skipStatement("protocol/placement", "holder.successor = best"),
+	},
+	{
+		"R15 the loss of a zone dissolves triples at once", "placement.TestTriplesReturnAfterZoneLoss",
+		skipStatement("protocol/placement", "l.hasSplitTriples = true"),
+	},
+	{
+		"R15 overlapping groups stay", "placement.TestOverlappingLayoutConvergesToTriples",
+		forceFalse("protocol/placement#rebalance", "l.tripleCount > 0"),
+	},
+}
