@@ -28,7 +28,7 @@ func listAbsences(recorded []Absence, view *monitor.ClusterView, coordinators []
 	}
 	for _, log := range view.Map.ListSealedLogs() {
 		for _, holder := range log.Holders {
-			addReplica(holder.Replica)
+			addReplica(holder)
 		}
 	}
 	for _, coordinator := range coordinators {

@@ -13,10 +13,10 @@ import (
 func TestAwaitedHolderOfSealedLogIsAbsent(t *testing.T) {
 	current := &clustermap.Map{
 		Members: []clustermap.Member{{Incarnation: 4, Name: "restarted"}},
-		Logs: []clustermap.Log{{ID: clustermap.LogID{Owner: 1}, Holders: []clustermap.LogHolder{
-			{Replica: clustermap.Replica{Incarnation: 1, Name: "restarted"}},
-			{Replica: clustermap.Replica{Incarnation: 2, Name: "awaited"}},
-			{Replica: clustermap.Replica{Incarnation: 3, Name: "declared", DiskLost: true}},
+		Logs: []clustermap.Log{{ID: clustermap.LogID{Owner: 1}, Holders: []clustermap.Replica{
+			{Incarnation: 1, Name: "restarted"},
+			{Incarnation: 2, Name: "awaited"},
+			{Incarnation: 3, Name: "declared", DiskLost: true},
 		}}},
 	}
 	absences := listAbsences(nil, &monitor.ClusterView{Map: current}, nil)

@@ -62,8 +62,17 @@ func (m *Member) Code(c *wire.Codec) {
 	}
 }
 
-// Code implements wire.Codable.
+// Code implements wire.Codable for a replica of a partition.
 func (s *Replica) Code(c *wire.Codec) {
+	if s.codeDisk(c); c.Version() >= replicaSetsFormatVersion {
+		wire.Uint(c, &s.Process)
+		wire.Uint(c, &s.EmptyIncarnation)
+		wire.Bool(c, &s.IsDiscontinued)
+	}
+}
+
+// codeDisk visits the fields that partitions and logs have in every format.
+func (s *Replica) codeDisk(c *wire.Codec) {
 	wire.Uint(c, &s.Incarnation)
 	wire.String(c, &s.Name)
 	wire.String(c, &s.Zone)

@@ -23,6 +23,10 @@ func (n *interner) Code(c *wire.Codec) { n.lists.codePartition(c, &n.candidate) 
 func (n *interner) internPartition(partition *Partition) *Partition {
 	n.candidate = *partition
 	n.candidate.Voters, n.candidate.Next = n.internList(partition.Voters), n.internList(partition.Next)
+	n.candidate.ClosedSets = nil
+	for _, set := range partition.ClosedSets {
+		n.candidate.ClosedSets = append(n.candidate.ClosedSets, ReplicaSet{n.internList(set.Members), set.IsMajority})
+	}
 	n.buffer = wire.Append(n.buffer[:0], n)
 	interned := n.partitions[string(n.buffer)]
 	if interned == nil {

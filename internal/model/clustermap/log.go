@@ -28,31 +28,18 @@ func (id *LogID) Code(c *wire.Codec) {
 // Log names the nodes on which one member commits its writes (L1).
 type Log struct {
 	ID      LogID
-	Holders []LogHolder
+	Holders []Replica
 	// IsClosed tells the owner to append no more, and to empty the log (L7).
 	IsClosed bool
 	// ObsoletePartitions has those for which a sealed log counts as removed (L15). It is empty before format 5.
 	ObsoletePartitions PartitionSet
 }
 
-// LogHolder is one copy of a log.
-type LogHolder struct {
-	Replica
-	// Process is the id of the process that ran the incarnation (H14).
-	Process Incarnation
-	// EmptyIncarnation is a later incarnation of the node whose empty or old disk
-	// blocks the recovery of the log, or 0 (L8).
-	EmptyIncarnation Incarnation
-	// SyncMark is one that the incarnation has stored, so a disk with a lower one is old (L8).
-	// It is 0 before format 5.
-	SyncMark uint64
-}
-
 // Code implements wire.Codable.
 func (l *Log) Code(c *wire.Codec) {
 	l.ID.Code(c)
-	wire.Slice(c, &l.Holders, func(c *wire.Codec, holder *LogHolder) {
-		holder.Code(c)
+	wire.Slice(c, &l.Holders, func(c *wire.Codec, holder *Replica) {
+		holder.codeDisk(c)
 		wire.Uint(c, &holder.Process)
 		wire.Uint(c, &holder.EmptyIncarnation)
 		if c.Version() >= 5 {
@@ -66,7 +53,7 @@ func (l *Log) Code(c *wire.Codec) {
 }
 
 // FindHolder returns the holder on the node with the given name, or nil.
-func (l *Log) FindHolder(name string) *LogHolder {
+func (l *Log) FindHolder(name string) *Replica {
 	for index := range l.Holders {
 		if l.Holders[index].Name == name {
 			return &l.Holders[index]
@@ -132,37 +119,14 @@ func (m *Map) IsLogInEffect(id LogID, partition PartitionID) bool {
 	return log != nil && !log.ObsoletePartitions.Contains(partition)
 }
 
-// CanMergeCopies reports whether the disks of current together have every committed batch of their
-// log, although none of their processes has kept running (L8). current omits the disks that are known
-// to be empty or old. One of the rest may still be slightly old, and with memory durability a whole
-// zone may have lost its unsynced batches. One suffices only if no holder is left to wait for.
-func (m *Map) CanMergeCopies(current []Replica, hasAbsentHolder bool) bool {
-	return len(current) >= 1 && !hasAbsentHolder || len(current) >= 2 && (!m.Settings.MemoryDurability || CountZones(current) >= 2)
-}
+// GetSet returns the holders of l as a replica set.
+func (l *Log) GetSet() ReplicaSet { return ReplicaSet{Members: l.Holders} }
 
 // ListAwaitedHolders returns the holders for lack of which log has no tail, or would have
 // none once sealed, if the nodes in isStopping stopped (L8). The map shows no seal records,
 // so it may name some that a restarted holder does not need.
-func (m *Map) ListAwaitedHolders(log *Log, isStopping map[string]bool) (awaited []LogHolder) {
-	var current []Replica
-	hasAbsentHolder := false
-	for _, holder := range log.Holders {
-		member := m.FindMemberByName(holder.Name)
-		isRunning := member != nil && !isStopping[holder.Name]
-		if isRunning && member.GetProcess() == holder.Process {
-			return nil
-		}
-		hasAbsentHolder = hasAbsentHolder || !isRunning && !holder.DiskLost
-		if isRunning && member.Incarnation != holder.EmptyIncarnation {
-			current = append(current, holder.Replica)
-		} else if !holder.DiskLost {
-			awaited = append(awaited, holder)
-		}
-	}
-	if m.CanMergeCopies(current, hasAbsentHolder) {
-		return nil
-	}
-	return awaited
+func (m *Map) ListAwaitedHolders(log *Log, isStopping map[string]bool) []Replica {
+	return slices.DeleteFunc(m.ListAwaited(log.GetSet(), isStopping), func(holder Replica) bool { return holder.DiskLost })
 }
 
 // CountBlockedLogs returns the number of sealed logs that wait for a holder.

@@ -88,16 +88,6 @@ type Member struct {
 // first incarnation, or the one that it had when the format was raised to 4 (H14).
 func (m *Member) GetProcess() Incarnation { return cmp.Or(m.Process, m.Incarnation) }
 
-// Replica is one voter of a partition's configuration. It keeps the node's name
-// and zone because the disk outlives the incarnation (R8).
-type Replica struct {
-	Incarnation Incarnation
-	Name        string
-	Zone        string
-	// DiskLost is set once an operator declares that the disk will not return.
-	DiskLost bool
-}
-
 // Partition is the placement of the keys that hash to one PartitionID.
 type Partition struct {
 	// Home is 0 while no member can be the home.
@@ -107,21 +97,22 @@ type Partition struct {
 	// HomeEpoch is the epoch that began HomeTerm.
 	HomeEpoch uint64
 
-	// ConfigNumber identifies the configuration, and rises with every change of the
-	// fields below. It is 0 before placement.
+	// ConfigNumber identifies the configuration, and rises with every change of its
+	// replicas (R2). It is 0 before placement.
 	ConfigNumber uint64
-	// Voters is empty until the first reconfiguration commits.
+	// Voters are the members of the open replica set.
 	Voters []Replica
-	// Next is empty unless a reconfiguration is in progress (R5).
-	Next []Replica
-	// RecoverySources is set, with Next, if no read quorum of Voters is alive.
-	// It lists the current incarnations of the voters' nodes (R8).
-	RecoverySources []Incarnation
-	// BlockingSources lists those of RecoverySources whose disks are empty or old,
-	// once they have found that the other disks do not suffice (R8).
-	BlockingSources []Incarnation
-	// CopiedConfigNumber is the number under which Voters copied their data.
+	// ClosedSets has the earlier sets that Voters have yet to copy, oldest first (R5).
+	ClosedSets []ReplicaSet
+	// IsCopying tells Voters to copy. IsNew is set until the first copy has finished.
+	IsCopying, IsNew bool
+	// HasSets is false for a configuration of format 5, which uses MajorityConfiguration instead.
+	HasSets bool
+	MajorityConfiguration
+	// CopiedConfigNumber is the number under which the oldest set copied its data.
 	CopiedConfigNumber uint64
+	// PurgedConfigNumber is that of the last copy after which tombstones may have been purged (R6).
+	PurgedConfigNumber uint64
 	// PurgeCutoff is the latest deadline, in Unix milliseconds, of a tombstone that may
 	// have been purged (O19). It never falls, and is 0 before format 4.
 	PurgeCutoff int64
@@ -217,9 +208,6 @@ func (p *Partition) FindNewestVoter() (newest Incarnation) {
 
 // WriteQuorumSize returns the size of a majority of voterCount replicas.
 func WriteQuorumSize(voterCount int) int { return voterCount/2 + 1 }
-
-// ReadQuorumSize returns the fewest of voterCount replicas that intersect every majority.
-func ReadQuorumSize(voterCount int) int { return voterCount - WriteQuorumSize(voterCount) + 1 }
 
 // RequiresResignation reports whether one of memberCount members must resign if brokenCount of its
 // direct links are broken (M8). One that reaches exactly half stays while its relays work.

@@ -12,7 +12,7 @@ func newTestMap(t *testing.T) *Map {
 	m, err := New(Settings{ClusterID: "test", PartitionCount: 2, FirstHomeTerm: 1}).Apply(&Delta{
 		Members: []Member{{Incarnation: 1, Name: "a"}, {Incarnation: 2, Name: "b"}},
 		Partitions: []PartitionChange{{ID: 1, Partition: Partition{
-			Home: 1, HomeTerm: 1, ConfigNumber: 1, Next: []Replica{{Incarnation: 2, Name: "b"}},
+			Home: 1, HomeTerm: 1, ConfigNumber: 1, Voters: []Replica{{Incarnation: 2, Name: "b"}},
 		}}},
 	})
 	require.NoError(t, err)

@@ -75,4 +75,14 @@ func (t *replicaLists) codeConfiguration(c *wire.Codec, p *Partition) {
 	if c.Version() >= 4 {
 		wire.Int(c, &p.PurgeCutoff)
 	}
+	if c.Version() >= replicaSetsFormatVersion {
+		wire.Bool(c, &p.HasSets)
+		wire.Slice(c, &p.ClosedSets, func(c *wire.Codec, set *ReplicaSet) {
+			t.codeList(c, &set.Members)
+			wire.Bool(c, &set.IsMajority)
+		})
+		wire.Bool(c, &p.IsCopying)
+		wire.Bool(c, &p.IsNew)
+		wire.Uint(c, &p.PurgedConfigNumber)
+	}
 }

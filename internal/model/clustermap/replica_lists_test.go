@@ -13,7 +13,7 @@ func TestDeltaEncodesEachReplicaListOnce(t *testing.T) {
 	voters := []Replica{{Incarnation: 1, Name: "first"}, {Incarnation: 2, Name: "second"}, {Incarnation: 3, Name: "third"}}
 	var delta Delta
 	for id := range PartitionID(1000) {
-		delta.Partitions = append(delta.Partitions, PartitionChange{ID: id, Partition: Partition{Voters: voters, Next: voters[:2]}})
+		delta.Partitions = append(delta.Partitions, PartitionChange{ID: id, Partition: Partition{Voters: voters, MajorityConfiguration: MajorityConfiguration{Next: voters[:2]}}})
 	}
 	encoded := wire.Append(nil, &delta)
 	require.Equal(t, 2, bytes.Count(encoded, []byte("first")))
@@ -33,7 +33,7 @@ func TestDeltaOmitsWhatPreviousChangeHas(t *testing.T) {
 	const changeCount = 1000
 	voters := []Replica{{Incarnation: 1, Name: "first"}, {Incarnation: 2, Name: "second"}}
 	// The ids need not rise.
-	delta := Delta{Partitions: []PartitionChange{{ID: 2 * changeCount, Partition: Partition{Next: voters, RecoverySources: []Incarnation{1}}}}}
+	delta := Delta{Partitions: []PartitionChange{{ID: 2 * changeCount, Partition: Partition{MajorityConfiguration: MajorityConfiguration{Next: voters, RecoverySources: []Incarnation{1}}}}}}
 	for id := range uint64(changeCount) {
 		delta.Partitions = append(delta.Partitions, PartitionChange{
 			ID: PartitionID(id), Partition: Partition{Home: Incarnation(id % 3), HomeTerm: id / 100, HomeEpoch: id / 70, ConfigNumber: id / 300, Voters: voters},

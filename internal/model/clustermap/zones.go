@@ -76,9 +76,11 @@ func (m *Map) GetZoneRule() ZoneRule {
 		}
 	}
 	for id := 0; id < len(m.Partitions) && len(zones) < MaxZoneCount; id++ {
-		for _, voter := range m.Partitions[id].Voters {
-			if isNew(voter.Zone) && m.mayReturn(voter) {
-				zones = append(zones, voter.Zone)
+		for _, set := range m.Partitions[id].ListSets() {
+			for _, voter := range set.Members {
+				if isNew(voter.Zone) && m.mayReturn(voter) {
+					zones = append(zones, voter.Zone)
+				}
 			}
 		}
 	}
@@ -102,9 +104,11 @@ func (m *Map) ListAbsentZoneNodes() map[string][]string {
 		namesByZone[absent.Zone] = absent.ListNodes()
 	}
 	for _, partition := range m.Partitions {
-		for _, voter := range partition.Voters {
-			if !hasMember[voter.Zone] && !slices.Contains(namesByZone[voter.Zone], voter.Name) && m.mayReturn(voter) {
-				namesByZone[voter.Zone] = append(namesByZone[voter.Zone], voter.Name)
+		for _, set := range partition.ListSets() {
+			for _, voter := range set.Members {
+				if !hasMember[voter.Zone] && !slices.Contains(namesByZone[voter.Zone], voter.Name) && m.mayReturn(voter) {
+					namesByZone[voter.Zone] = append(namesByZone[voter.Zone], voter.Name)
+				}
 			}
 		}
 	}
@@ -132,34 +136,6 @@ func (r ZoneRule) KeepsMajorityAfterZoneLoss(replicas []Replica) bool {
 		}
 		return remainingCount < WriteQuorumSize(len(replicas))
 	})
-}
-
-// IsWriteQuorum reports whether voters and next, which are subsets of the lists of partition,
-// suffice to commit a write (R3). Next voters provide the second zone only while all
-// voters are in one, as in a cluster that has just gained its second zone.
-func (r ZoneRule) IsWriteQuorum(partition *Partition, voters, next []Replica) bool {
-	return IsMajorityAcrossZones(voters, partition.Voters) &&
-		(len(partition.Next) == 0 || IsMajorityAcrossZones(next, partition.Next)) &&
-		(r.SurvivesZoneLoss(voters) || r.SurvivesZoneLoss(next))
-}
-
-// CanCommit reports whether the replicas of partition that match isAvailable are a write quorum.
-func (r ZoneRule) CanCommit(partition *Partition, isAvailable func(Replica) bool) bool {
-	appendAvailable := func(available, replicas []Replica) []Replica {
-		for _, replica := range replicas {
-			if isAvailable(replica) {
-				available = append(available, replica)
-			}
-		}
-		return available
-	}
-	var voters, next [MaxZoneCount]Replica
-	return r.IsWriteQuorum(partition, appendAvailable(voters[:0], partition.Voters), appendAvailable(next[:0], partition.Next))
-}
-
-// IsMajorityAcrossZones reports whether subset is a majority of replicas, and spans two zones if they do.
-func IsMajorityAcrossZones(subset, replicas []Replica) bool {
-	return len(subset) >= WriteQuorumSize(len(replicas)) && (CountZones(subset) >= 2 || CountZones(replicas) < 2)
 }
 
 // CountZones returns the number of different zones of replicas.

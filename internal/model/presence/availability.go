@@ -65,7 +65,7 @@ func listBlockedLogs(clusterMap *clustermap.Map) (blocked []clustermap.LogID) {
 
 // canCommit reports whether partition has a home, and a write quorum of replicas that can store a write.
 func canCommit(clusterMap *clustermap.Map, zoneRule clustermap.ZoneRule, partition *clustermap.Partition) bool {
-	return partition.Home != 0 && zoneRule.CanCommit(partition, clusterMap.IsWritable)
+	return partition.Home != 0 && clusterMap.CanCommit(zoneRule, partition, clusterMap.IsWritable)
 }
 
 // confirm ends the outages that are over at the time of grant, and reports whether a start has changed.

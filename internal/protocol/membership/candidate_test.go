@@ -14,7 +14,7 @@ func TestCandidateForCoordinatorIsNoPresentOrNextVoter(t *testing.T) {
 	d := c.findLeader().layer.coordinator.leader
 	draft := *d.getMap()
 	voter, next, other := &draft.Members[0], &draft.Members[1], &draft.Members[2]
-	draft.Partitions = []*clustermap.Partition{{Voters: []clustermap.Replica{voter.MakeReplica()}, Next: []clustermap.Replica{next.MakeReplica()}}}
+	draft.Partitions = []*clustermap.Partition{{Voters: []clustermap.Replica{voter.MakeReplica()}, MajorityConfiguration: clustermap.MajorityConfiguration{Next: []clustermap.Replica{next.MakeReplica()}}}}
 	d.coordinator.state.Map = &draft
 	require.Equal(t, other, d.selectCandidate([]*clustermap.Member{voter, next, other}))
 }

@@ -193,7 +193,7 @@ func iterateReplicas(current *clustermap.Map) iter.Seq[clustermap.Replica] {
 		}
 		for _, log := range current.Logs {
 			for _, holder := range log.Holders {
-				if !yield(holder.Replica) {
+				if !yield(holder) {
 					return
 				}
 			}

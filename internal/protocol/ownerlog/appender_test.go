@@ -12,7 +12,7 @@ import (
 
 // L3: writes that bypass the log would wait for the voters instead.
 func TestLastHolderMayBeAsLateAsVoters(t *testing.T) {
-	config, holders := DefaultConfig(), make([]clustermap.LogHolder, 3)
+	config, holders := DefaultConfig(), make([]clustermap.Replica, 3)
 	for index := range holders {
 		holders[index].Incarnation = clustermap.Incarnation(index + 1)
 	}
@@ -40,7 +40,7 @@ func TestLastHolderMayBeAsLateAsVoters(t *testing.T) {
 func TestDeadHolderRetainsNoConfirmationOrFlushedRecord(t *testing.T) {
 	config := DefaultConfig()
 	a := newAppender(&config, &holderNode{}, &WriterStats{})
-	a.installLogs([]clustermap.Log{{Holders: make([]clustermap.LogHolder, 3)}}, nil)
+	a.installLogs([]clustermap.Log{{Holders: make([]clustermap.Replica, 3)}}, nil)
 	const roundCount = 100
 	var now time.Duration
 	for range roundCount {

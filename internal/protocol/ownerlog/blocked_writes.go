@@ -16,7 +16,7 @@ func (w *Writer) lacksQuorum(key string) bool {
 }
 
 func (w *Writer) isBlocked(partition *clustermap.Partition) bool {
-	return !w.zoneRule.CanCommit(partition, w.clusterMap.IsWritable)
+	return !w.clusterMap.CanCommit(w.zoneRule, partition, w.clusterMap.IsWritable)
 }
 
 // mayLackQuorum is also true without a lease, because no map may then show a failure.

@@ -11,7 +11,7 @@ import (
 // A sequential caller's batches are far smaller than the block that each takes in the file.
 func TestSmallWritesDoNotInflateFile(t *testing.T) {
 	const self = 1
-	log := clustermap.Log{ID: clustermap.LogID{Owner: self}, Holders: []clustermap.LogHolder{{Replica: clustermap.Replica{Incarnation: self, Name: "a"}}}}
+	log := clustermap.Log{ID: clustermap.LogID{Owner: self}, Holders: []clustermap.Replica{{Incarnation: self, Name: "a"}}}
 	n := new(holderNode)
 	n.start(t, "a")
 	n.InstallMap(&clustermap.Map{Members: []clustermap.Member{{Incarnation: self, Name: "a"}}, Logs: []clustermap.Log{log}}, self)

@@ -105,7 +105,7 @@ func (h *Holder) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarnat
 }
 
 // updateCopy sets the state of a copy whose log names holder on this node.
-func (h *Holder) updateCopy(held *logCopy, holder *clustermap.LogHolder, isSealed bool) {
+func (h *Holder) updateCopy(held *logCopy, holder *clustermap.Replica, isSealed bool) {
 	switch {
 	case held.state == Complete:
 	case holder.Incarnation == h.self && !isSealed:

@@ -58,7 +58,8 @@ func TestMemoryDurabilityMergesCopiesOfTwoZones(t *testing.T) {
 	current, nodes := &clustermap.Map{Settings: clustermap.Settings{MemoryDurability: true, LogEpoch: 1}}, map[string]*holderNode{}
 	for index, name := range []string{"a1", "a2", "b1"} {
 		replica := clustermap.Replica{Incarnation: clustermap.Incarnation(index + 1), Name: name, Zone: name[:1]}
-		log.Holders = append(log.Holders, clustermap.LogHolder{Replica: replica, Process: replica.Incarnation})
+		replica.Process = replica.Incarnation
+		log.Holders = append(log.Holders, replica)
 		current.Members, nodes[name] = append(current.Members, clustermap.Member{Incarnation: replica.Incarnation, Name: name}), new(holderNode)
 		nodes[name].start(t, name)
 	}
@@ -88,7 +89,7 @@ func TestUnsyncedSealOfRemovedLogIsNotDoubtful(t *testing.T) {
 	current, nodes := &clustermap.Map{Settings: clustermap.Settings{LogEpoch: 1}}, map[string]*holderNode{}
 	for index, name := range []string{"a", "b", "c"} {
 		member := clustermap.Member{Incarnation: clustermap.Incarnation(index + 1), Name: name, Zone: name}
-		log.Holders = append(log.Holders, clustermap.LogHolder{Replica: member.MakeReplica(), Process: member.Incarnation})
+		log.Holders = append(log.Holders, clustermap.Replica{Incarnation: member.Incarnation, Name: member.Name, Zone: member.Zone, Process: member.Incarnation})
 		current.Members, nodes[name] = append(current.Members, member), new(holderNode)
 		nodes[name].start(t, name)
 	}

@@ -1,6 +1,8 @@
 package ownerlog
 
 import (
+	"slices"
+
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
@@ -27,35 +29,42 @@ const (
 
 // assessMerge waits for every holder that runs, although two current ones suffice: that also survives two old disks.
 func (h *Holder) assessMerge(held *logCopy, log *clustermap.Log) mergeOutcome {
-	var current []clustermap.Replica
-	isWaiting, hasAbsentHolder := false, false
-	for _, holder := range log.Holders {
-		state := Missing
-		switch member := h.clusterMap.FindMemberByName(holder.Name); {
-		case holder.Name == h.name:
-			state = held.state
-		case member == nil:
-			hasAbsentHolder = hasAbsentHolder || !holder.DiskLost
-		case held.sources[member.Incarnation] != nil && held.sources[member.Incarnation].isFinished:
-			state = held.sources[member.Incarnation].state
-		default:
-			isWaiting = true
-		}
-		if state == Complete {
-			return mergeComplete
-		}
-		if state == Incomplete {
-			current = append(current, holder.Replica)
-		}
+	getState := func(holder *clustermap.Replica) clustermap.SourceState { return h.getSourceState(held, holder) }
+	hasState := func(state clustermap.SourceState) bool {
+		return slices.ContainsFunc(log.Holders, func(holder clustermap.Replica) bool { return getState(&holder) == state })
 	}
 	switch {
-	case isWaiting:
-	case h.clusterMap.CanMergeCopies(current, hasAbsentHolder):
+	case hasState(clustermap.SourcePending) && !hasState(clustermap.SourceContinuous):
+	case h.clusterMap.CanReadSet(log.GetSet(), getState):
 		return mergeComplete
 	case held.state == Missing:
 		return mergeLacksCurrentDisk
 	}
 	return mergeInProgress
+}
+
+// getSourceState returns what the merge of held knows about holder. A complete copy counts as continuous.
+func (h *Holder) getSourceState(held *logCopy, holder *clustermap.Replica) clustermap.SourceState {
+	state := held.state
+	if holder.Name != h.name {
+		member := h.clusterMap.FindMemberByName(holder.Name)
+		if member == nil {
+			return clustermap.SourceAbsent
+		}
+		source := held.sources[member.Incarnation]
+		if source == nil || !source.isFinished {
+			return clustermap.SourcePending
+		}
+		state = source.state
+	}
+	switch state {
+	case Complete:
+		return clustermap.SourceContinuous
+	case Incomplete:
+		return clustermap.SourceCurrent
+	default:
+		return clustermap.SourceOutdated
+	}
 }
 
 func (h *Holder) advanceMerges() {

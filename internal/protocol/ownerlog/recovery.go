@@ -211,7 +211,7 @@ func (r *Recovery) startHints(log *recoveringLog, limit int) (startedCount int) 
 		switch partition := r.clusterMap.HashKey(key); {
 		case !r.clusterMap.IsLogInEffect(log.id, partition):
 			log.recordAnswer(partition)
-		case !r.zoneRule.CanCommit(r.clusterMap.Partitions[partition], r.clusterMap.IsWritable):
+		case !r.clusterMap.CanCommit(r.zoneRule, r.clusterMap.Partitions[partition], r.clusterMap.IsWritable):
 			log.blockedKeys, log.unanswered[partition].isStuck = append(log.blockedKeys, key), true
 		default:
 			r.startHint(log, key, func() {})

@@ -33,7 +33,7 @@ func newWriterNode() *writerNode {
 	for index, name := range []string{"a", "b", "c"} {
 		member := clustermap.Member{Incarnation: clustermap.Incarnation(index + 1), Name: name, Zone: name}
 		current.Members, partition.Voters = append(current.Members, member), append(partition.Voters, member.MakeReplica())
-		log.Holders = append(log.Holders, clustermap.LogHolder{Replica: member.MakeReplica()})
+		log.Holders = append(log.Holders, member.MakeReplica())
 	}
 	current.Logs = []clustermap.Log{log}
 	n.writer = NewWriter(DefaultConfig(), 1, current, n, replication.NewClient(replication.DefaultConfig(), 1, current, n))

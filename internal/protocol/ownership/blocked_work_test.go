@@ -120,7 +120,7 @@ func TestBlockedLogCausesNoBackOff(t *testing.T) {
 	const keyCount = 40
 	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
 	blocked := addLiveVoter(c.clusterMap)
-	blocked.Logs = []clustermap.Log{{ID: clustermap.LogID{Owner: nodeC + 1}, Holders: []clustermap.LogHolder{{Replica: clustermap.Replica{Name: "absent"}}}}}
+	blocked.Logs = []clustermap.Log{{ID: clustermap.LogID{Owner: nodeC + 1}, Holders: []clustermap.Replica{{Name: "absent"}}}}
 	c.timeline = c.timeline.WithMap(blocked)
 	require.True(t, c.timeline.HasBlockedLog())
 	acquires := c.submitAcquires(keyCount, Request{})

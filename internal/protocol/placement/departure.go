@@ -19,7 +19,7 @@ func CheckSafeToStop(m *clustermap.Map, names []string) error {
 	isStopping := func(replica clustermap.Replica) bool { return slices.Contains(names, replica.Name) }
 	for id, partition := range m.Partitions {
 		isAffected := slices.ContainsFunc(partition.Voters, isStopping) || slices.ContainsFunc(partition.Next, isStopping)
-		if isAffected && len(partition.Voters) > 0 && !zoneRule.CanCommit(partition, func(replica clustermap.Replica) bool { return m.IsWritable(replica) && !isStopping(replica) }) {
+		if isAffected && len(partition.Voters) > 0 && !m.CanCommit(zoneRule, partition, func(replica clustermap.Replica) bool { return m.IsWritable(replica) && !isStopping(replica) }) {
 			return fmt.Errorf("without %q, partition %d has copies in only one zone, so its writes would wait for a new copy; "+
 				"keep nodes in at least 3 zones, or restart with 'roamkv roll' and a command that drains the node", names, id)
 		}

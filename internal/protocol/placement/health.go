@@ -78,7 +78,7 @@ func CountPartitions(m *clustermap.Map) Health {
 		if liveCount < max(1, len(partition.Voters), min(replicaCount, len(m.Members))) {
 			health.DegradedPartitions++
 		}
-		if !zoneRule.CanCommit(partition, m.IsWritable) {
+		if !m.CanCommit(zoneRule, partition, m.IsWritable) {
 			health.UnavailablePartitions++
 		}
 		if !zoneRule.SurvivesZoneLoss(partition.Voters) || !zoneRule.KeepsMajorityAfterZoneLoss(partition.Voters) {
@@ -117,7 +117,7 @@ func listWaiting(m *clustermap.Map) []Waiting {
 				addWaiting(replica.Name, false, func(name string) string { return chooseAdvice(name, false, false) })
 			}
 		}
-		if len(partition.Next) > 0 || zoneRule.CanCommit(partition, func(replica clustermap.Replica) bool { return m.IsMember(replica.Incarnation) }) {
+		if len(partition.Next) > 0 || m.CanCommit(zoneRule, partition, func(replica clustermap.Replica) bool { return m.IsMember(replica.Incarnation) }) {
 			continue
 		}
 		// If a disk that is not declared lost is absent, only such disks hold up recovery.

@@ -8,7 +8,7 @@ import (
 )
 
 // visitAwaitedHolders calls visit for each holder that a sealed log waits for.
-func visitAwaitedHolders(m *clustermap.Map, visit func(clustermap.LogHolder)) {
+func visitAwaitedHolders(m *clustermap.Map, visit func(clustermap.Replica)) {
 	for _, log := range m.ListSealedLogs() {
 		for _, holder := range m.ListAwaitedHolders(log, nil) {
 			visit(holder)
@@ -18,7 +18,7 @@ func visitAwaitedHolders(m *clustermap.Map, visit func(clustermap.LogHolder)) {
 
 // blocksLogRecovery reports whether a sealed log waits because the named member's disk is empty or old.
 func blocksLogRecovery(m *clustermap.Map, name string) (isBlocking bool) {
-	visitAwaitedHolders(m, func(holder clustermap.LogHolder) {
+	visitAwaitedHolders(m, func(holder clustermap.Replica) {
 		isBlocking = isBlocking || holder.Name == name && m.IsMember(holder.EmptyIncarnation)
 	})
 	return isBlocking
@@ -26,7 +26,7 @@ func blocksLogRecovery(m *clustermap.Map, name string) (isBlocking bool) {
 
 // addAwaitedHolders adds the nodes that sealed logs wait for to byNode.
 func addAwaitedHolders(m *clustermap.Map, byNode map[string]Waiting) {
-	visitAwaitedHolders(m, func(holder clustermap.LogHolder) {
+	visitAwaitedHolders(m, func(holder clustermap.Replica) {
 		waiting := byNode[holder.Name]
 		waiting.Node, waiting.Logs, waiting.Advice = holder.Name, waiting.Logs+1, chooseAdvice(holder.Name, true, false)
 		if m.IsMember(holder.EmptyIncarnation) {

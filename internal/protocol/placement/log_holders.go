@@ -15,7 +15,7 @@ import (
 type holderChoices map[clustermap.Incarnation][]*clustermap.Member
 
 func (c holderChoices) matches(log *clustermap.Log) bool {
-	return slices.EqualFunc(c[log.ID.Owner], log.Holders, func(member *clustermap.Member, holder clustermap.LogHolder) bool {
+	return slices.EqualFunc(c[log.ID.Owner], log.Holders, func(member *clustermap.Member, holder clustermap.Replica) bool {
 		return member.Incarnation == holder.Incarnation
 	})
 }
@@ -23,9 +23,7 @@ func (c holderChoices) matches(log *clustermap.Log) bool {
 func (c holderChoices) makeLog(id clustermap.LogID) clustermap.Log {
 	log := clustermap.Log{ID: id}
 	for _, member := range c[id.Owner] {
-		log.Holders = append(log.Holders, clustermap.LogHolder{
-			Replica: clustermap.Replica{Incarnation: member.Incarnation, Name: member.Name, Zone: member.Zone}, Process: member.GetProcess(),
-		})
+		log.Holders = append(log.Holders, clustermap.Replica{Incarnation: member.Incarnation, Name: member.Name, Zone: member.Zone, Process: member.GetProcess()})
 	}
 	return log
 }

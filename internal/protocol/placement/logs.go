@@ -113,7 +113,7 @@ func (p *LogPlanner) planLogs(draft *clustermap.Map, delta *clustermap.Delta, lo
 			delete(chosen, log.ID.Owner)
 		}
 		revised.ObsoletePartitions = log.ObsoletePartitions.Union(obsoletePartitions[log.ID])
-		hasDisk := slices.ContainsFunc(revised.Holders, func(holder clustermap.LogHolder) bool { return !holder.DiskLost })
+		hasDisk := slices.ContainsFunc(revised.Holders, func(holder clustermap.Replica) bool { return !holder.DiskLost })
 		if isObsolete[log.ID] || !hasDisk && draft.IsSealed(&log) {
 			delta.RemovedLogs = append(delta.RemovedLogs, log.ID)
 		} else if revised.IsClosed != log.IsClosed || revised.ObsoletePartitions != log.ObsoletePartitions || !slices.Equal(revised.Holders, log.Holders) {
@@ -143,7 +143,7 @@ func (p *LogPlanner) planSyncMarks(draft *clustermap.Map, delta *clustermap.Delt
 	if now >= p.nextSyncMarksAt {
 		for _, log := range draft.Logs {
 			isChanged := slices.Contains(delta.RemovedLogs, log.ID) || slices.ContainsFunc(delta.Logs, func(changed clustermap.Log) bool { return changed.ID == log.ID })
-			if !isChanged && slices.ContainsFunc(log.Holders, func(holder clustermap.LogHolder) bool { return holder.SyncMark < marks[holder.Incarnation] }) {
+			if !isChanged && slices.ContainsFunc(log.Holders, func(holder clustermap.Replica) bool { return holder.SyncMark < marks[holder.Incarnation] }) {
 				log.Holders = slices.Clone(log.Holders)
 				delta.Logs, p.nextSyncMarksAt = append(delta.Logs, log), now+p.config.RepairInterval/syncMarksPerRepair
 			}

@@ -66,7 +66,7 @@ func (v *Voter) isCopyOver(task *copyTask) bool { return v.partitions[task.parti
 
 // hasLiveMajority reports whether writes commit during the copy.
 func (v *Voter) hasLiveMajority(configuration *clustermap.Partition) bool {
-	return v.zoneRule.CanCommit(configuration, v.clusterMap.IsWritable)
+	return v.clusterMap.CanCommit(v.zoneRule, configuration, v.clusterMap.IsWritable)
 }
 
 // refillCopyBudget slows the present copies for at most maxBurstTickCount ticks, and not

@@ -58,8 +58,9 @@ func (t *tally) hasMajorities(configuration *clustermap.Partition) bool {
 }
 
 func (t *tally) hasWriteQuorum(configuration *clustermap.Partition, zoneRule clustermap.ZoneRule) bool {
-	var voters, next [3]clustermap.Replica
-	return zoneRule.IsWriteQuorum(configuration, t.voters.appendReplicas(voters[:0], configuration.Voters), t.next.appendReplicas(next[:0], configuration.Next))
+	return new(clustermap.Map).CanCommit(zoneRule, configuration, func(replica clustermap.Replica) bool {
+		return t.voters&findReplica(configuration.Voters, replica.Incarnation) != 0 || t.next&findReplica(configuration.Next, replica.Incarnation) != 0
+	})
 }
 
 // isServing reports whether quorums exist. They do not before the first

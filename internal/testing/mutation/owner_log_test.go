@@ -120,7 +120,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L15 blocked partitions fill the window of hints", "ownerlog.TestBlockedPartitionTakesOneHintSlot",
-		forceFalse("protocol/ownerlog", "!r.zoneRule.CanCommit(r.clusterMap.Partitions[partition], r.clusterMap.IsWritable)"),
+		forceFalse("protocol/ownerlog", "!r.clusterMap.CanCommit(r.zoneRule, r.clusterMap.Partitions[partition], r.clusterMap.IsWritable)"),
 	},
 	{
 		"L3 a stall never ends", "simulator.TestStalledLogWritesDirectlyUntilItsHolderAnswers",
@@ -168,7 +168,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L8 one disk suffices while a holder is absent", "simulator.TestOldAndEmptyDisksAreNoTail",
-		forceTrue("model/clustermap", "!hasAbsentHolder"),
+		replaceText("model/clustermap", "len(current) > 0 && !awaitsMember", "len(current) > 0 && (!awaitsMember || true)"),
 	},
 	{
 		"L8 an outdated sync mark is ignored", "simulator.TestDisksFromOneOldSnapshotAreNoTail",
@@ -184,7 +184,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L8 empty disks are an empty log", "simulator.TestEmptyHoldersAwaitDeclarations",
-		forceTrue("protocol/ownerlog", "state == Incomplete"),
+		replaceText("protocol/ownerlog", "return clustermap.SourceOutdated", "return clustermap.SourceCurrent"),
 	},
 	{
 		"L8 a merge ignores the higher start position", "simulator.TestRaceOldDiskHasEntryOfPurgedKey",
@@ -196,7 +196,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L8 the status takes a process for its replacement", "simulator.TestRaceReplacedProcessRejoins",
-		replaceText("model/clustermap", "== holder.Process", "<= holder.Incarnation"),
+		replaceText("model/clustermap", "== r.Process", "<= r.Incarnation"),
 	},
 	{
 		"L8 a process that kept running needs a merge", "simulator.TestPausedHolderRecoversLogAlone",

@@ -97,7 +97,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R3 a write needs no majority of next", "replication.TestWriteNeedsMajorityOfNext",
-		forceTrue("model/clustermap", "len(partition.Next) == 0"),
+		forceTrue("model/clustermap", "len(p.Next) == 0"),
 	},
 	{
 		"R3 a write commits in one zone", "replication.TestMemoryDurabilityNeedsTwoZones replication.TestDiskDurabilityNeedsTwoZones",

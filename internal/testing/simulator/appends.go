@@ -36,7 +36,7 @@ type sentAppend struct {
 	// packetIndex is that of the batch's first packet in step.sent.
 	step, packetIndex int
 	// awaited has the holders whose acknowledgements the owner has not received.
-	awaited []clustermap.LogHolder
+	awaited []clustermap.Replica
 	// repeatedLogs has the other logs whose entries the batch repeats (L6).
 	repeatedLogs []clustermap.LogID
 }
@@ -146,7 +146,7 @@ func (x *appendIndex) isObsolete(entry *sentEntry) bool {
 func (r *quorumRules) recordAppendReply(from clustermap.Incarnation, reply *ownerlog.AppendReply) {
 	for _, position := range reply.Positions {
 		if sent := r.cluster.appends.byPosition[logPosition{reply.Log, position}]; sent != nil && reply.Log.Owner == r.step.before.self {
-			sent.awaited = slices.DeleteFunc(sent.awaited, func(holder clustermap.LogHolder) bool { return holder.Incarnation == from })
+			sent.awaited = slices.DeleteFunc(sent.awaited, func(holder clustermap.Replica) bool { return holder.Incarnation == from })
 			if len(sent.awaited) == 0 {
 				r.loggedStep = max(r.loggedStep, sent.step)
 			}
@@ -162,7 +162,7 @@ func (v *invariants) isInEveryTail(key string, version versioned.Version) bool {
 			return false
 		}
 		log := v.newest.FindLog(entry.batch.log)
-		return v.newest.IsLogInEffect(entry.batch.log, v.newest.HashKey(key)) && !slices.ContainsFunc(log.Holders, func(holder clustermap.LogHolder) bool {
+		return v.newest.IsLogInEffect(entry.batch.log, v.newest.HashKey(key)) && !slices.ContainsFunc(log.Holders, func(holder clustermap.Replica) bool {
 			p := v.incarnations[holder.Incarnation]
 			return p != nil && !p.isDead && !p.holdsBatch(entry.batch.logPosition)
 		}) && (entry.Patch.IsZero() || v.listOutdatedQuorum(key, entry.Patch.Base) == nil)

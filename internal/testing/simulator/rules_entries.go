@@ -104,7 +104,7 @@ func (r *entryRules) checkLimits(added *sentEntry) {
 	}
 	config := &r.cluster.settings.config.OwnerLog
 	mayLackQuorum := r.hasLackedLease || slices.ContainsFunc(r.batchMaps, func(m *clustermap.Map) bool {
-		return m != nil && !m.GetZoneRule().CanCommit(m.Partitions[m.HashKey(added.Key)], m.IsWritable)
+		return m != nil && !m.CanCommit(m.GetZoneRule(), m.Partitions[m.HashKey(added.Key)], m.IsWritable)
 	})
 	// The size is unknown only for a patch whose base no readable disk has.
 	copyBytes := 0

@@ -178,7 +178,7 @@ func (p *process) isInEffect(entry *sentEntry) bool {
 func (p *process) isHolderOf(id clustermap.LogID) bool {
 	v := p.cluster.invariants
 	log := v.newest.FindLog(id)
-	return log != nil && slices.ContainsFunc(log.Holders, func(holder clustermap.LogHolder) bool { return v.incarnations[holder.Incarnation] == p })
+	return log != nil && slices.ContainsFunc(log.Holders, func(holder clustermap.Replica) bool { return v.incarnations[holder.Incarnation] == p })
 }
 
 // awaitLogging asserts that no log stays stalled (L3).

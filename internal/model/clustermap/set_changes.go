@@ -1,0 +1,130 @@
+package clustermap
+
+import "slices"
+
+// This file has the legal changes of a partition's replica sets (R5). None modifies its
+// argument, which earlier maps share, and each returns that argument if nothing changes.
+
+// replicaSetsFormatVersion is the first format in which a partition can have replica sets.
+const replicaSetsFormatVersion = 6
+
+// HasReplicaSets reports whether the format allows Partition.HasSets.
+func (m *Map) HasReplicaSets() bool { return m.GetFormatVersion() >= replicaSetsFormatVersion }
+
+// OpenSet closes the open set of p, and opens one of replicas, whose incarnations must be members.
+// The copy waits for StartCopy, unless p is new.
+func (m *Map) OpenSet(p *Partition, replicas []Replica) *Partition {
+	next := *p
+	isListed := slices.ContainsFunc(p.ClosedSets, func(set ReplicaSet) bool {
+		return slices.EqualFunc(set.Members, p.Voters, func(a, b Replica) bool { return a.Incarnation == b.Incarnation })
+	})
+	if p.IsPlaced() && !isListed {
+		next.ClosedSets = append(slices.Clone(p.ClosedSets), ReplicaSet{Members: p.Voters})
+	}
+	next.Voters, next.HasSets, next.IsNew, next.IsCopying = m.addProcesses(replicas), true, !p.IsPlaced(), !p.IsPlaced()
+	opened := m.DiscontinueExpelled(&next)
+	opened.ConfigNumber = p.ConfigNumber + 1
+	return opened
+}
+
+// addProcesses returns a copy of replicas that names the process of each that is a member.
+func (m *Map) addProcesses(replicas []Replica) []Replica {
+	replicas = slices.Clone(replicas)
+	for index := range replicas {
+		if member := m.FindMember(replicas[index].Incarnation); member != nil {
+			replicas[index].Process = member.GetProcess()
+		}
+	}
+	return replicas
+}
+
+// StartCopy lets the members of the open set copy the partition. Without a closed set, that is a repair (R9).
+func (p *Partition) StartCopy() *Partition {
+	if p.IsCopying {
+		return p
+	}
+	next := *p
+	next.IsCopying = true
+	return &next
+}
+
+// IsRepairing reports whether the voters compare their copies, and will then purge their tombstones (R9).
+func (p *Partition) IsRepairing() bool { return p.IsCopying && !p.IsNew && len(p.ClosedSets) == 0 }
+
+// FinishCopy removes the closed sets. Every member of the open set must have reported its copy under p.ConfigNumber.
+func (p *Partition) FinishCopy() *Partition {
+	next := *p
+	if p.IsRepairing() {
+		next.PurgedConfigNumber = p.ConfigNumber
+	}
+	next.ClosedSets, next.IsNew, next.IsCopying = nil, false, false
+	next.CopiedConfigNumber, next.ConfigNumber = p.ConfigNumber, p.ConfigNumber+1
+	return &next
+}
+
+// MarkEmptyDisk follows a report of incarnation, under p.ConfigNumber, that HasUnreportedEmptyDisk is true.
+func (m *Map) MarkEmptyDisk(p *Partition, incarnation Incarnation) *Partition {
+	member := m.FindMember(incarnation)
+	if member == nil {
+		return p
+	}
+	unverified := m.findUnverifiedReplica(p, member)
+	return p.reviseReplicas(func(replica Replica, _ []Replica) Replica {
+		if unverified != nil && replica.Incarnation == unverified.Incarnation {
+			replica.EmptyIncarnation = incarnation
+		}
+		return replica
+	})
+}
+
+// MarkLostDisk records an operator's declaration in the expelled replicas of the named node (R8).
+func (m *Map) MarkLostDisk(p *Partition, name string) *Partition {
+	return p.reviseReplicas(func(replica Replica, _ []Replica) Replica {
+		replica.DiskLost = replica.DiskLost || replica.Name == name && !m.IsMember(replica.Incarnation)
+		return replica
+	})
+}
+
+// DiscontinueExpelled lets scans do without the expelled member of each closed set in which two others remain (R16).
+func (m *Map) DiscontinueExpelled(p *Partition) *Partition {
+	if len(p.ClosedSets) == 0 {
+		return p
+	}
+	return p.reviseReplicas(func(replica Replica, set []Replica) Replica {
+		if replica.IsDiscontinued || m.predictState(&replica, nil) == SourceContinuous || slices.Equal(set, p.Voters) {
+			return replica
+		}
+		memberCount := 0
+		for index := range set {
+			if m.predictState(&set[index], nil) == SourceContinuous {
+				memberCount++
+			}
+		}
+		replica.IsDiscontinued = memberCount >= 2
+		return replica
+	})
+}
+
+// reviseReplicas replaces each replica of p with the result of revise, which also gets the members of its set.
+func (p *Partition) reviseReplicas(revise func(replica Replica, set []Replica) Replica) *Partition {
+	next := p
+	for setIndex, set := range p.ListSets() {
+		for index, replica := range set.Members {
+			revised := revise(replica, set.Members)
+			if revised == replica {
+				continue
+			}
+			if next == p {
+				next = new(*p)
+				next.ClosedSets, next.ConfigNumber = slices.Clone(p.ClosedSets), p.ConfigNumber+1
+			}
+			members := &next.Voters
+			if setIndex < len(next.ClosedSets) {
+				members = &next.ClosedSets[setIndex].Members
+			}
+			*members = slices.Clone(*members)
+			(*members)[index] = revised
+		}
+	}
+	return next
+}
