@@ -137,7 +137,7 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 		status.addProblems(monitor.Problem{Cause: s.node.Name() + " has just lost its lease, as in an election or an overload, so its view may be outdated"})
 	case view.Map != nil && s.node.HasLease():
 		status.State = chooseState(view, local.Coordinators)
-	case !view.LeaseLostAt.IsZero() || len(local.AwaitedCoordinators)+len(local.EmptyCoordinators) > 0:
+	case !view.LeaseLostAt.IsZero() || len(local.AwaitedCoordinators)+len(local.EmptyCoordinators)+local.MissingWitnessCount > 0:
 		status.State = StateUnavailable
 	}
 	if self := status.FindMember(s.node.Name()); self != nil && s.monitor.IsDraining() {

@@ -75,7 +75,7 @@ type Config struct {
 	LargeClusterSize int
 	// SuspensionDelay is how long a third Raft voter may be silent before it counts as stopped (M18).
 	SuspensionDelay time.Duration
-	// CheckpointInterval is the least time between two checkpoints that only record changes of the map (M21).
+	// CheckpointInterval is the least time between two checkpoints that record no change of members or coordinators (M21).
 	CheckpointInterval time.Duration
 	// IsRefused, if not nil, reports whether the last connection to address was refused, which
 	// suggests that no process listens there (M18). It must not block.

@@ -30,6 +30,8 @@ type discovery struct {
 	registry  registry
 	addresses map[string]observedAddress
 	leader    leaderInfo
+	// storedRegistry is the registry with which the process started (M21).
+	storedRegistry registry
 	// contactDeadline is when the leader counts as lost, unless it is heard again.
 	contactDeadline time.Duration
 	// emptyUntil says until when each coordinator is known to await a declaration (M6).
@@ -49,7 +51,7 @@ func (d *discovery) hasOtherSeed() bool {
 func newDiscovery(config *Config, stored registry, now time.Duration) discovery {
 	seeds := slices.DeleteFunc(slices.Clone(config.Seeds), func(seed string) bool { return seed == config.Address })
 	return discovery{
-		registry: stored, addresses: map[string]observedAddress{}, contactDeadline: now,
+		registry: stored, storedRegistry: stored, addresses: map[string]observedAddress{}, contactDeadline: now,
 		seeds: seeds, nextAttemptAt: now, emptyUntil: map[string]time.Duration{},
 	}
 }
@@ -177,6 +179,9 @@ func (l *Layer) newDiscoveryMessage(expectsReply bool) *discoveryMessage {
 func (l *Layer) handleDiscovery(fromAddress string, message *discoveryMessage) {
 	d := &l.discovery
 	l.adoptRegistry(message.Registry)
+	if l.isLeader() {
+		l.coordinator.leader.stopIfContradicted(&message.Registry)
+	}
 	l.learnLeader(message.Leader)
 	l.recordEmptyDisk(message)
 	if l.maps.current == nil && message.Leader.Term != 0 && l.member.unansweredJoinCount > renewalsPerLease {

@@ -51,7 +51,6 @@ func newLeader(c *coordinator) *leader {
 		coordinatorHeardAt: map[uint64]time.Duration{},
 	}
 	d.demotions = &d.leases.demotions
-	d.witnesses.nextCheckpointAt = l.now.Monotonic + l.config.CheckpointInterval
 	d.synchronizeLeases(0)
 	if l.member.assessment.IsOverloaded {
 		d.leases.detector.RecordOverload(d.getTableTime(), d.getLeaseDuration()) // It has no reports yet (D4).

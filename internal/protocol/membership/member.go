@@ -113,6 +113,7 @@ func (l *Layer) tickMember() {
 		m.unansweredJoinCount++
 		isWaiting := m.health.IsInMinority || !m.hearsLeader()
 		m.hasRequestedAdmission = m.hasRequestedAdmission || !isWaiting
+		l.showStoredRegistry()
 		l.host.Send(l.discovery.leader.Address, &joinRequest{
 			Token: m.token, Name: l.config.Name, Zone: l.config.Zone, Address: l.config.Address, IsRejoin: l.stats.Joins > 0,
 			MaxFormatVersion: l.config.MaxFormatVersion, Limits: l.config.Limits, NeedsZoneCheck: l.needsZoneCheck, Process: m.process,

@@ -95,7 +95,7 @@ func (d *leader) proposeCoordinatorChange() {
 	l, c := d.layer, d.coordinator
 	set := &c.state.Coordinators
 	if set.NeedsCheckpoint {
-		d.propose(&command{Kind: checkpointCommand})
+		d.proposeCheckpoint()
 		return
 	}
 	if l.now.Monotonic < d.nextReviewAt || d.mayAwaitAbsentClock() {
@@ -103,7 +103,7 @@ func (d *leader) proposeCoordinatorChange() {
 	}
 	change := d.planCoordinatorChange()
 	if change == nil {
-		d.proposeCheckpoint()
+		d.renewRegistry()
 		// A review scans all members, so its rate falls as the cluster grows.
 		d.nextReviewAt = l.now.Monotonic + time.Duration(len(d.getMap().Members))*l.config.EpochIntervalPerMember
 		return

@@ -23,6 +23,8 @@ type recovery struct {
 	configurationsKey logKey
 	// nodeCount is the size of the cluster according to that log.
 	nodeCount int
+	// missingWitnessCount is how many more of them must answer, once the logs suffice (M21).
+	missingWitnessCount int
 	// lacksCheckpoint is set while reports have arrived, but no log has the registry's checkpoint (M21).
 	lacksCheckpoint bool
 	// emptyRaftVoters await an operator's declaration, because too few others have a log.
@@ -44,8 +46,7 @@ func (r *recovery) getConfigurations(selected *raftLog) []coordinatorList {
 	key := logKey{&selected.Snapshot[0], selected.Commit, selected.getLastIndex(), selected.getTerm(selected.getLastIndex())}
 	if key != r.configurationsKey {
 		r.configurations, r.configurationsKey = listConfigurations(selected), key
-		current := mustDecodeState(selected.Snapshot).Map
-		r.nodeCount = max(len(current.Members), int(current.Settings.InitialNodeCount))
+		r.nodeCount = countExpectedWitnesses(selected)
 	}
 	return r.configurations
 }
@@ -118,7 +119,7 @@ func (c *coordinator) tryFinishRecovery() []coordinatorList {
 	}
 	r := c.recovery
 	configurations := r.getConfigurations(&selected)
-	r.refusesToRunAlone, r.emptyRaftVoters = false, nil
+	r.refusesToRunAlone, r.emptyRaftVoters, r.missingWitnessCount = false, nil, 0
 	for _, configuration := range configurations {
 		if raftVoters := configuration.listRaftVoters(); len(raftVoters) == 1 && raftVoters[0].ID == c.identity.ID {
 			r.refusesToRunAlone = !c.mayRunAlone(&selected)
@@ -127,7 +128,7 @@ func (c *coordinator) tryFinishRecovery() []coordinatorList {
 			isComplete = isComplete && (c.canSkipDeclared(raftVoters) || c.hasEnoughReports(active) && c.hasEnoughLogs(active))
 		}
 	}
-	if isComplete && !r.refusesToRunAlone && r.creationError == nil && c.hasHeardWitnesses(r.nodeCount) {
+	if isComplete && !r.refusesToRunAlone && r.creationError == nil && c.hasHeardWitnesses() {
 		c.finishRecovery(selected)
 	}
 	return configurations

@@ -37,6 +37,8 @@ type Status struct {
 	AwaitedCoordinators []string
 	// HasOutdatedLogs is set if their logs so far all lack a checkpoint that another node has stored (M21).
 	HasOutdatedLogs bool
+	// MissingWitnessCount is how many more nodes must answer it, since their disks may be newer than those logs (M21).
+	MissingWitnessCount int
 	// RefusesToRunAlone is set if this node is the sole Raft voter of its log, but has
 	// seeds or was created with other nodes. It can only join a cluster (M7).
 	RefusesToRunAlone bool
@@ -92,6 +94,7 @@ func (l *Layer) Status() Status {
 	if l.coordinator != nil && l.coordinator.recovery != nil {
 		status.AwaitedCoordinators = slices.Clone(l.coordinator.recovery.awaitedNames)
 		status.HasOutdatedLogs = l.coordinator.recovery.lacksCheckpoint
+		status.MissingWitnessCount = l.coordinator.recovery.missingWitnessCount
 		status.RefusesToRunAlone = l.coordinator.recovery.refusesToRunAlone
 		status.JoinError = cmp.Or(l.coordinator.recovery.creationError, status.JoinError)
 	}

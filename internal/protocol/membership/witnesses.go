@@ -4,49 +4,82 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 // Coordinators that all have old or empty disks agree with each other, so only other
 // nodes can show that the cluster went on. Each stores the registry, which the leader
 // therefore renews while the map changes (M21).
 
-// witnessTimeoutLeases is for how many lease durations a recovery without a leader waits for other nodes.
+// witnessTimeoutLeases is for how many lease durations a recovery without a leader waits for all members.
 const witnessTimeoutLeases = 2
 
 // ErrOutdatedCoordinators reports that the coordinators lack a checkpoint that another node has stored (M21).
 var ErrOutdatedCoordinators = errors.New("the coordinators' disks are older than another node's")
 
-// hasHeardWitnesses reports whether the other nodes of a cluster of nodeCount have had the
-// chance to show a newer registry. A leader vouches for its own.
-func (c *coordinator) hasHeardWitnesses(nodeCount int) bool {
-	l := c.layer
-	heardCount := len(l.discovery.addresses)
-	if _, hasOwn := l.discovery.addresses[l.config.Name]; hasOwn {
-		heardCount--
+// countExpectedWitnesses returns the size of the cluster at the last entry of a valid, non-empty log.
+func countExpectedWitnesses(log *raftLog) int {
+	state := mustDecodeState(log.Snapshot)
+	for _, entry := range log.Entries {
+		_, _ = state.applyEntry(mustDecodeEntry(entry)) // An error stops the coordinator when the entry commits.
 	}
-	return l.discovery.leader.Term != 0 || heardCount >= max(nodeCount-1, len(l.discovery.seeds)) ||
-		l.now.Monotonic-c.recovery.startedAt >= witnessTimeoutLeases*l.config.LeaseDuration
+	current := state.Map
+	if current.Partitions[0].ConfigNumber == 0 {
+		return max(len(current.Members), int(current.Settings.InitialNodeCount))
+	}
+	return len(current.Members)
+}
+
+// hasHeardWitnesses reports whether the other nodes have had the chance to show a newer
+// registry: all of them, or after a timeout most. A leader vouches for its own.
+func (c *coordinator) hasHeardWitnesses() bool {
+	l, r := c.layer, c.recovery
+	heardCount := len(l.discovery.addresses)
+	if _, hasOwn := l.discovery.addresses[l.config.Name]; !hasOwn {
+		heardCount++
+	}
+	if l.discovery.leader.Term != 0 || heardCount >= max(r.nodeCount, len(l.discovery.seeds)+1) {
+		return true
+	}
+	r.missingWitnessCount = max(r.nodeCount/2+1-heardCount, 0)
+	return r.missingWitnessCount == 0 && l.now.Monotonic-r.startedAt >= witnessTimeoutLeases*l.config.LeaseDuration
 }
 
 // witnessState is the leader's part of M21.
 type witnessState struct {
-	// checkpointEpoch is the epoch of the last checkpoint that this leader proposed.
-	checkpointEpoch  uint64
-	nextCheckpointAt time.Duration
+	// checkpointMap is the map at the last checkpoint that this leader proposed, at checkpointAt.
+	checkpointMap *clustermap.Map
+	checkpointAt  time.Duration
 	// forkRound is the first round that began while the log lacked the registry's checkpoint, or 0.
 	forkRound uint64
 }
 
-// proposeCheckpoint restates the leader's own entry, which every release follows with a checkpoint.
-func (d *leader) proposeCheckpoint() {
-	l, c, w := d.layer, d.coordinator, &d.witnesses
-	own := c.state.Coordinators.Current.findByID(c.identity.ID)
-	if own == nil || l.now.Monotonic < w.nextCheckpointAt || d.getMap().Epoch == w.checkpointEpoch {
-		return
+// isCheckpointDue is true once the members have changed, and after CheckpointInterval for any other
+// change. Each checkpoint costs every node a sync, so a series of changes shares one per lease.
+func (d *leader) isCheckpointDue() bool {
+	previous, current, elapsed := d.witnesses.checkpointMap, d.getMap(), d.layer.now.Monotonic-d.witnesses.checkpointAt
+	if previous == nil || previous.LastIncarnation != current.LastIncarnation || len(previous.Members) != len(current.Members) {
+		return previous == nil || elapsed >= d.layer.config.LeaseDuration*time.Duration(current.GetSizeFactor())
 	}
-	w.checkpointEpoch, w.nextCheckpointAt = d.getMap().Epoch, l.now.Monotonic+l.config.CheckpointInterval
-	change := coordinatorChange{CheckpointIndex: c.state.Coordinators.Marked.Index, Coordinator: *own}
-	_ = c.node.ProposeConfChange(change.toConfChange(d.getMap().GetFormatVersion()))
+	return previous.Epoch != current.Epoch && elapsed >= d.layer.config.CheckpointInterval
+}
+
+// proposeCheckpoint commits the registry that follows a change of coordinators.
+func (d *leader) proposeCheckpoint() {
+	d.witnesses.checkpointMap, d.witnesses.checkpointAt = d.getMap(), d.layer.now.Monotonic
+	d.propose(&command{Kind: checkpointCommand})
+}
+
+// renewRegistry restates the leader's own entry, which is followed by a checkpoint. It
+// does not delay the promotion of a learner, which has a checkpoint too.
+func (d *leader) renewRegistry() {
+	set := &d.coordinator.state.Coordinators
+	own := set.Current.findByID(d.coordinator.identity.ID)
+	if own != nil && d.isCheckpointDue() && len(set.Current.listRaftVoters()) == len(set.Current) {
+		change := coordinatorChange{CheckpointIndex: set.Marked.Index, Coordinator: *own}
+		_ = d.coordinator.node.ProposeConfChange(change.toConfChange(d.getMap().GetFormatVersion()))
+	}
 }
 
 // noteMissingCheckpoint runs when a round has begun.
@@ -62,8 +95,26 @@ func (d *leader) noteMissingCheckpoint() {
 func (d *leader) stopIfForked() bool {
 	isForked := d.witnesses.forkRound != 0 && d.rounds.finished >= d.witnesses.forkRound
 	if isForked {
-		d.layer.Stop(fmt.Errorf("%w: their log lacks entry %d; start them on their current disks, or restore a backup into a new cluster",
-			ErrOutdatedCoordinators, d.layer.discovery.registry.Index))
+		d.stopAsOutdated(d.layer.discovery.registry.Index)
 	}
 	return isForked
+}
+
+// showStoredRegistry precedes the first join of a process, because a fork may have replaced that registry with one of a higher index.
+func (l *Layer) showStoredRegistry() {
+	if stored := l.discovery.storedRegistry; l.stats.Joins == 0 && stored.Index != 0 && stored.Index < l.discovery.registry.Index {
+		l.host.Send(l.discovery.leader.Address, &discoveryMessage{Name: l.config.Name, Registry: stored})
+	}
+}
+
+// stopIfContradicted stops the node if it has committed another entry in place of the checkpoint of shown.
+func (d *leader) stopIfContradicted(shown *registry) {
+	if log := d.coordinator.log; shown.Index <= log.Commit && !log.raiseCommit(shown.Index, shown.Term) {
+		d.stopAsOutdated(shown.Index)
+	}
+}
+
+func (d *leader) stopAsOutdated(missingIndex uint64) {
+	d.layer.Stop(fmt.Errorf("%w: their log lacks entry %d; start them on their current disks, or restore a backup into a new cluster",
+		ErrOutdatedCoordinators, missingIndex))
 }

@@ -27,6 +27,12 @@ func (r *Reporter) ListClusterProblems(view *ClusterView) (problems []Problem) {
 			IsCritical: true, Nodes: names, Cause: "the logs of the coordinators that answer " + r.source.Name + " are older than what another node has stored",
 			Repair: "start " + FormatNames(names) + " on their current disks. If those are lost, restore a backup into a new cluster",
 		})
+	} else if count := status.MissingWitnessCount; count > 0 {
+		problems = append(problems, Problem{
+			IsCritical: !r.source.Core.HasLease(),
+			Cause:      fmt.Sprintf("the restarted coordinator %s waits until most members run, because their disks show whether its log is outdated", r.source.Name),
+			Repair:     fmt.Sprintf("start %d more nodes with 'roamkv serve'. If their disks are lost, start them on empty data directories", count),
+		})
 	} else if len(names) > 0 {
 		problems = append(problems, Problem{
 			IsCritical: !r.source.Core.HasLease(), Nodes: names,

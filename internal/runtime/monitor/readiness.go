@@ -57,6 +57,8 @@ func (r *Readiness) DescribeUnreadiness() string {
 		return "it is draining"
 	case len(status.EmptyCoordinators) > 0:
 		return fmt.Sprintf("it waits for the data directories of the coordinators %q, or for 'roamkv remove NODE --disk-lost' for each", status.EmptyCoordinators)
+	case status.MissingWitnessCount > 0:
+		return fmt.Sprintf("it waits for %d more nodes to start, so that most members run", status.MissingWitnessCount)
 	case len(status.AwaitedCoordinators) > 0:
 		return fmt.Sprintf("it waits for the coordinators %q to start", status.AwaitedCoordinators)
 	case status.RefusesToRunAlone:

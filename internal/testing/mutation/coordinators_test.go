@@ -112,11 +112,23 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M21 the registry does not follow the map", "membership.TestOutdatedCoordinatorsElectNoLeaderBesideWitness",
-		skipStatement("protocol/membership", "d.proposeCheckpoint()"),
+		skipStatement("protocol/membership", "d.renewRegistry()"),
 	},
 	{
 		"M21 a recovery awaits no witness", "membership.TestOutdatedCoordinatorsElectNoLeaderBesideWitness",
-		forceTrue("protocol/membership", "c.hasHeardWitnesses(r.nodeCount)"),
+		forceTrue("protocol/membership", "c.hasHeardWitnesses()"),
+	},
+	{
+		"M21 a minority of the members suffices as witnesses", "membership.TestOutdatedCoordinatorsElectNoLeaderWithoutWitness",
+		forceTrue("protocol/membership", "r.missingWitnessCount == 0"),
+	},
+	{
+		"M21 a change of members awaits the checkpoint interval", "membership.TestOutdatedCoordinatorsElectNoLeaderBesideWitness",
+		replaceText("protocol/membership", "elapsed >= d.layer.config.LeaseDuration*time.Duration(current.GetSizeFactor())", "elapsed >= d.layer.config.CheckpointInterval"),
+	},
+	{
+		"M21 a fork with a newer registry continues", "membership.TestForkedLeaderStopsWhenWitnessReturns",
+		skipStatement("protocol/membership", "l.coordinator.leader.stopIfContradicted(&message.Registry)"),
 	},
 	{
 		"M21 a forked leader continues", "membership.TestForkedLeaderStopsWhenWitnessReturns",
