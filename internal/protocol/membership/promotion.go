@@ -161,7 +161,7 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 	isOther := func(entry clustermap.Coordinator) bool { return entry.ID != d.coordinator.identity.ID }
 	surplus := findFunc(raftVoters, func(entry clustermap.Coordinator) bool { return isOther(entry) && d.isDraining(entry) })
 	if surplus == nil && d.mayRemoveRunningVoter(raftVoters, mostPerZone) {
-		surplus = findFunc(raftVoters, func(entry clustermap.Coordinator) bool {
+		surplus = findFunc(d.sortByLatestJoin(raftVoters), func(entry clustermap.Coordinator) bool {
 			isInLargestZone := len(staying) > target && zoneCounts[entry.Zone] == mostPerZone
 			// A demoted Raft voter stays unless it has a successor: a slow third is better than none.
 			isReplaced := staying.findByID(entry.ID) == nil && len(staying) >= target
@@ -172,6 +172,13 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 		return &coordinatorChange{Coordinator: *surplus, Remove: true}
 	}
 	return cmp.Or(d.planSuspension(raftVoters), d.planRelocation(raftVoters))
+}
+
+// sortByLatestJoin puts first a Raft voter that has returned since it got a successor. All must be members.
+func (d *leader) sortByLatestJoin(raftVoters coordinatorList) []clustermap.Coordinator {
+	return slices.SortedFunc(slices.Values(raftVoters), func(a, b clustermap.Coordinator) int {
+		return cmp.Compare(d.getMap().FindMemberByName(b.Name).Incarnation, d.getMap().FindMemberByName(a.Name).Incarnation)
+	})
 }
 
 // isAbsent reports whether a coordinator has exited, or is expelled and silent. It may not be dead yet.
