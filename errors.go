@@ -31,6 +31,10 @@ var (
 	// not applied, and the handle will never work again.
 	ErrFenced = clientapi.ErrFenced
 
+	// ErrDrained means that [Node.Drain], and no takeover, has ended the handle. Such an
+	// error also matches ErrFenced. [IfToken] continues the session on another node.
+	ErrDrained = clientapi.ErrDrained
+
 	// ErrAlreadyApplied means that an earlier AcquireAndApply with the same
 	// [WithAcquireRequestID] applied the changes, but that its generation or token
 	// no longer allows a handle.

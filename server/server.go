@@ -204,6 +204,7 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 			return nil, fmt.Errorf("listen for Redis clients: %w", err)
 		}
 		adminConfig.GetClientStats = s.client.Stats
+		node.From(embedded).AddFrontEnd(s.client.Shutdown)
 	}
 	if config.HTTPAddress != "" {
 		if s.http, err = admin.Listen(adminConfig, embedded); err != nil {
@@ -241,16 +242,18 @@ func (s *Server) HTTPAddress() string {
 // 0600, and is kept across restarts.
 func (s *Server) PasswordFile() string { return s.passwordFile }
 
-// Close stops the listeners and closes their connections. Call it after
+// Close stops the listeners. It closes each Redis connection between two pipelines, once its
+// commands have their replies, which can take up to 8 seconds. Call it after
 // [roamkv.Node.Drain] and before [roamkv.Node.Close].
 func (s *Server) Close() (err error) {
 	defer asynclog.FlushLogger(s.logger)
 	s.stopReloads()
-	if s.http != nil {
-		err = s.http.Close()
-	}
 	if s.client != nil {
-		err = errors.Join(err, s.client.Close())
+		s.client.Shutdown()
+		err = s.client.Close()
+	}
+	if s.http != nil {
+		err = errors.Join(err, s.http.Close())
 	}
 	return err
 }

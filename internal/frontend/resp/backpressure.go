@@ -72,9 +72,14 @@ func (c *connection) isBlocked() bool {
 
 // flushLargeOutput sends replies before the end of a batch, if they are many.
 func (c *connection) flushLargeOutput() {
-	if size := len(c.output.buffer); size >= outputFlushBytes || size >= smallBytes/2 && c.usage.exceedsShare() {
+	if c.hasLargeOutput() {
 		c.flushOutput()
 	}
+}
+
+func (c *connection) hasLargeOutput() bool {
+	size := len(c.output.buffer)
+	return size >= outputFlushBytes || size >= smallBytes/2 && c.usage.exceedsShare()
 }
 
 // waitForRoom waits until the budget permits an allocation of size bytes, or ctx ends. It

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -30,7 +31,8 @@ const (
 	maxUnauthenticatedBytes = 16 << 10
 	// lingerTimeout is how long a closing connection discards input, so that
 	// the kernel does not answer it with a reset that destroys the last reply.
-	lingerTimeout = 2 * time.Second
+	lingerTimeout       = 2 * time.Second
+	lingerCheckInterval = 50 * time.Millisecond
 )
 
 // connection is one client.
@@ -113,9 +115,10 @@ func (c *connection) serveClient() {
 	defer c.server.openConnections.Add(-1)
 	defer c.server.poller.removeSocket(c.socket)
 	defer context.AfterFunc(c.server.ctx, c.abortCalls)()
-	stopResponder := make(chan struct{})
+	isServing, stopResponder := context.WithCancel(context.Background())
+	defer context.AfterFunc(c.server.stopping, func() { c.followStop(isServing) })()
 	var responder sync.WaitGroup
-	responder.Go(func() { c.runResponder(stopResponder) })
+	responder.Go(func() { c.runResponder(isServing.Done()) })
 
 	if c.completeHandshake() == nil {
 		c.readCommands()
@@ -130,11 +133,13 @@ func (c *connection) serveClient() {
 	c.releaseHandles()
 	c.flushOutput()
 	c.mutex.Unlock()
-	close(stopResponder)
+	stopResponder()
 	responder.Wait()
 	c.socket.discardUnread()
-	c.usage.addBytes(-c.chargedBytes)
-	c.parser, c.localInvocation, c.transaction, c.output = parser{}, invocation{}, transaction{}, replyWriter{}
+	c.mutex.Lock()
+	c.parser, c.localInvocation, c.transaction, c.output, c.inputBytes = parser{}, invocation{}, transaction{}, replyWriter{}, 0
+	c.updateUsage()
+	c.mutex.Unlock()
 	c.closeStream()
 	c.stopAuthenticationTimer()
 }
@@ -254,11 +259,15 @@ func (c *connection) flushOutput() {
 		c.server.node.Flush()
 	}
 	var err error
-	hasOutput := len(c.output.buffer) > 0 && !c.isBroken
+	sendSize := len(c.output.buffer) - c.countHeldBytes()
+	hasOutput, held := sendSize > 0 && !c.isBroken, c.output.buffer[sendSize:]
 	if hasOutput {
-		_, err = c.stream.Write(c.output.buffer)
+		_, err = c.stream.Write(c.output.buffer[:sendSize])
 	}
-	c.output.resetBuffer(c.getMaxIdleBufferBytes())
+	if sendSize > 0 || len(held) == 0 {
+		c.output.resetBuffer(c.getMaxIdleBufferBytes())
+		c.output.buffer = append(c.output.buffer, held...)
+	}
 	c.dropSentTokens()
 	c.updateUsage()
 	c.endWaitsIfStalled()
@@ -309,6 +318,14 @@ func (c *connection) closeStream() {
 		_ = secure.CloseWrite()
 	}
 	_ = c.socket.Conn.(interface{ CloseWrite() error }).CloseWrite()
-	_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-	_, _ = io.Copy(io.Discard, c.socket.Conn)
+	for startedAt := time.Now(); time.Since(startedAt) < lingerTimeout; {
+		// A stop does not wait for idle clients, which notice a close only at their next command.
+		if c.server.isStopping() && c.socket.isOutputDelivered() {
+			return
+		}
+		_ = c.socket.SetReadDeadline(time.Now().Add(lingerCheckInterval))
+		if _, err := io.Copy(io.Discard, c.socket.Conn); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+	}
 }

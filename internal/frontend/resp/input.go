@@ -15,6 +15,9 @@ func (c *connection) readCommands() {
 	for isUnfinished := false; ; {
 		emptyReadCount := c.socket.emptyReadCount
 		size, err := c.readInput(input[len(input):cap(input)], isUnfinished)
+		if c.server.isStopping() && size == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+			size, err = c.readUntilPipelineEnds(input[len(input):cap(input)], len(input) > 0)
+		}
 		input = input[:len(input)+size]
 
 		c.mutex.Lock()
@@ -41,8 +44,11 @@ func (c *connection) readCommands() {
 }
 
 // readInput reads once. isUnfinished means that part of a large command or
-// transaction holds memory, so that the client must not stall.
+// transaction holds memory, so that the client must not stall. A stop interrupts it with os.ErrDeadlineExceeded.
 func (c *connection) readInput(buffer []byte, isUnfinished bool) (int, error) {
+	if c.server.isStopping() {
+		return 0, os.ErrDeadlineExceeded
+	}
 	// Little input then follows the end of a large command, and its buffer can be freed.
 	if c.usage.isContended() {
 		buffer = buffer[:min(len(buffer), smallBytes/2)]
@@ -58,6 +64,8 @@ func (c *connection) readInput(buffer []byte, isUnfinished bool) (int, error) {
 			return size, err
 		} else if size > 0 {
 			return size, nil
+		} else if c.server.isStopping() {
+			return 0, err
 		}
 	}
 	return 0, errSlowClient

@@ -189,7 +189,7 @@ func (c *connection) submitCall(pending *call) {
 	pending.isResultRequired = pending.maxResultBytes > 0 && !pending.isPureRead()
 	c.usage.addAwaitedBytes(pending.maxResultBytes)
 	c.pipeline.pushCall(pending)
-	if pending.request.Err = c.limitRequestTimeout(pending); pending.request.Err != nil {
+	if pending.request.Err = cmp.Or(c.checkStop(), c.limitRequestTimeout(pending)); pending.request.Err != nil {
 		pending.markDone()
 		return
 	}

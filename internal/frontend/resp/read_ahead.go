@@ -48,6 +48,9 @@ func (s *socket) recordInput(size int) {
 	s.receivedBytes += int64(size)
 	s.burstBytes += size
 	s.maxBurstBytes = max(s.maxBurstBytes, s.burstBytes)
+	if s.burstBytes >= minSegmentBytes {
+		s.largeInputAt = time.Now()
+	}
 }
 
 func (s *socket) mayReadAhead() bool {

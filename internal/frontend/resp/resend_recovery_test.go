@@ -185,7 +185,7 @@ func connectInVirtualTime(t *testing.T, store *virtualStore, library string) *te
 	require.NoError(t, err)
 	server.openConnections.Add(1)
 	store.connection = newConnection(server, socket, nil)
-	server.goroutines.Go(store.connection.serveClient)
+	server.connections.Go(store.connection.serveClient)
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
 	client := &testClient{Conn: clientEnd, t: t, reader: bufio.NewReader(clientEnd)}
 	client.requireReply("CLIENT SETINFO LIB-NAME "+library, okReply)

@@ -45,8 +45,14 @@ type Server struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	closeOnce  sync.Once
 	closeErr   error
+
+	// stopping ends at stoppedAt, when Shutdown begins.
+	stopping                    context.Context
+	beginStop                   context.CancelFunc
+	stoppedAt                   time.Time
+	shutdownOnce, listenersOnce sync.Once
+	acceptLoops, connections    sync.WaitGroup
 
 	openConnections                         atomic.Int64
 	acceptedConnections, refusedConnections atomic.Uint64
@@ -85,6 +91,7 @@ func Listen(config Config, served Store) (*Server, error) {
 	}
 	s.throttle = &acceptThrottle{origin: time.Now(), callCount: &s.budget.callCount}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.stopping, s.beginStop = context.WithCancel(context.Background())
 	s.goroutines.Go(s.pollSocketsAfterPauses)
 	if config.Address != "" {
 		listener, tlsConfig, err := config.Access.ListenTCP(config.Address)
@@ -129,20 +136,27 @@ func (s *Server) Stats() Stats {
 // Close stops listening, cancels the commands in progress, closes every
 // connection and waits for their goroutines.
 func (s *Server) Close() error {
-	s.closeOnce.Do(func() {
-		s.cancel()
+	s.cancel()
+	s.closeListeners()
+	s.connections.Wait()
+	s.goroutines.Wait()
+	return s.closeErr
+}
+
+// closeListeners returns once no further connection can start.
+func (s *Server) closeListeners() {
+	s.listenersOnce.Do(func() {
 		for _, listener := range s.listeners {
 			s.closeErr = errors.Join(s.closeErr, listener.Close())
 		}
-		s.goroutines.Wait()
+		s.acceptLoops.Wait()
 	})
-	return s.closeErr
 }
 
 func (s *Server) startListener(listener net.Listener, tlsConfig *tls.Config) {
 	listener = &throttledListener{Listener: connlimit.NewRetryingListener(listener, s.config.Logger), socket: listener.(syscall.Conn), throttle: s.throttle}
 	s.listeners = append(s.listeners, listener)
-	s.goroutines.Go(func() {
+	s.acceptLoops.Go(func() {
 		for {
 			accepted, err := listener.Accept()
 			if err != nil {
@@ -161,7 +175,7 @@ func (s *Server) getMaxConnections() int {
 func (s *Server) admitConnection(accepted net.Conn, tlsConfig *tls.Config) {
 	socket, err := newSocket(accepted, s.config.MaxOutputBytes, s.budget)
 	if s.openConnections.Add(1) <= int64(s.getMaxConnections()) && err == nil {
-		s.goroutines.Go(newConnection(s, socket, tlsConfig).serveClient)
+		s.connections.Go(newConnection(s, socket, tlsConfig).serveClient)
 		return
 	}
 	s.openConnections.Add(-1)

@@ -53,6 +53,10 @@ type socket struct {
 	receiveBufferBytes int
 	// emptyReadCount counts the calls of Read whose input arrived after the kernel had none.
 	emptyReadCount uint64
+	// largeInputAt is the latest read of a burst of at least minSegmentBytes.
+	largeInputAt time.Time
+	// isNonblocking makes a Read that finds no input fail with os.ErrDeadlineExceeded.
+	isNonblocking bool
 	// isDrained is set from a readAhead that has taken all input until the next read from the kernel.
 	isDrained bool
 	// polledEmptyAt is the latest time at which socketPoller found no input, or nil.
@@ -105,13 +109,38 @@ func (s *socket) receiveInput(descriptor uintptr) (isDone bool) {
 	return !errors.Is(r.err, syscall.EAGAIN)
 }
 
+// interruptReads makes a Read that waits, or the next, fail with os.ErrDeadlineExceeded.
+func (s *socket) interruptReads() { _ = s.SetReadDeadline(time.Now()) } // fails only if closed, which Read reports
+
+func (s *socket) setNonblocking() { s.isNonblocking = true }
+
+// isOutputDelivered reports whether the peer's kernel is known to have all output that this kernel has got.
+func (s *socket) isOutputDelivered() (isDelivered bool) {
+	_ = s.raw.Control(func(descriptor uintptr) { isDelivered = hasEmptySendQueue(descriptor) }) // fails only if closed
+	return isDelivered
+}
+
+// receiveOnce is the Read of raw without its wait and its deadline.
+func (s *socket) receiveOnce() error {
+	var isDone bool
+	if err := s.raw.Control(func(descriptor uintptr) { isDone = s.receiveInput(descriptor) }); err != nil || isDone {
+		return err
+	}
+	return os.ErrDeadlineExceeded
+}
+
 // Read is that of net.Conn, without the cost of a blocking system call.
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.unreadBytes > 0 {
 		return s.takeUnread(buffer), nil
 	}
 	s.reading = readAttempt{buffer: buffer}
-	err := s.raw.Read(s.receiveCallback)
+	var err error
+	if s.isNonblocking {
+		err = s.receiveOnce()
+	} else {
+		err = s.raw.Read(s.receiveCallback)
+	}
 	if s.reading.hasWaited || s.isDrained {
 		s.emptyReadCount, s.isDrained, s.burstBytes = s.emptyReadCount+1, false, 0
 	}

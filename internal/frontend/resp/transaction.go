@@ -58,6 +58,8 @@ type transaction struct {
 	size        int
 }
 
+func (t *transaction) isStarted() bool { return t.isOpen || t.isWatching }
+
 // handleError records that a command, which is nil if unknown, was refused.
 func (t *transaction) handleError(refused *command) {
 	switch {

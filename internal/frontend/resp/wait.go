@@ -30,13 +30,18 @@ func (c *connection) waitInBackground(timeout time.Duration, wait func(context.C
 	})
 }
 
-// runWaitingCommand is runInBackground for a command that ends with the connection's input.
+// runWaitingCommand is runInBackground for a command that ends with the connection's input, or at a stop.
 func (c *connection) runWaitingCommand(run func(context.Context) (func(*replyWriter), error)) {
 	if c.waits.ctx == nil {
 		c.waits.ctx, c.waits.cancel = context.WithCancel(c.ctx)
 	}
 	ctx := c.waits.ctx
-	c.runInBackground(func() (func(*replyWriter), error) { return run(ctx) })
+	c.runInBackground(func() (func(*replyWriter), error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(c.server.stopping, cancel)()
+		return run(ctx)
+	})
 	c.pipeline.tail.isWaiting = true
 }
 

@@ -1,6 +1,9 @@
 package ownership
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -15,6 +18,33 @@ type drainSchedule struct {
 	period    time.Duration
 	// handleCount is the number of current and unverified handles at the start.
 	handleCount int
+	// endedTokens has the token of each key whose handle the drain has ended.
+	endedTokens map[string]uint64
+}
+
+func (s *drainSchedule) recordEndedHandle(h *Handle) {
+	if s.endedTokens == nil {
+		s.endedTokens = map[string]uint64{}
+	}
+	s.endedTokens[h.key] = h.token
+}
+
+// drainedError is the error of a request whose token belongs to a drained handle.
+type drainedError uint64
+
+func (token drainedError) Error() string {
+	return fmt.Sprintf("%v: the node is stopping, and has ended the handle of token %d; continue with that token on another node", clientapi.ErrDrained, uint64(token))
+}
+
+func (drainedError) Unwrap() []error { return []error{clientapi.ErrDrained, clientapi.ErrFenced} }
+
+// MarkIfDrained returns err, the result of request. It adds ErrDrained to an ErrFenced that the drain has caused.
+func (p *Process) MarkIfDrained(request *Request, err error) error {
+	if p.drain != nil && request.Action == clientapi.Execute && errors.Is(err, clientapi.ErrFenced) &&
+		request.Token != 0 && p.drain.endedTokens[request.Key] == request.Token {
+		return drainedError(request.Token)
+	}
+	return err
 }
 
 func (s *drainSchedule) getRemainingTime(now time.Duration) time.Duration {
@@ -29,7 +59,7 @@ func (s *drainSchedule) countKeptHandles(now time.Duration) int {
 // drain is one layer's progress of giving up every record (M9).
 type drain struct {
 	*drainSchedule
-	// overdueAt is the monotonic time from which requests no longer delay the departure.
+	// overdueAt is the monotonic time from which records no longer delay the departure.
 	overdueAt time.Duration
 	// isAbrupt is set if one node cannot commit and hand over that many records within
 	// period. It then drops them, and their next owners load them from all voters.
@@ -66,6 +96,7 @@ func (l *Layer) drainUnverifiedHandles(keptCount int) {
 }
 
 func (d *drain) addToken(h *Handle) {
+	d.recordEndedHandle(h)
 	d.tokenIndexes[h.key] = len(d.tokens)
 	d.tokens = append(d.tokens, queuedDetachment{h.key, makeDetachment(h)})
 }
@@ -87,8 +118,27 @@ func (l *Layer) isDrainOverdue() bool {
 	return l.host.Now().Monotonic >= l.drain.overdueAt
 }
 
-// IsDrained reports whether the node can leave without failing a request.
-// Clients that never stop submitting cannot delay that indefinitely.
+// HasEndedDrainPeriod reports whether the node has no handle left, and no reason to keep a record.
+func (l *Layer) HasEndedDrainPeriod() bool {
+	if l.drain == nil {
+		return false
+	}
+	hasHandles := l.stats.Handles > 0 || len(l.unverified.all) > 0
+	return l.isDrainOverdue() || !hasHandles && (len(l.entrySet) == 0 || l.drain.getRemainingTime(l.host.Now().Monotonic) == 0)
+}
+
+// HasClientRequests reports whether a request of a client is in progress.
+func (l *Layer) HasClientRequests() bool {
+	return slices.ContainsFunc(l.tasks, func(t *task) bool { return !t.request.isInternal })
+}
+
+// HasHandle reports whether the handle with token is current or unverified.
+func (l *Layer) HasHandle(key string, token uint64) bool {
+	e := l.findEntry(key)
+	return e != nil && e.hasHandle(token) || l.process.IsUnverified(key, token)
+}
+
+// IsDrained reports whether the node has given up its records, or cannot do so in time.
 func (l *Layer) IsDrained() bool {
 	if l.drain == nil {
 		return false

@@ -72,6 +72,7 @@ func (p *Process) ExpireHandles(now time.Duration) {
 	}
 	for p.drain != nil && len(p.unverified.all) > p.drain.countKeptHandles(now) {
 		h := p.unverified.all[0]
+		p.drain.recordEndedHandle(h.Handle)
 		p.EndUnverified(h.key, h.token, clientapi.Drained)
 	}
 }

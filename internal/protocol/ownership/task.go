@@ -223,7 +223,7 @@ func (l *Layer) completeTask(t *task, err error) {
 	l.traceStage(t, clientapi.StageReturn)
 	l.diagnoseTask(t, err)
 	request := l.removeTask(t)
-	request.Err = err
+	request.Err = l.process.MarkIfDrained(request, err)
 	request.Done(request)
 }
 

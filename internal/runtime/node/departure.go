@@ -26,6 +26,7 @@ func (n *Node) Drain(ctx context.Context) error {
 	n.logger.Info("draining", "delay", delay, "period", period)
 	delayEnd := time.Now().Add(delay)
 	_ = n.waitUntil(ctx, func() bool { return n.core.IsDraining() || !time.Now().Before(delayEnd) }) // The drain outlasts ctx.
+	n.stopFrontEndsBeforeLeaving()
 	n.core.Drain(period)
 	periodEnd, successors := time.Now().Add(period), n.NewSuccessorCheck()
 	err := n.waitUntil(ctx, func() bool {

@@ -55,6 +55,18 @@ var coordinatorMutations = []mutation{
 		forceTrue("protocol/core", "!c.mayHaveRoles.Load()"),
 	},
 	{
+		"M9 a leaving node admits requests", "simulator.TestDrainLeavesNoOutcomeUnknown",
+		skipStatement("protocol/core", "c.stopAdmittingLocked(now)"),
+	},
+	{
+		"M9 a close fails the requests in progress", "integration.TestPlannedStopLeavesNoOutcomeUnknown",
+		forceTrue("runtime/node", "!n.core.HasClientRequests()"),
+	},
+	{
+		"M9 a connection closes between the pieces of a pipeline", "resp.TestShutdownAwaitsRestOfPipeline",
+		replaceText("frontend/resp", "if isPieceLate &&", "if (isPieceLate || true) &&"),
+	},
+	{
 		"M9 a node that may be admitted counts as drained", "simulator.TestDrainAwaitsRequestedJoin",
 		forceTrue("protocol/core", "!control.layer.MayBeAdmitted()"),
 	},

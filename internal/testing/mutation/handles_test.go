@@ -84,7 +84,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H6 a node that is expelled while draining keeps its handles", "ownership.TestDrainSpreadsUnverifiedHandles",
-		forceFalse("protocol/ownership", "p.drain != nil"),
+		forceFalse("protocol/ownership#ExpireHandles", "p.drain != nil"),
 	},
 	{
 		"H7 a call with a request id does not wait", "ownership.TestRaceRequestIDWithUnverifiedToken",
@@ -92,7 +92,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H7 a call between incarnations is fenced", "core.TestHandleWaitsBetweenIncarnations",
-		forceTrue("protocol/core", "!p.process.IsUnverified(request.Key, request.Token)"),
+		forceTrue("protocol/core", "!p.hasHandle(request)"),
 	},
 	{
 		"H7 a read is repeated after a later request", "ownership.TestOvertakenReadIsNotRepeated",

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
@@ -60,5 +61,31 @@ func TestDrainAwaitsRequestedJoin(t *testing.T) {
 
 		require.Nil(t, s.invariants.newest.FindMemberByName(draining.name))
 		newInjector(s.workload).checkDrained(draining.process)
+	})
+}
+
+// M9: a write of the node's own client is slow when the node becomes ready to leave.
+func TestDrainLeavesNoOutcomeUnknown(t *testing.T) {
+	chosen := newQuietSettings(7)
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		draining, key := s.nodes[0], s.findKey()
+		s.acquireAndIncrement(s.nodes[1], key)
+		drainedCore := draining.process.core
+		drainedCore.SetAwaitsFrontEnds(true)
+		drainedCore.Drain(0)
+		s.runFor(2 * chosen.config.Ownership.RequestTimeout)
+		require.True(t, drainedCore.IsReadyToLeave())
+		answers := s.holdMessages("ownership.answer")
+		started := s.startOperation(draining, &operation{key: key, action: actionIncrement})
+
+		drainedCore.SetAwaitsFrontEnds(false)
+		s.runFor(chosen.leaseDuration)
+		late := s.startOperation(draining, &operation{key: key, action: actionIncrement})
+		s.releaseMessages(answers)
+
+		require.NoError(t, s.awaitResult(started))
+		require.ErrorIs(t, s.awaitResult(late), clientapi.ErrUnavailable)
+		s.await("the drain has finished", drainedCore.HasLeft)
+		require.EqualValues(t, 2, s.readValue(s.nodes[1], key))
 	})
 }

@@ -9,3 +9,5 @@ func getMinRoundTrip(uintptr) time.Duration { return 0 }
 
 // getInputAge has no measurement.
 func getInputAge(uintptr) (age time.Duration, isMeasured bool) { return 0, false }
+
+func hasEmptySendQueue(uintptr) bool { return false }

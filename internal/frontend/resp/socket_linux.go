@@ -23,3 +23,9 @@ func getInputAge(descriptor uintptr) (age time.Duration, isMeasured bool) {
 	}
 	return time.Duration(info.Last_data_recv) * time.Millisecond, true
 }
+
+// hasEmptySendQueue reports whether the peer has acknowledged all output.
+func hasEmptySendQueue(descriptor uintptr) bool {
+	size, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+	return err == nil && size == 0
+}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// This file orders the end of a planned stop: the front ends finish with their connections,
+// the core stops admitting requests, and those in progress finish (M9).
+
+// maxFinishTime limits the wait of Close for requests in progress, which need a quorum that may be stopping too.
+const maxFinishTime = 2 * time.Second
+
+// frontEndSet has the functions that stop the node's front ends.
+type frontEndSet struct {
+	drainOnce sync.Once
+
+	mutex         sync.Mutex
+	stopFunctions []func()
+}
+
+func (s *frontEndSet) stopAll() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, stop := range s.stopFunctions {
+		stop()
+	}
+	s.stopFunctions = nil
+}
+
+// AddFrontEnd makes Drain and Close call stop while the node still admits requests.
+// stop must return within a bounded time, once the front end has no request in progress.
+func (n *Node) AddFrontEnd(stop func()) {
+	n.frontEnds.mutex.Lock()
+	defer n.frontEnds.mutex.Unlock()
+	n.frontEnds.stopFunctions = append(n.frontEnds.stopFunctions, stop)
+}
+
+// stopFrontEndsBeforeLeaving precedes the core's drain. Its goroutine outlasts a call of Drain that fails.
+func (n *Node) stopFrontEndsBeforeLeaving() {
+	n.frontEnds.drainOnce.Do(func() {
+		n.core.SetAwaitsFrontEnds(true)
+		go func() {
+			if n.waitUntil(context.Background(), n.core.IsReadyToLeave) == nil {
+				n.frontEnds.stopAll()
+				n.core.SetAwaitsFrontEnds(false)
+			}
+		}()
+	})
+}
+
+// finishRequests precedes the end of the node's loops.
+func (n *Node) finishRequests() {
+	n.frontEnds.stopAll()
+	n.core.StopAdmitting()
+	ctx, cancel := context.WithTimeout(context.Background(), maxFinishTime)
+	defer cancel()
+	_ = n.waitUntil(ctx, func() bool { return n.CheckIsolation() != nil || !n.core.HasClientRequests() }) // Close fails the rest.
+}
