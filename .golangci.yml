@@ -16,10 +16,6 @@ linters:
   exclusions:
     presets:
       - std-error-handling
-    rules:
-      # The command line and the tests must keep supporting these deprecated fields.
-      - linters: [staticcheck]
-        text: 'SA1019: .*Config\)\.Max(Key|Record)Bytes'
 formatters:
   enable:
     - gofmt

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -28,7 +29,7 @@ type Draft struct {
 func (r recordRef) newDraft(current record.Record) *Draft {
 	clusterMap := r.node.internal.Map()
 	queueID := versioned.Version{Sequence: rand.Uint64(), Counter: rand.Uint64()}
-	draft := &Draft{Record: Record{current}, pending: record.Draft{FormatVersion: clusterMap.GetFormatVersion(), QueueID: queueID}, maxBytes: maxRecordBytesLimit}
+	draft := &Draft{Record: Record{current}, pending: record.Draft{FormatVersion: clusterMap.GetFormatVersion(), QueueID: queueID}, maxBytes: clustermap.RecordBytesLimit}
 	if clusterMap != nil {
 		draft.maxBytes = clusterMap.Settings.GetParameters().MaxRecordBytes
 	}
@@ -46,12 +47,6 @@ func (d *Draft) Apply(changes ...Change) {
 
 // SetKeepingExpiry replaces the record with a byte string, and keeps its expiry.
 func (d *Draft) SetKeepingExpiry(value string) { d.changeContents(Set(value)) }
-
-// Set is [Draft.SetKeepingExpiry].
-//
-// Deprecated: Every other Set removes the expiry. Use [Draft.SetKeepingExpiry], or
-// pass [Set] to [Draft.Apply].
-func (d *Draft) Set(value string) { d.SetKeepingExpiry(value) }
 
 // SetField sets one field.
 func (d *Draft) SetField(field, value string) { d.changeContents(SetField(field, value)) }
@@ -80,7 +75,7 @@ func (d *Draft) changeContents(change Change) record.Result {
 		return record.Result{}
 	}
 	// Only the committed contents must be within the cluster's limit.
-	return d.storeResult(d.pending.ApplyToContents(d.encoded, change.operation, maxRecordBytesLimit))
+	return d.storeResult(d.pending.ApplyToContents(d.encoded, change.operation, clustermap.RecordBytesLimit))
 }
 
 func (d *Draft) storeResult(next record.Record, result record.Result) record.Result {

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/command/daemon"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
@@ -31,16 +32,14 @@ has lost its disk, needs only 'roamkv serve'.
 		"when a write is acknowledged: once two zones have it on disk, or in memory")
 	command.Flags().IntVar(&options.NodesPerVoter, "nodes-per-voter", 2, "store the copies on one node in this many, and on at least six")
 	command.Flags().DurationVar(&options.Settings.LeaseDuration, "lease-duration", clustermap.DefaultParameters.LeaseDuration, leaseDurationUsage)
+	daemon.DefineSize(command.Flags(), &options.Settings.MaxKeyBytes, "max-key-bytes", 0, "limit on a key (default: 1KiB)")
+	daemon.DefineSize(command.Flags(), &options.Settings.MaxRecordBytes, "max-record-bytes", 0, "limit on a record (default: 1MiB)")
 	addRestoreFlags(command, &options.AwaitedBackup, &options.TokenFloor)
 	_ = command.RegisterFlagCompletionFunc("durability", cobra.FixedCompletions(
 		[]string{string(roamkv.DiskDurability), string(roamkv.MemoryDurability)}, cobra.ShellCompDirectiveNoFileComp))
 	addJSONFlag(command)
 	flags := addNodeFlags(command)
-	command.Flags().Lookup("max-key-bytes").Usage = "limit on a key (default: 1KiB)"
-	command.Flags().Lookup("max-record-bytes").Usage = "limit on a record (default: 1MiB)"
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		// As flags of this command, the limits are cluster settings. From other sources, they are the node's.
-		options.Settings.MaxKeyBytes, options.Settings.MaxRecordBytes = flags.settings.Node.MaxKeyBytes, flags.settings.Node.MaxRecordBytes
 		settings, err := flags.loadSettings()
 		if err != nil {
 			return err

@@ -19,11 +19,12 @@ func createNodeSettings(t *testing.T) []string {
 	return []string{"--name", "edge", "--data-dir", t.TempDir(), "--credentials-dir", directory, "--listen-address", testcluster.PickAddress(t), "--client-address", ""}
 }
 
-func TestNodeRaisesNoLimitThatInitHasSet(t *testing.T) {
+func TestInitSetsLimitsThatServeRefuses(t *testing.T) {
 	address := testcluster.PickAddress(t)
 	settings := append(createNodeSettings(t), "--http-address", address)
 	requireExitCode(t, exitSuccess, slices.Concat([]string{"init", "--nodes", "1", "--partitions", "4", "--max-key-bytes", "2KiB", "--max-record-bytes", "64KiB"}, settings)...)
-	startProcess(t, slices.Concat([]string{"serve", "--max-key-bytes", "4KiB", "--max-record-bytes", "2MiB"}, settings)...)
+	require.Contains(t, requireExitCode(t, exitUsage, slices.Concat([]string{"serve", "--max-key-bytes", "4KiB"}, settings)...), "'roamkv configure'")
+	startProcess(t, slices.Concat([]string{"serve"}, settings)...)
 	waitUntil(t, func() bool {
 		exitCode, _ := captureCommand(t, "", "set", "key", "value", "--address", address)
 		return exitCode == exitSuccess

@@ -61,7 +61,11 @@ func formatSetting(flag *pflag.Flag) string {
 func (f *nodeFlags) printSettings(output io.Writer) error {
 	rows := newTable(output)
 	rows.addRow("SETTING", "VALUE")
-	f.flags.VisitAll(func(flag *pflag.Flag) { rows.addRow(flag.Name, formatSetting(flag)) })
+	f.flags.VisitAll(func(flag *pflag.Flag) {
+		if !flag.Hidden {
+			rows.addRow(flag.Name, formatSetting(flag))
+		}
+	})
 	defer fmt.Fprintln(output, "\nThe configuration is valid.")
 	return rows.flush()
 }

@@ -174,14 +174,9 @@ func TestRollingRestartWithDrain(t *testing.T) {
 
 func (c *cluster) drainWithoutErrors(drained *node) {
 	observer := c.pickNode(drained)
-	// In format 3, as the previous release documents, a first write may get an unknown outcome (O19).
-	var allowedOutcomes []call.Outcome
-	if observer.getStatus().FormatVersion == 3 {
-		allowedOutcomes = []call.Outcome{call.Unknown}
-	}
 	c.network.resetSilence()
 	displaced, kept := drained.openSession(newKey("displaced")), observer.openSession(newKey("kept"))
-	startedAt, stopCreating := time.Now(), startCreatingKeys(c.t.Context(), excludeNodes(c.listRunning(), drained), allowedOutcomes...)
+	startedAt, stopCreating := time.Now(), startCreatingKeys(c.t.Context(), excludeNodes(c.listRunning(), drained))
 	drained.beginDrain()
 	drained.waitForExit()
 	var departures []admin.Departure
@@ -243,16 +238,14 @@ type creationError struct {
 
 // startCreatingKeys keeps the first write of a new key in flight on each of nodes. stop returns the
 // first failure outside allowedOutcomes, as a *creationError.
-func startCreatingKeys(ctx context.Context, nodes []*node, allowedOutcomes ...call.Outcome) (stop func() error) {
+func startCreatingKeys(ctx context.Context, nodes []*node) (stop func() error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var writers errgroup.Group
 	for _, n := range nodes {
 		writers.Go(func() error {
 			for ctx.Err() == nil {
 				key, calledAt := newKey("created"), time.Now()
-				if reply := n.attemptCall(call.Request{Action: call.Increment, Key: key}); slices.Contains(allowedOutcomes, reply.Outcome) {
-					continue
-				} else if reply.Outcome != call.Succeeded {
+				if reply := n.attemptCall(call.Request{Action: call.Increment, Key: key}); reply.Outcome != call.Succeeded {
 					return &creationError{fmt.Errorf("an increment of %s on %s returned %+v", key, n, reply), newIntervalSince(calledAt)}
 				} else if reply.Value != 1 {
 					n.cluster.t.Errorf("the first increment of %s returned %d", key, reply.Value)

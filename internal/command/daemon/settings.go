@@ -70,7 +70,6 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	flags.BoolVar(&listeners.EnablePprof, "pprof", false, "serve Go profiles under /debug/pprof/")
 
 	flags.BoolVar(&node.LeaseReads, "lease-reads", false, "answer reads from memory under the lease; stale if a pause stops the host's clocks")
-	flags.BoolVar(&node.ConfirmReads, "confirm-reads", false, "confirm every read with the replicas, as by default; excludes --lease-reads")
 	flags.DurationVar(&node.Timeout, "timeout", 5*time.Second, "how long an operation may wait, as during a recovery")
 	flags.Var((*optionalDuration)(&node.DrainDelay), "drain-delay", "time for the load balancer before a drain ends a handle (default: up to 10s, or 0s with --drain-period)")
 	flags.Var((*optionalDuration)(&node.DrainPeriod), "drain-period", "time over which a drain ends the node's handles (default: 500 a second, from 5s to 1m)")
@@ -78,8 +77,6 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	flags.DurationVar(&node.IdleRelease, "idle-release", time.Minute, "how long an unused record without a handle stays in memory")
 	flags.DurationVar(&node.GracePeriod, "grace-period", 45*time.Second, "how long a session outlasts the absence of its node")
 	DefineSize(flags, &node.MaxMemoryBytes, "max-memory-bytes", 1<<30, "limit on the memory of the records that the node owns")
-	DefineSize(flags, &node.MaxKeyBytes, "max-key-bytes", 0, "raise the cluster's limit on a key (1KiB), unless 'roamkv configure' has set it")
-	DefineSize(flags, &node.MaxRecordBytes, "max-record-bytes", 0, "raise the cluster's limit on a record (1MiB), unless 'roamkv configure' has set it")
 	flags.IntVar(&listeners.MaxConnections, "max-connections", resp.DefaultMaxConnections, "limit on Redis connections")
 	DefineSize(flags, &listeners.MaxRequestBytes, "max-request-bytes", resp.DefaultMaxRequestBytes, "limit on one Redis command or transaction")
 	DefineSize(flags, &listeners.MaxOutputBytes, "max-output-bytes", resp.DefaultMaxOutputBytes, "limit on the replies that wait for one Redis client")
@@ -88,6 +85,7 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 
 	flags.TextVar(&s.LogLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&s.LogFormat, "log-format", "text", "`format` of the log: text or json")
+	defineRemovedFlags(flags)
 	return flags
 }
 

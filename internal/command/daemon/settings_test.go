@@ -42,7 +42,6 @@ data_dir = "data"
 credentials_dir = "/etc/roamkv"
 timeout = "2s"
 max_memory_bytes = "1.5GiB"
-max_key_bytes = 512
 pprof = true
 log_level = "debug"
 `)
@@ -52,7 +51,7 @@ log_level = "debug"
 		Name: "flag", Zone: "environment", Join: []string{"a:1", "b:2"},
 		DataDir: filepath.Join(filepath.Dir(path), "data"), CredentialsDir: "/etc/roamkv",
 		ListenAddress: roamkv.DefaultListenAddress, Timeout: 2 * time.Second, IdleRelease: time.Minute,
-		MaxMemoryBytes: 3 << 29, MaxKeyBytes: 512, GracePeriod: 45 * time.Second,
+		MaxMemoryBytes: 3 << 29, GracePeriod: 45 * time.Second,
 	}, settings.Node)
 	require.True(t, settings.Server.EnablePprof)
 	require.Equal(t, slog.LevelDebug, settings.LogLevel)
@@ -94,6 +93,27 @@ func TestMistakesInFileAreNamed(t *testing.T) {
 	}
 }
 
+func TestRemovedSettingsNameTheirReplacements(t *testing.T) {
+	for key, expected := range map[string]string{
+		"confirm_reads":    "lease_reads",
+		"max_key_bytes":    "--max-key-bytes to 'roamkv configure'",
+		"max_record_bytes": "--max-record-bytes to 'roamkv configure'",
+	} {
+		t.Run(key, func(t *testing.T) {
+			for _, value := range []string{"true", "2048", `"2KiB"`} {
+				_, err := loadSettings(t, writeTestFile(t, key+" = "+value))
+				require.ErrorContains(t, err, expected)
+			}
+			flag := "--" + strings.ReplaceAll(key, "_", "-")
+			for _, arguments := range [][]string{{flag}, {flag, "2KiB"}, {flag + "=2KiB"}} {
+				require.ErrorContains(t, new(Settings).DefineFlags().Parse(arguments), expected)
+			}
+			t.Setenv(EnvironmentPrefix+strings.ToUpper(key), "2048")
+			require.ErrorContains(t, ApplyEnvironment(new(Settings).DefineFlags()), expected)
+		})
+	}
+}
+
 func TestResolveNamesSettings(t *testing.T) {
 	credentialsDir := t.TempDir()
 	require.NoError(t, roamkv.CreateCredentials(credentialsDir))
@@ -101,7 +121,6 @@ func TestResolveNamesSettings(t *testing.T) {
 		"--data-dir=":                                    "data-dir is required",
 		"--credentials-dir=" + t.TempDir():               "credentials-dir: read credentials",
 		"--join=host":                                    `join has "host"`,
-		"--max-record-bytes=1GiB":                        "max-record-bytes is 1073741824",
 		"--listen-address=0.0.0.0:7400":                  "advertise-address: peers cannot dial",
 		"--client-address=0.0.0.0:7401":                  "requires a password and a TLS certificate",
 		"--http-address=127.0.0.1:7400":                  `http-address: "127.0.0.1:7400" is already`,
@@ -121,7 +140,7 @@ func TestEverySettingIsDocumented(t *testing.T) {
 	document, err := os.ReadFile("../../../docs/configuration.md")
 	require.NoError(t, err)
 	new(Settings).DefineFlags().VisitAll(func(flag *pflag.Flag) {
-		require.True(t, strings.Contains(string(document), "| `"+formatKey(flag.Name)+"` |"), flag.Name)
+		require.Equal(t, !flag.Hidden, strings.Contains(string(document), "| `"+formatKey(flag.Name)+"` |"), flag.Name)
 	})
 }
 

@@ -87,6 +87,8 @@ func applyKey(flags *pflag.FlagSet, key string, value any, directory string) err
 	switch {
 	case flag == nil:
 		return errors.New("unknown setting; 'roamkv serve --help' lists them, and the file has no tables")
+	case flag.Hidden:
+		return flag.Value.Set("")
 	case key != formatKey(flag.Name):
 		return fmt.Errorf("must be spelled %s", formatKey(flag.Name))
 	case flag.Changed:

@@ -13,8 +13,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// These are headers, because a load balancer may pass the next request of a transfer to
-// an earlier release, which would refuse an unknown parameter.
+// The headers that every request of a transfer carries.
 const (
 	creationIDHeader    = "Roamkv-Creation-Id"
 	absoluteTimesHeader = "Roamkv-Absolute-Times"
@@ -26,7 +25,7 @@ type Terms struct {
 	PartitionCount clustermap.PartitionID `json:"partitions"`
 	HighestTerm    uint64                 `json:"highest_term"`
 	ClusterTime    time.Time              `json:"cluster_time"`
-	// CreationID differs even between clusters with the same credentials. Earlier releases omit it.
+	// CreationID differs even between clusters with the same credentials.
 	CreationID string `json:"creation_id"`
 }
 

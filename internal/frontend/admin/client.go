@@ -83,17 +83,9 @@ func (c *Client) CheckSafeToStop(ctx context.Context, names []string) (Safety, e
 	return callEndpoint[Safety](ctx, c, http.MethodGet, "/v1/safe-to-stop", url.Values{"node": names}, "")
 }
 
-// CheckSafeToRestart is CheckSafeToStop for nodes that drain before they stop. It asks
-// the stricter question first, because an earlier release refuses the parameter drain.
+// CheckSafeToRestart is CheckSafeToStop for nodes that drain before they stop.
 func (c *Client) CheckSafeToRestart(ctx context.Context, names []string) (Safety, error) {
-	safety, err := c.CheckSafeToStop(ctx, names)
-	if err != nil || safety.IsSafe {
-		return safety, err
-	}
-	if withDrain, err := callEndpoint[Safety](ctx, c, http.MethodGet, "/v1/safe-to-stop", url.Values{"node": names, "drain": {"true"}}, ""); err == nil {
-		return withDrain, nil
-	}
-	return safety, nil
+	return callEndpoint[Safety](ctx, c, http.MethodGet, "/v1/safe-to-stop", url.Values{"node": names, "drain": {"true"}}, "")
 }
 
 // ListHotKeys returns the node's busiest records.

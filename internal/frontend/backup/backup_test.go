@@ -220,7 +220,7 @@ func TestRestoreExceedingTheMemoryLimit(t *testing.T) {
 func TestLargestRecordsAndSmallerLimits(t *testing.T) {
 	t.Parallel()
 	const largestBytes = 4 << 20
-	large := testcluster.Options{Nodes: 1, Configure: func(config *roamkv.Config) { config.MaxRecordBytes = largestBytes }}
+	large := testcluster.Options{Nodes: 1, Settings: roamkv.ClusterSettings{MaxRecordBytes: largestBytes}}
 	source := testcluster.Start(t, large).Node(0)
 	expected := loadRecords(t, source, 3, 400_000)
 	expected["largest"] = strings.Repeat("x", largestBytes)

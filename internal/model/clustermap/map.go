@@ -51,7 +51,7 @@ type Settings struct {
 	// FormatVersion is read with Map.GetFormatVersion (M12).
 	FormatVersion uint32
 	// Configured has what an operator has chosen, most recently at ConfiguredEpoch.
-	// Inherited, which comes from the nodes' configurations, fills in the rest (M11).
+	// Inherited fills in the rest (M11): the lease of the creation, and the limits that nodes of earlier releases have set.
 	Configured, Inherited Parameters
 	ConfiguredEpoch       uint64
 	// FormerLeaseDuration is not 0 while leases of a longer, earlier duration may be valid.

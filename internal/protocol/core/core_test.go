@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -254,16 +255,28 @@ func TestInvalidConfig(t *testing.T) {
 	require.ErrorContains(t, err, "PeerTimeout 0s")
 }
 
+// A node of the previous release pings in an older format until it has a map (M12).
+func TestOnlyFramesOfMaplessNodesDecodeInOlderFormat(t *testing.T) {
+	_, message, err := DecodeFrame([]byte{byte(health.KindPing), wire.MaplessVersion, 0, 0, 0, byte(wire.ControlLane), 1, 0})
+	require.NoError(t, err)
+	require.Equal(t, &health.Ping{IsReply: true}, message)
+
+	frame := wire.AppendFrame(nil, wire.Header{}, &replication.WriteReply{})
+	frame[1] = wire.MinVersion - 1
+	_, _, err = DecodeFrame(frame)
+	require.ErrorIs(t, err, wire.ErrOlderFormat)
+}
+
 func FuzzDecodeFrame(f *testing.F) {
 	f.Add([]byte{})
-	f.Add([]byte{byte(health.KindPing), 1, 1, 1, byte(wire.LaneCount), 0})
+	f.Add([]byte{byte(health.KindPing), wire.Version, 1, 1, byte(wire.LaneCount), 0})
 	for kind := range byte(128) {
-		f.Add([]byte{kind, 1, 1, 1, 0, 0, 0})
+		f.Add([]byte{kind, wire.Version, 1, 1, 0, 0, 0})
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		header, message, err := DecodeFrame(frame)
 		if err != nil {
-			require.ErrorIs(t, err, wire.ErrMalformed)
+			require.True(t, errors.Is(err, wire.ErrMalformed) || errors.Is(err, wire.ErrOlderFormat), err)
 			return
 		}
 		_, decoded, err := DecodeFrame(wire.AppendFrame(nil, header, message))

@@ -39,8 +39,6 @@ type Config struct {
 	// FormatRaiseDelay is how long all members must support a newer format before the
 	// cluster adopts it, so that a node that is briefly absent is not locked out (M12).
 	FormatRaiseDelay time.Duration
-	// Limits has the size limits of the node's own configuration, if any (M11).
-	Limits clustermap.Parameters
 
 	// LeaseDuration is the default lease of a cluster that CreateCluster creates.
 	// Retransmission intervals are fractions of it, whatever the cluster's lease.

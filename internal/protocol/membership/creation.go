@@ -68,7 +68,7 @@ func newBootstrapState(config *Config, settings clustermap.Settings, coordinator
 		}
 	}
 	first := registry{Index: firstCheckpointIndex, Term: firstCheckpointIndex, LastID: raftVoters[len(raftVoters)-1].ID, Coordinators: raftVoters}
-	settings.FormatVersion, settings.Inherited = config.MaxFormatVersion, config.Limits
+	settings.FormatVersion = config.MaxFormatVersion
 	settings.Inherited.LeaseDuration = config.LeaseDuration
 	return &replicatedState{
 		Map:              clustermap.New(settings),

@@ -50,7 +50,7 @@ func (c *coordinator) handleLogReport(from uint64, payload []byte) {
 	if l := c.layer; !l.checkDecoded(wire.DecodeVersioned(payload, l.config.MaxFormatVersion, report)) {
 		return
 	}
-	// Earlier releases answer every request with their whole log.
+	// A request that was repeated can have two answers.
 	if known := c.recovery.reports[from]; known != nil && known.getLastIndex() > 0 {
 		return
 	}

@@ -116,7 +116,7 @@ func (l *Layer) tickMember() {
 		l.showStoredRegistry()
 		l.host.Send(l.discovery.leader.Address, &joinRequest{
 			Token: m.token, Name: l.config.Name, Zone: l.config.Zone, Address: l.config.Address, IsRejoin: l.stats.Joins > 0,
-			MaxFormatVersion: l.config.MaxFormatVersion, Limits: l.config.Limits, NeedsZoneCheck: l.needsZoneCheck, Process: m.process,
+			MaxFormatVersion: l.config.MaxFormatVersion, NeedsZoneCheck: l.needsZoneCheck, Process: m.process,
 			IsWaiting: isWaiting,
 		})
 	}

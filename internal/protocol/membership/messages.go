@@ -131,7 +131,6 @@ type joinRequest struct {
 	Token               uint64
 	Name, Zone, Address string
 	MaxFormatVersion    uint32
-	Limits              clustermap.Parameters
 	// IsRejoin says that this process has been a member before (D5).
 	IsRejoin bool
 	// NeedsZoneCheck says that Zone is a default, and that this disk has never joined (M7).
@@ -150,7 +149,10 @@ func (m *joinRequest) Code(c *wire.Codec) {
 	wire.String(c, &m.Zone)
 	wire.String(c, &m.Address)
 	wire.Uint(c, &m.MaxFormatVersion)
-	m.Limits.Code(c)
+	if c.Version() < 6 {
+		var unused clustermap.Parameters
+		unused.Code(c)
+	}
 	wire.Bool(c, &m.IsRejoin)
 	wire.Bool(c, &m.NeedsZoneCheck)
 	if c.Version() > wire.MaplessVersion {

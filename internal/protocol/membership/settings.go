@@ -69,7 +69,6 @@ func (d *leader) addSettingsChange(planned *clustermap.Delta, absentNodes []clus
 		if member := &delta.Members[index]; member.Incarnation > current.LastIncarnation {
 			request := &d.joiners[member.Name].request
 			member.MaxFormatVersion, member.Process = request.MaxFormatVersion, request.Process
-			inheritLimits(&next.Inherited, request.Limits)
 		}
 	}
 	d.raisePurgeCutoffs(delta)
@@ -104,14 +103,6 @@ func (d *leader) listRemovedNames() (names []string) {
 		}
 	}
 	return names
-}
-
-// inheritLimits raises the size limits to those that a joining node is configured
-// with, because it may have stored records of that size (M11).
-func inheritLimits(inherited *clustermap.Parameters, configured clustermap.Parameters) {
-	limits := configured.WithDefaults(*inherited).WithDefaults(clustermap.DefaultParameters)
-	inherited.MaxKeyBytes = max(inherited.MaxKeyBytes, limits.MaxKeyBytes)
-	inherited.MaxRecordBytes = max(inherited.MaxRecordBytes, limits.MaxRecordBytes)
 }
 
 func (d *leader) applyRequest(next *clustermap.Settings) {

@@ -20,26 +20,6 @@ func (c *cluster) updateParameters(changes clustermap.Parameters) SettingsReques
 
 func (c *cluster) getParameters() clustermap.Parameters { return c.latestMap.Settings.GetParameters() }
 
-func TestLimitsOfNodesRaiseThoseOfCluster(t *testing.T) {
-	limits := clustermap.Parameters{MaxKeyBytes: 512}
-	c := newCluster(t, 1, 4, func(config *Config) { config.Limits = limits })
-	c.startAll()
-	c.waitUntilStable()
-	requireLimitsAfterRestart := func(configured clustermap.Parameters, expectedKeyBytes, expectedRecordBytes int) {
-		t.Helper()
-		limits = configured
-		c.nodes[3].restartWithDisk(nil)
-		c.waitUntilStable()
-		require.Equal(t, expectedKeyBytes, c.getParameters().MaxKeyBytes)
-		require.Equal(t, expectedRecordBytes, c.getParameters().MaxRecordBytes)
-	}
-	requireLimitsAfterRestart(clustermap.Parameters{}, 512, 1<<20)
-	requireLimitsAfterRestart(clustermap.Parameters{MaxKeyBytes: 4096, MaxRecordBytes: 2 << 20}, 4096, 2<<20)
-	requireLimitsAfterRestart(clustermap.Parameters{MaxKeyBytes: 100, MaxRecordBytes: 100}, 4096, 2<<20)
-	c.updateParameters(clustermap.Parameters{MaxRecordBytes: 1000})
-	requireLimitsAfterRestart(clustermap.Parameters{MaxKeyBytes: 8192, MaxRecordBytes: 4 << 20}, 8192, 1000)
-}
-
 func TestRaceSettingsRequestArrivesAfterNextOne(t *testing.T) {
 	c := startCluster(t, 3)
 	delayed := c.updateParameters(clustermap.Parameters{MaxRecordBytes: 1000})

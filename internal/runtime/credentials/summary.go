@@ -14,7 +14,7 @@ type Summary struct {
 	ExpiresAt time.Time `json:"expires_at"`
 	// AuthorityExpiresFirst is set if that is the expiry of an authority, which a new node certificate cannot postpone.
 	AuthorityExpiresFirst bool `json:"authority_expires_first,omitempty"`
-	// Fingerprint and IssuedAt are those of the node certificate. Earlier releases omit them.
+	// Fingerprint and IssuedAt are those of the node certificate.
 	Fingerprint string    `json:"fingerprint,omitempty"`
 	IssuedAt    time.Time `json:"issued_at,omitzero"`
 	// IsShared is set if 'roamkv credentials' has issued the node certificate, which is then meant for all nodes.

@@ -59,8 +59,7 @@ func (r *Reporter) ListUnconfirmedCoordinators(current *clustermap.Map, coordina
 	raftIDs := query.DecodeReplies[uint64](bodies)
 	for _, address := range request.Addresses {
 		coordinator := pending[address]
-		// An earlier release answers null.
-		if _, hasAnswered := bodies[address]; hasAnswered && (raftIDs[address] == nil || *raftIDs[address] == coordinator.ID) {
+		if raftID := raftIDs[address]; raftID != nil && *raftID == coordinator.ID {
 			confirmed = append(confirmed, coordinatorProcess{coordinator.ID, current.FindMemberByName(coordinator.Name).Incarnation})
 		} else {
 			names = append(names, coordinator.Name)

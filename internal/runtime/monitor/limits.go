@@ -74,12 +74,6 @@ func (s *Stats) ListProblems() []Problem {
 			Repair: "restart it with a higher --max-memory-bytes, or add nodes",
 		})
 	}
-	if dropped := s.Transport.OversizedFrame; dropped.MaxBytes != 0 {
-		problems = append(problems, Problem{
-			IsCritical: true, Cause: fmt.Sprintf("it drops a message of %d bytes, because %s accepts only %d", dropped.Bytes, dropped.Address, dropped.MaxBytes),
-			Repair: "upgrade that node",
-		})
-	}
 	if address := s.Transport.BulkFallbackAddress; address != "" {
 		problems = append(problems, Problem{
 			Cause:  fmt.Sprintf("it cannot open new connections to %s, so copies and scans share a connection with requests", address),

@@ -23,9 +23,8 @@ import (
 // Source is the node that a Monitor observes.
 type Source struct {
 	// These are from the node's configuration.
-	Name, Zone, DataDir         string
-	Join                        []string
-	MaxKeyBytes, MaxRecordBytes int
+	Name, Zone, DataDir string
+	Join                []string
 
 	Core        *core.Core
 	Queries     *query.Exchange

@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -35,9 +34,6 @@ func (r *Reporter) ListOwnProblems() (problems []Problem) {
 	if names := r.source.Core.GetLinkMonitor().GetStatus().RelayedPeers; len(names) > 0 {
 		problems = append(problems, Problem{Cause: "it reaches " + FormatNames(names) + " only through other nodes", Repair: brokenLinkRepair})
 	}
-	for _, warning := range r.listIgnoredLimits() {
-		problems = append(problems, Problem{Cause: warning})
-	}
 	return problems
 }
 
@@ -55,23 +51,4 @@ func chooseMembershipRepair(err error) string {
 	default:
 		return "correct its configuration, and restart it with 'roamkv serve'"
 	}
-}
-
-// listIgnoredLimits describes the limits of the node's configuration that differ
-// from the cluster's.
-func (r *Reporter) listIgnoredLimits() (warnings []string) {
-	current := r.source.Core.Map()
-	if r.source.Core.Self() == 0 || current == nil {
-		return nil
-	}
-	check := func(name string, configured, effective int) {
-		if configured != 0 && configured != effective {
-			warnings = append(warnings, fmt.Sprintf("this node's %s is %d, but the cluster's %d applies; remove the setting, or run 'roamkv configure'",
-				name, configured, effective))
-		}
-	}
-	parameters := current.Settings.GetParameters()
-	check("max_key_bytes", r.source.MaxKeyBytes, parameters.MaxKeyBytes)
-	check("max_record_bytes", r.source.MaxRecordBytes, parameters.MaxRecordBytes)
-	return warnings
 }

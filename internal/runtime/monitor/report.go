@@ -49,11 +49,11 @@ type Report struct {
 	// HasFailed is set if the node cannot stay a member without a restart.
 	HasFailed     bool `json:"failed,omitempty"`
 	HasFailedDisk bool `json:"failed_disk,omitempty"`
-	// BrokenLinks names the members that the node reaches only through a relay, or not at all. Earlier releases omit it.
+	// BrokenLinks names the members that the node reaches only through a relay, or not at all.
 	BrokenLinks []string `json:"broken_links,omitempty"`
-	// RaftID is the ID under which the node can vote, or 0. Earlier releases omit it.
-	RaftID *uint64 `json:"raft_id,omitempty"`
-	// StartedAt tells a restart from a rejoin. The second release omits it.
+	// RaftID is the ID under which the node can vote, or 0.
+	RaftID uint64 `json:"raft_id"`
+	// StartedAt tells a restart from a rejoin.
 	StartedAt time.Time `json:"started_at,omitzero"`
 	// Downtime is nil until the node has a lease, and in the first run on a data directory.
 	Downtime *Downtime `json:"downtime,omitempty"`
@@ -73,16 +73,11 @@ type Report struct {
 
 // CanVote reports whether the node takes part in Raft as coordinator. r may be nil.
 func (r *Report) CanVote(coordinator clustermap.Coordinator) bool {
-	if r == nil || r.RaftID == nil {
-		return r != nil && r.IsReady // A coordinator without its log is not ready.
-	}
-	return *r.RaftID == coordinator.ID
+	return r != nil && r.RaftID == coordinator.ID
 }
 
-// MayBeLeaving reports whether the node drains or is about to. An earlier release shows only that it is not ready.
-func (r *Report) MayBeLeaving() bool {
-	return r.IsDraining || r.HasDrainRequest || r.RaftID == nil && !r.IsReady
-}
+// MayBeLeaving reports whether the node drains or is about to.
+func (r *Report) MayBeLeaving() bool { return r.IsDraining || r.HasDrainRequest }
 
 // ServerReport describes the process and its listeners for clients.
 type ServerReport struct {
@@ -145,7 +140,7 @@ func (r *Reporter) BuildReport() *Report {
 	report.HasDrainRequest = r.readiness.drainRequestCount.Load() > 0
 	report.IsDraining = r.readiness.IsDraining()
 	report.HasFailed, report.HasFailedDisk = !r.readiness.IsAlive(), r.source.GetDiskError() != nil
-	report.RaftID = new(r.getRaftID())
+	report.RaftID = r.getRaftID()
 	links := r.source.Core.GetLinkMonitor().GetStatus()
 	report.BrokenLinks = slices.Concat(links.RelayedPeers, links.UnreachablePeers)
 	if traffic.bypassesLog {

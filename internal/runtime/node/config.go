@@ -43,8 +43,7 @@ type Config struct {
 	GracePeriod                      time.Duration
 	MaxMemoryBytes                   int64
 	IdleRelease                      time.Duration
-	MaxKeyBytes, MaxRecordBytes      int
-	LeaseReads, ConfirmReads         bool
+	LeaseReads                       bool
 	ExitWatcherFile                  string
 }
 
@@ -56,7 +55,6 @@ func (c Config) buildCoreConfig(clusterID, address string) (config core.Config, 
 	membership.Name, membership.Zone, membership.Address = c.Name, c.Zone, address
 	membership.ClusterID, membership.Seeds = clusterID, c.Join
 	membership.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	membership.Limits.MaxKeyBytes, membership.Limits.MaxRecordBytes = c.MaxKeyBytes, c.MaxRecordBytes
 	membership.Logger, membership.ReadBootClock = c.Logger, openBootClock()
 	if c.Zone == "" {
 		if membership.Zone, err = os.Hostname(); err != nil {

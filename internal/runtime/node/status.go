@@ -69,7 +69,6 @@ func (n *Node) startMonitor(loaded *credentials.Credentials) {
 	n.queries = &query.Exchange{Transport: queryTransport{n.transport, n.core.GetLinkMonitor()}, Logger: n.logger, WaitUntil: n.waitUntil, Goroutines: &n.loops}
 	n.monitor = monitor.Start(&monitor.Source{
 		Name: n.config.Name, Zone: n.config.Zone, DataDir: n.config.DataDir, Join: n.config.Join,
-		MaxKeyBytes: n.config.MaxKeyBytes, MaxRecordBytes: n.config.MaxRecordBytes,
 		Core: n.core, Queries: n.queries, Credentials: loaded,
 		GetStats: n.Stats, CountStoredKeys: n.replicas.CountKeys, GetElapsed: n.clock.getElapsed, GetDialError: n.GetDialError,
 		GetDiskError: n.getDiskError, GetDataPathError: n.getDataPathError, GetAddressError: n.getAddressError,

@@ -113,7 +113,7 @@ func (t *Transport) exchangeAsAcceptor(c *connection) (hello, error) {
 	if err != nil {
 		return peer, err
 	}
-	c.peerAddress, c.peerInstanceID, c.peerMaxVersion = peer.Address, peer.InstanceID, peer.MaxVersion
+	c.peerAddress, c.peerInstanceID = peer.Address, peer.InstanceID
 	local := t.newHello()
 	if err := local.checkPeer(peer); err != nil {
 		// The dialler derives the same error from this hello, if it arrives.

@@ -22,8 +22,6 @@ type connection struct {
 	peerAddress string
 	// peerInstanceID identifies the peer's process, or is empty.
 	peerInstanceID string
-	// peerMaxVersion is the newest format of the peer's release.
-	peerMaxVersion int
 	// verification is used by the handshake, and then only by runCertificateChecks.
 	verification *credentials.Verification
 	// isRetired is set once the connection is only read, until it is closed.

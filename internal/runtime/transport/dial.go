@@ -119,7 +119,7 @@ func (l *link) exchangeAsDialer(c *connection) error {
 	if peer.IsDuplicate {
 		return errDuplicate
 	}
-	c.peerAddress, c.peerInstanceID, c.peerMaxVersion = peer.Address, peer.InstanceID, peer.MaxVersion
+	c.peerAddress, c.peerInstanceID = peer.Address, peer.InstanceID
 	return local.checkPeer(peer)
 }
 

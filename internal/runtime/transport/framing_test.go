@@ -74,5 +74,5 @@ func TestHelloNegotiatesOverlappingVersions(t *testing.T) {
 	require.NoError(t, check(1, 2))
 	require.NoError(t, check(3, 4))
 	require.ErrorContains(t, check(1, 1), "peer supports wire versions 1 to 1, but this node supports 2 to 3")
-	require.ErrorContains(t, check(4, 5), "upgrade the older release")
+	require.ErrorContains(t, check(4, 5), "too far apart")
 }

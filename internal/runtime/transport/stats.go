@@ -26,8 +26,6 @@ type Stats struct {
 	// MaxQueuedBytes is the limit of QueuedBytes.
 	MaxQueuedBytes int
 	LongestQueue   LinkQueue
-	// OversizedFrame is the latest of the last minute, or zero.
-	OversizedFrame OversizedFrame
 	// BulkFallbackAddress is that of a peer to which no bulk connection can be opened, or empty.
 	BulkFallbackAddress string
 }
@@ -56,7 +54,6 @@ func (t *Transport) Stats() Stats {
 		QueuedBytes:          int(c.queuedBytes.Load()),
 		MaxQueuedBytes:       maxTotalQueueBytes,
 		LongestQueue:         longestQueue,
-		OversizedFrame:       t.getRecentOversizedFrame(),
 		BulkFallbackAddress:  bulkFallbackAddress,
 		CertificateExpiresAt: t.config.Credentials.ExpiresAt(),
 		FramesSent:           c.framesSent.Load(),

@@ -40,7 +40,7 @@ func TestOneConnectionPerLaneCarriesBothDirections(t *testing.T) {
 
 func TestFramesOfEverySizeArriveInOrder(t *testing.T) {
 	first, second := startPair(t)
-	sizes := []int{1, 100, 16<<10 - lengthBytes, 16 << 10, 64 << 10, maxWriteBytes + 1, 3, 1 << 20, 3 * maxFormat4FrameBytes}
+	sizes := []int{1, 100, 16<<10 - lengthBytes, 16 << 10, 64 << 10, maxWriteBytes + 1, 3, 1 << 20, 48 << 20}
 	for index, size := range sizes {
 		first.sendAndFlush(second.Address(), strings.Repeat(string(rune('a'+index)), size))
 	}

@@ -27,8 +27,7 @@ func TestLocalAndForwardedReadsAreConfirmedByDefault(t *testing.T) {
 func TestReadIsConfirmedUnlessBothNodesTrustLease(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Configure: func(config *roamkv.Config) {
-		config.ConfirmReads = config.Name == "node-1"
-		config.LeaseReads = !config.ConfirmReads
+		config.LeaseReads = config.Name != "node-1"
 	}})
 	require.NoError(t, acquireHandle(t, cluster.Node(0), "key").Set(t.Context(), "value"))
 	isConfirmed := func(reader *roamkv.Node) bool {
@@ -39,9 +38,4 @@ func TestReadIsConfirmedUnlessBothNodesTrustLease(t *testing.T) {
 	require.True(t, isConfirmed(cluster.Node(1)))
 	// A read is confirmed also while a busy machine delays the lease.
 	require.Eventually(t, func() bool { return !isConfirmed(cluster.Node(0)) }, testcluster.Timeout, time.Millisecond)
-}
-
-func TestLeaseReadsExcludeConfirmReads(t *testing.T) {
-	config := roamkv.Config{DataDir: "data", CredentialsDir: "credentials", LeaseReads: true, ConfirmReads: true}
-	require.ErrorContains(t, config.Validate(), "LeaseReads and ConfirmReads are both set")
 }

@@ -24,7 +24,6 @@ func TestValidateNamesEachInvalidField(t *testing.T) {
 		`AdvertiseAddress has "a"`:   func(c *roamkv.Config) { c.AdvertiseAddress = "a" },
 		`Join has "b"`:               func(c *roamkv.Config) { c.Join = []string{"a:1", "b"} },
 		"Timeout is -1s":             func(c *roamkv.Config) { c.Timeout = -time.Second },
-		"MaxRecordBytes is 99999999": func(c *roamkv.Config) { c.MaxRecordBytes = 99999999 },
 		"length of Name is 256":      func(c *roamkv.Config) { c.Name = strings.Repeat("n", 256) },
 	} {
 		config := roamkv.Config{DataDir: "data", CredentialsDir: "credentials"}

@@ -12,13 +12,9 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
-func TestLimitsOfOneNodeApplyOnEveryNode(t *testing.T) {
+func TestLimitsApplyOnEveryNode(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4, Configure: func(config *roamkv.Config) {
-		if config.Name == "node-3" {
-			config.MaxKeyBytes, config.MaxRecordBytes = 4<<10, 4<<20
-		}
-	}})
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4, Settings: roamkv.ClusterSettings{MaxKeyBytes: 4 << 10, MaxRecordBytes: 4 << 20}})
 	ctx, key := t.Context(), strings.Repeat("k", 2000)
 	require.NoError(t, cluster.Node(3).SetField(ctx, key, "padding", strings.Repeat("v", 2<<20)))
 	cluster.Stop(3)
@@ -30,9 +26,9 @@ func TestLimitsOfOneNodeApplyOnEveryNode(t *testing.T) {
 	require.EqualValues(t, 1, count)
 }
 
-func TestUpdatedSettingsOverrideNodesAndSurviveRestart(t *testing.T) {
+func TestUpdatedSettingsSurviveRestart(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Configure: func(config *roamkv.Config) { config.MaxRecordBytes = 5000 }})
+	cluster := testcluster.Start(t, testcluster.Options{Settings: roamkv.ClusterSettings{MaxRecordBytes: 5000}})
 	ctx, large := t.Context(), strings.Repeat("v", 4000)
 	require.NoError(t, cluster.Node(0).Set(ctx, "large", large))
 	require.ErrorIs(t, cluster.Node(0).Set(ctx, "larger", large+large), roamkv.ErrTooLarge)
@@ -45,7 +41,6 @@ func TestUpdatedSettingsOverrideNodesAndSurviveRestart(t *testing.T) {
 
 	reader := cluster.Node(2)
 	require.Equal(t, expected, reader.Status().Settings)
-	require.Contains(t, strings.Join(reader.Status().Warnings, "\n"), "max_record_bytes is 5000, but the cluster's 1000 applies")
 	require.ErrorIs(t, reader.Set(ctx, "other", large), roamkv.ErrTooLarge)
 	stored, err := reader.Get(ctx, "large")
 	require.NoError(t, err)

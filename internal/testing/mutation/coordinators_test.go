@@ -40,7 +40,7 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M6 safe-to-stop counts a coordinator without a log", "admin.TestCoordinatorWithoutLogDoesNotMakeStopSafe",
-		forceTrue("runtime/monitor", "*r.RaftID == coordinator.ID"),
+		forceTrue("runtime/monitor", "r.RaftID == coordinator.ID"),
 	},
 	{
 		"M7 a second process takes over a connected address", "transport.TestSecondProcessDoesNotTakeOverAddress",

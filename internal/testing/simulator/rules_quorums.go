@@ -35,9 +35,7 @@ type quorumRequestID struct {
 type quorumRequest struct {
 	partition clustermap.PartitionID
 	firstStep int
-	// formatVersion is that of the owner's map before firstStep.
-	formatVersion uint32
-	replies       []quorumReply
+	replies   []quorumReply
 	// synced has those of replies that promise a sync despite memory durability.
 	synced    []quorumReply
 	hasQuorum bool
@@ -95,7 +93,7 @@ func (r *quorumRules) checkTrustedPage(s *step, last *replication.ScanReply) {
 	}
 	request := r.requests[quorumRequestID{owner: s.after.self, id: last.ID}]
 	for _, voter := range s.after.installed.Partitions[last.Partition].Voters {
-		if !slices.Contains(request.replies, quorumReply{voter.Incarnation, last.ConfigNumber}) || s.after.installed.GetFormatVersion() < 4 {
+		if !slices.Contains(request.replies, quorumReply{voter.Incarnation, last.ConfigNumber}) {
 			r.failRule("R16", "trusted a page without the unsettled copies of %s", voter.Name)
 		}
 	}
@@ -106,7 +104,7 @@ func (c *cluster) needsConfirmation(o *operation) bool {
 }
 
 func (r *quorumRules) recordRequest(s *step, sent *packet) {
-	id, request := quorumRequestID{owner: sent.getSender()}, quorumRequest{firstStep: s.index, formatVersion: s.before.installed.GetFormatVersion()}
+	id, request := quorumRequestID{owner: sent.getSender()}, quorumRequest{firstStep: s.index}
 	switch message := sent.message.(type) {
 	case *replication.WriteRequest:
 		id.key, id.version = message.Key, message.Copy.Version
@@ -164,8 +162,8 @@ func (r *quorumRules) addReply(id quorumRequestID, reply quorumReply) {
 	configuration := r.cluster.invariants.configurations[configurationID{request.partition, number}]
 	request.hasQuorum = request.hasMajority(configuration.Voters, number, isWrite) &&
 		(len(configuration.Next) == 0 || request.hasMajority(configuration.Next, number, isWrite)) &&
-		(!isWrite || request.formatVersion < 5 || countZones(request.listReplied(slices.Concat(configuration.Voters, configuration.Next), number)) >= min(2, countMemberZones(r.step.before.installed), countMemberZones(r.step.after.installed)))
-	if isWrite && r.cluster.settings.memoryDurability && request.formatVersion >= 5 {
+		(!isWrite || countZones(request.listReplied(slices.Concat(configuration.Voters, configuration.Next), number)) >= min(2, countMemberZones(r.step.before.installed), countMemberZones(r.step.after.installed)))
+	if isWrite && r.cluster.settings.memoryDurability {
 		isLogged := r.cluster.appends.isLogged(replication.KeyVersion{Key: id.key, Version: id.version})
 		request.hasQuorum = request.hasQuorum && request.survivesCrashAndLostDisk(configuration.Voters, number, isLogged) &&
 			(len(configuration.Next) == 0 || request.survivesCrashAndLostDisk(configuration.Next, number, isLogged))

@@ -102,7 +102,7 @@ func (r *voterRules) checkLoadReply(s *step, reply *replication.LoadReply) {
 func (r *voterRules) checkUnsettledKeys(s *step, reply *replication.ScanReply) {
 	for _, entry := range reply.Entries {
 		stored := replication.KeyVersion{Key: entry.Key, Version: entry.Copy.Version}
-		if s.installsMap() || s.after.installed.GetFormatVersion() < 4 || slices.Contains(reply.UnsettledKeys, entry.Key) {
+		if s.installsMap() || slices.Contains(reply.UnsettledKeys, entry.Key) {
 			continue
 		}
 		configuration := s.after.getPartition(entry.Key)
