@@ -5,20 +5,38 @@ import "slices"
 const (
 	// BaseCoordinatorCount is the number of Raft voters of a cluster that can have no more.
 	BaseCoordinatorCount = 3
-	// MaxCoordinatorCount is exceeded only while a Raft voter is being replaced.
-	MaxCoordinatorCount = 5
+	// UsualCoordinatorCount survives any two nodes, and in five zones also a zone and a node.
+	UsualCoordinatorCount = 5
 )
 
-// CountCoordinators returns how many Raft voters members should have (M17). Four or five let the
+// coordinatorLayout is a number of Raft voters, of which one zone has at most zoneLimit.
+type coordinatorLayout struct{ count, zoneLimit, minMemberCount int }
+
+// zoneAndNodeLayouts has the layouts for the loss of a zone and one more node, best first (M17). The first
+// three keep a majority, and leave half of the members as witnesses (M21). The last regains its majority
+// with the return of any one, even on an old disk (M6).
+var zoneAndNodeLayouts = []coordinatorLayout{{5, 1, 5}, {7, 2, 14}, {9, 3, 18}, {6, 2, 8}}
+
+// HasZoneAndNodeLayouts reports whether every leader keeps more than UsualCoordinatorCount Raft voters.
+func (m *Map) HasZoneAndNodeLayouts() bool { return m.GetFormatVersion() >= 6 }
+
+// CountCoordinators returns how many Raft voters the members should have (M17). More than three let the
 // others recover while one is down (M6), but are used only if the loss of any zone leaves a majority.
-func CountCoordinators(members []Member) int {
-	eligibleCounts := countEligibleMembers(members)
-	for count := MaxCoordinatorCount; count > BaseCoordinatorCount; count-- {
-		placeableCount := 0
+func (m *Map) CountCoordinators() int {
+	eligibleCounts := countEligibleMembers(m.Members)
+	canPlace := func(count, zoneLimit int) bool {
 		for _, eligibleCount := range eligibleCounts {
-			placeableCount += min(eligibleCount, getZoneLimit(count, len(eligibleCounts)))
+			count -= min(eligibleCount, zoneLimit)
 		}
-		if placeableCount >= count {
+		return count <= 0
+	}
+	for _, layout := range zoneAndNodeLayouts {
+		if m.HasZoneAndNodeLayouts() && len(m.Members) >= layout.minMemberCount && canPlace(layout.count, layout.zoneLimit) {
+			return layout.count
+		}
+	}
+	for count := UsualCoordinatorCount; count > BaseCoordinatorCount; count-- {
+		if canPlace(count, getZoneLimit(count, len(eligibleCounts))) {
 			return count
 		}
 	}
@@ -32,7 +50,7 @@ func GetCoordinatorZoneLimit(members []Member, coordinatorCount int) int {
 
 // CountExpectedCoordinators returns how many Raft voters the cluster has once it has settled.
 func (m *Map) CountExpectedCoordinators() int {
-	return min(CountCoordinators(m.Members), len(m.Members))
+	return min(m.CountCoordinators(), len(m.Members))
 }
 
 // ListDemotedCoordinatorZones returns the zones that need a Raft voter although all their

@@ -57,7 +57,7 @@ func (c *cluster) waitUntilSuspended(node *testNode) {
 // M17.
 func TestCoordinatorsSurviveAnyZone(t *testing.T) {
 	for zones, expectedCount := range map[string]int{
-		"abc": 3, "abca": 3, "abcaaaa": 3, "abcd": 4, "aaaa": 4, "abcab": 5, "aaabbc": 5, "aaaaabcd": 5, "abcabcabc": 5, "abcdef": 5, "aaaaa": 5,
+		"abc": 3, "abca": 3, "abcaaaa": 3, "abcd": 4, "aaaa": 4, "abcab": 5, "aaabbc": 5, "aaaaabcd": 5, "abcabcabc": 6, "abcdef": 5, "aaaaa": 5,
 	} {
 		t.Run(zones, func(t *testing.T) {
 			c := startZonedCluster(t, zones)
@@ -82,11 +82,16 @@ func TestRestartElectsLeaderWithoutAnyOneNode(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/%d", zones, index), func(t *testing.T) {
 				c := startZonedCluster(t, zones)
 				restored := c.nodes[(index+1)%len(zones)]
-				oldDisk, epoch := restored.disk, c.latestMap.Epoch
+				oldDisk, oldID, epoch := restored.disk, restored.layer.Status().RaftID, c.latestMap.Epoch
 				c.nodes[(index+2)%len(zones)].pause(time.Second)
 				c.waitUntil("the map changes", func() bool { return c.latestMap.Epoch > epoch })
 				c.run(2 * time.Second)
 				c.waitUntilPlacedAndStable()
+				// A disk without the log of its Raft ID would count as a second absent coordinator (M6).
+				if id := restored.layer.Status().RaftID; id != 0 && id != oldID {
+					oldDisk = restored.disk
+					c.updateParameters(clustermap.Parameters{MaxKeyBytes: 2048})
+				}
 				restored.crash()
 				restored.disk = oldDisk
 				c.restartAllExcept(c.nodes[index])

@@ -83,7 +83,7 @@ func TestManualHasSharesOfFailuresWithoutLeader(t *testing.T) {
 	manual, err := os.ReadFile("../../../docs/guarantees.md")
 	require.NoError(t, err)
 	var models []*electionModel
-	for _, zones := range []string{"abc", "abca", "abcabc", strings.Repeat("abc", 8), strings.Repeat("abcdefghijkl", 20)} {
+	for _, zones := range []string{"abc", "abca", "abcabc", strings.Repeat("abc", 3), strings.Repeat("abc", 8), strings.Repeat("abcdefghijkl", 20)} {
 		models = append(models, newElectionModel(t, zones))
 	}
 	table := "| Coordinators |"

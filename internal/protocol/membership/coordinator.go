@@ -72,6 +72,7 @@ type peer struct {
 	heardAt       time.Duration
 	isDiskLost    bool
 	resigning     bool
+	isRunning     bool
 	// isChallenged is set from challengedAt, when another address claimed its ID, until it answers.
 	isChallenged bool
 	challengedAt time.Duration
@@ -130,7 +131,7 @@ func (l *Layer) handleCoordinatorMessage(fromAddress string, message *coordinato
 
 func (c *coordinator) receive(fromAddress string, message *coordinatorMessage) {
 	now := c.layer.now.Monotonic
-	c.peers[message.From] = peer{name: message.Name, address: fromAddress, heardAt: now, resigning: message.Resigning, isDiskLost: message.IsDiskLost}
+	c.peers[message.From] = peer{name: message.Name, address: fromAddress, heardAt: now, resigning: message.Resigning, isDiskLost: message.IsDiskLost, isRunning: message.IsRunning}
 	c.layer.observeAddress(message.Name, fromAddress, now)
 
 	// M6, step 2: only coordinators that agree on every start number interact.
@@ -204,7 +205,7 @@ func (c *coordinator) sendToAddress(id uint64, address string, kind payloadKind,
 	l := c.layer
 	l.host.Send(address, &coordinatorMessage{
 		From: c.identity.ID, To: id, Name: l.config.Name, Resigning: l.departure.draining, IsDiskLost: l.member.isDiskLost, WallTime: l.now.Wall,
-		Starts: c.identity.Starts, PayloadKind: kind, Payload: payload,
+		IsRunning: c.recovery == nil, Starts: c.identity.Starts, PayloadKind: kind, Payload: payload,
 	})
 }
 

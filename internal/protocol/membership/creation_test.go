@@ -42,7 +42,7 @@ func TestClusterFormsOnlyWithItsFirstCoordinators(t *testing.T) {
 	require.Equal(t, []string{"node-2"}, c.nodes[0].layer.Status().AwaitedCoordinators)
 	c.startAll()
 	c.waitUntilStable()
-	require.EqualValues(t, clustermap.MaxCoordinatorCount, c.findLeader().layer.discovery.registry.LastID, "a first coordinator was replaced")
+	require.EqualValues(t, clustermap.UsualCoordinatorCount, c.findLeader().layer.discovery.registry.LastID, "a first coordinator was replaced")
 }
 
 // Nothing but their names distinguishes the new nodes from the initial ones.

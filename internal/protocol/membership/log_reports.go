@@ -45,17 +45,14 @@ func (c *coordinator) answerFromMemory(request *coordinatorMessage) {
 	}
 }
 
+// handleLogReport takes the payload of the latest message of the coordinator from.
 func (c *coordinator) handleLogReport(from uint64, payload []byte) {
 	report := new(raftLog)
 	if l := c.layer; !l.checkDecoded(wire.DecodeVersioned(payload, l.config.MaxFormatVersion, report)) {
 		return
 	}
-	// A request that was repeated can have two answers.
-	if known := c.recovery.reports[from]; known != nil && known.getLastIndex() > 0 {
-		return
-	}
-	if c.layer.checkDecoded(report.validate(&c.layer.config)) {
-		c.recovery.reports[from] = report
+	if c.needsReport(from) && c.layer.checkDecoded(report.validate(&c.layer.config)) {
+		c.recovery.reports[from], c.recovery.isFromRunning[from] = report, c.peers[from].isRunning
 		c.tryFinishRecovery()
 	}
 }

@@ -6,38 +6,64 @@ import (
 )
 
 // Coordinators that recover from too few logs could revert the map, and the true
-// logs would then conflict with theirs for ever. So the rule of R8 applies to M6
-// too. As there is no leader yet, the operator's declaration goes to the node
+// logs would then conflict with theirs for ever. So only an operator can accept that.
+// As there is no leader yet, the operator's declaration goes to the node
 // that runs on the empty disk, which repeats it to the others and later to the leader.
 
-// hasEnoughLogs reports whether a read quorum of Raft voters has a log, or else every
-// other Raft voter's disk was declared lost (M6, step 6). If not, it notes the Raft voters
-// whose empty disks await a declaration.
-func (c *coordinator) hasEnoughLogs(raftVoters coordinatorList) bool {
-	var logCount, lostCount int
-	var undeclared coordinatorList
+// logCounts classifies the Raft voters of one configuration for a recovery, this coordinator included.
+type logCounts struct {
+	// logCount have a log, of which one may be old. runningCount have reported while they ran Raft, so theirs are not.
+	logCount, runningCount int
+	// otherReportCount omits this coordinator. absentCount have not reported.
+	otherReportCount, absentCount int
+	// undeclared run on empty disks that no operator has declared lost.
+	undeclared coordinatorList
+}
+
+func (c *coordinator) countLogs(raftVoters coordinatorList) (counts logCounts) {
 	for _, raftVoter := range raftVoters {
 		log, isDiskLost := c.recovery.reports[raftVoter.ID], c.peers[raftVoter.ID].isDiskLost
 		if raftVoter.ID == c.identity.ID {
 			log, isDiskLost = &c.log, c.layer.member.isDiskLost
+		} else if log != nil {
+			counts.otherReportCount++
+		}
+		if c.recovery.isFromRunning[raftVoter.ID] {
+			counts.runningCount++
 		}
 		switch {
 		case log == nil:
+			counts.absentCount++
 		// A first coordinator has no zone until it has stored the log (M7).
 		case log.getLastIndex() > 0 || raftVoter.Zone == "":
-			logCount++
-		case isDiskLost:
-			lostCount++
-		default:
-			undeclared = append(undeclared, raftVoter)
+			counts.logCount++
+		case !isDiskLost:
+			counts.undeclared = append(counts.undeclared, raftVoter)
 		}
 	}
-	if logCount >= clustermap.ReadQuorumSize(len(raftVoters)) || logCount+lostCount == len(raftVoters) {
+	return counts
+}
+
+// hasRunningQuorum reports whether the Raft voters that reported while they ran Raft intersect every majority.
+func (c *coordinator) hasRunningQuorum(raftVoters coordinatorList) bool {
+	return c.countLogs(raftVoters).runningCount >= clustermap.ReadQuorumSize(len(raftVoters))
+}
+
+// hasEnoughLogs reports whether the logs intersect every majority of raftVoters even if one is old,
+// or else no further log can appear (M6, step 6). An empty disk counts as absent. If the logs
+// intersect no majority, it notes the Raft voters whose empty disks await a declaration.
+func (c *coordinator) hasEnoughLogs(raftVoters coordinatorList) bool {
+	counts, quorumSize := c.countLogs(raftVoters), clustermap.ReadQuorumSize(len(raftVoters))
+	switch {
+	case counts.logCount > quorumSize || c.hasRunningQuorum(raftVoters):
 		return true
-	}
-	for _, raftVoter := range undeclared {
-		if c.recovery.emptyRaftVoters.findByID(raftVoter.ID) == nil {
-			c.recovery.emptyRaftVoters = append(c.recovery.emptyRaftVoters, raftVoter)
+	case counts.logCount == quorumSize || len(counts.undeclared) == 0:
+		return counts.absentCount == 0
+	case counts.otherReportCount >= quorumSize:
+		for _, raftVoter := range counts.undeclared {
+			if c.recovery.emptyRaftVoters.findByID(raftVoter.ID) == nil {
+				c.recovery.emptyRaftVoters = append(c.recovery.emptyRaftVoters, raftVoter)
+			}
 		}
 	}
 	return false

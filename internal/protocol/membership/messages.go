@@ -367,6 +367,8 @@ type coordinatorMessage struct {
 	IsDiskLost bool
 	// Resigning asks the leader to replace the sender, which is draining (M9).
 	Resigning bool
+	// IsRunning says that the sender runs Raft, so its log is not from an old disk (M6).
+	IsRunning bool
 	// WallTime is the sender's wall clock (T6).
 	WallTime    time.Duration
 	Starts      startVector
@@ -386,6 +388,9 @@ func (m *coordinatorMessage) Code(c *wire.Codec) {
 	m.Starts.Code(c)
 	wire.Uint(c, &m.PayloadKind)
 	wire.Bytes(c, &m.Payload)
+	if c.Version() >= 6 {
+		wire.Bool(c, &m.IsRunning)
+	}
 }
 
 func codeInstant(c *wire.Codec, instant *clock.Instant) {

@@ -195,7 +195,7 @@ func (d *leader) mayRemoveRunningVoter(raftVoters coordinatorList, mostPerZone i
 	if slices.ContainsFunc(raftVoters, func(entry clustermap.Coordinator) bool { return current.FindMemberByName(entry.Name) == nil }) {
 		return false
 	}
-	return len(raftVoters) != clustermap.MaxCoordinatorCount || mostPerZone > clustermap.GetCoordinatorZoneLimit(current.Members, len(raftVoters))
+	return len(raftVoters) != clustermap.UsualCoordinatorCount || mostPerZone > clustermap.GetCoordinatorZoneLimit(current.Members, len(raftVoters))
 }
 
 // listStaying returns the Raft voters that need no successor. That includes one demoted
@@ -285,7 +285,7 @@ func (d *leader) getTargetRaftVoterCount() int {
 	if len(members) < d.layer.config.LargeClusterSize {
 		return defaultRaftVoterCount
 	}
-	return clustermap.CountCoordinators(members)
+	return d.getMap().CountCoordinators()
 }
 
 // selectCandidate prefers a member that is no present or next voter, so that leases do not queue behind writes (R12).

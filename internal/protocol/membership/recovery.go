@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 // recovery is the state of a restarted coordinator, which cannot know whether
@@ -15,6 +13,8 @@ type recovery struct {
 	startedAt     time.Duration
 	nextRequestAt time.Duration
 	reports       map[uint64]*raftLog
+	// isFromRunning is set for each of reports whose sender ran Raft.
+	isFromRunning map[uint64]bool
 	awaitedNames  []string
 	// declaredAt is when an operator last declared each Raft ID's disk lost (M19).
 	declaredAt map[uint64]time.Duration
@@ -53,6 +53,7 @@ func (r *recovery) getConfigurations(selected *raftLog) []coordinatorList {
 
 func (r *recovery) discardReports() {
 	clear(r.reports)
+	clear(r.isFromRunning)
 	r.nextRequestAt = r.startedAt
 }
 
@@ -60,7 +61,10 @@ func (r *recovery) discardReports() {
 func (c *coordinator) beginRecovery() {
 	l := c.layer
 	c.stopRaft()
-	c.recovery = &recovery{startedAt: l.now.Monotonic, nextRequestAt: l.now.Monotonic, reports: map[uint64]*raftLog{}, declaredAt: map[uint64]time.Duration{}}
+	c.recovery = &recovery{
+		startedAt: l.now.Monotonic, nextRequestAt: l.now.Monotonic,
+		reports: map[uint64]*raftLog{}, isFromRunning: map[uint64]bool{}, declaredAt: map[uint64]time.Duration{},
+	}
 	next := c.identity.Starts.getStart(c.identity.ID)
 	next.Counter, next.Random = next.Counter+1, max(l.config.Random.Uint64(), 1) // 0 marks a fence (M18).
 	c.identity.Starts = c.identity.Starts.merge(&startVector{Starts: []start{next}})
@@ -87,6 +91,7 @@ func (c *coordinator) tickRecovery() {
 	if _, hasCheckpoint := c.selectLog(); !hasCheckpoint {
 		r.lacksCheckpoint = r.lacksCheckpoint || len(r.reports) > 0
 		clear(r.reports)
+		clear(r.isFromRunning)
 	} else {
 		r.lacksCheckpoint = false
 	}
@@ -96,18 +101,22 @@ func (c *coordinator) tickRecovery() {
 	}
 	r.awaitedNames = nil
 	for index, recipient := range recipients {
-		isDuplicate := recipients[:index].findByID(recipient.ID) != nil
-		if recipient.ID != c.identity.ID && r.reports[recipient.ID] == nil && !isDuplicate {
+		if recipient.ID == c.identity.ID || recipients[:index].findByID(recipient.ID) != nil {
+			continue
+		}
+		if r.reports[recipient.ID] == nil {
 			r.awaitedNames = append(r.awaitedNames, recipient.Name)
+		}
+		if c.needsReport(recipient.ID) {
 			c.sendTo(&recipient, logRequestPayload, nil)
 		}
 	}
-	// Their next reports may carry a declaration, or a log.
-	for _, raftVoter := range r.emptyRaftVoters {
-		if raftVoter.ID != c.identity.ID {
-			c.sendTo(&raftVoter, logRequestPayload, nil)
-		}
-	}
+}
+
+// needsReport is also true after a report, if the next may carry a declaration or a log, or come from a running coordinator.
+func (c *coordinator) needsReport(id uint64) bool {
+	known := c.recovery.reports[id]
+	return known == nil || known.getLastIndex() == 0 || c.peers[id].isRunning && !c.recovery.isFromRunning[id]
 }
 
 // tryFinishRecovery starts Raft if the reports suffice (M6, steps 5 to 7). It
@@ -120,15 +129,17 @@ func (c *coordinator) tryFinishRecovery() []coordinatorList {
 	r := c.recovery
 	configurations := r.getConfigurations(&selected)
 	r.refusesToRunAlone, r.emptyRaftVoters, r.missingWitnessCount = false, nil, 0
+	needsWitnesses := false
 	for _, configuration := range configurations {
 		if raftVoters := configuration.listRaftVoters(); len(raftVoters) == 1 && raftVoters[0].ID == c.identity.ID {
 			r.refusesToRunAlone = !c.mayRunAlone(&selected)
 		} else {
 			active := c.identity.Starts.excludeSuspended(raftVoters)
-			isComplete = isComplete && (c.canSkipDeclared(raftVoters) || c.hasEnoughReports(active) && c.hasEnoughLogs(active))
+			isComplete = isComplete && (c.canSkipDeclared(raftVoters) || c.hasEnoughLogs(active))
+			needsWitnesses = needsWitnesses || !c.hasRunningQuorum(active)
 		}
 	}
-	if isComplete && !r.refusesToRunAlone && r.creationError == nil && c.hasHeardWitnesses() {
+	if isComplete && !r.refusesToRunAlone && r.creationError == nil && (!needsWitnesses || c.hasHeardWitnesses()) {
 		c.finishRecovery(selected)
 	}
 	return configurations
@@ -175,18 +186,6 @@ func listConfigurations(log *raftLog) []coordinatorList {
 		}
 	}
 	return configurations
-}
-
-// hasEnoughReports reports whether the other Raft voters that have reported
-// intersect every majority of Raft voters (M6, step 6).
-func (c *coordinator) hasEnoughReports(raftVoters coordinatorList) bool {
-	reportCount := 0
-	for _, raftVoter := range raftVoters {
-		if c.recovery.reports[raftVoter.ID] != nil {
-			reportCount++
-		}
-	}
-	return reportCount >= clustermap.ReadQuorumSize(len(raftVoters))
 }
 
 // finishRecovery persists log and starts Raft (M6, step 7). The vote for itself

@@ -80,7 +80,27 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M17 every cluster has three coordinators", "membership.TestRestartElectsLeaderWithoutAnyOneNode",
-		forceFalse("model/clustermap", "placeableCount >= count"),
+		forceFalse("model/clustermap", "count <= 0"),
+	},
+	{
+		"M6 an empty disk counts as present", "membership.TestRecoveryCountsEmptyDiskAsAbsent",
+		forceTrue("protocol/membership", "counts.absentCount == 0"),
+	},
+	{
+		"M6 a restarted coordinator counts as running", "membership.TestRecoveryCountsEmptyDiskAsAbsent",
+		replaceText("protocol/membership", "IsRunning: c.recovery == nil", "IsRunning: true"),
+	},
+	{
+		"M6 a running quorum does not suffice", "membership.TestEmptyCoordinatorTrustsOnlyRunningQuorum",
+		replaceText("protocol/membership", "IsRunning: c.recovery == nil", "IsRunning: false"),
+	},
+	{
+		"M17 three zones have five coordinators", "membership.TestZoneAndCoordinatorNeedAtMostOneToReturn",
+		forceFalse("model/clustermap", "len(m.Members) >= layout.minMemberCount"),
+	},
+	{
+		"M17 six coordinators precede format 6", "membership.TestFormat5KeepsFiveCoordinators",
+		replaceText("model/clustermap", "if m.HasZoneAndNodeLayouts() &&", "if"),
 	},
 	{
 		"M17 one zone has most coordinators", "membership.TestCoordinatorsSurviveAnyZone",
@@ -88,7 +108,7 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M17 a running fifth Raft voter is removed", "membership.TestDemotedCoordinatorOfFiveStaysWithoutSuccessor",
-		forceTrue("protocol/membership", "len(raftVoters) != clustermap.MaxCoordinatorCount"),
+		forceTrue("protocol/membership", "len(raftVoters) != clustermap.UsualCoordinatorCount"),
 	},
 	{
 		"M17 an absent fourth Raft voter stays until it is dead", "membership.TestCoordinatorChangesKeepToleranceOfFailures",

@@ -122,11 +122,11 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M6 a restarted coordinator trusts its disk", "membership.TestRaceCoordinatorVotesTwiceAfterLosingDisk",
-		forceTrue("protocol/membership", "reportCount >= clustermap.ReadQuorumSize(len(raftVoters))"),
+		forceTrue("protocol/membership", "counts.logCount > quorumSize"),
 	},
 	{
 		"M6 recovery needs one report fewer", "membership.TestRaceCoordinatorVotesTwiceAfterLosingDisk",
-		replaceText("protocol/membership", "return reportCount >=", "return reportCount+1 >="),
+		replaceText("protocol/membership", "c.countLogs(raftVoters).runningCount >=", "c.countLogs(raftVoters).runningCount+1 >="),
 	},
 	{
 		"M6 recovery does not vote for itself", "membership.TestRaceCoordinatorVotesTwiceAfterLosingDisk",

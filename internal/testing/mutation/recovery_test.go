@@ -16,7 +16,7 @@ var recoveryMutations = []mutation{
 	},
 	{
 		"M6 an empty log needs no declaration", "simulator.TestReturningDisksRecoverEveryWrite",
-		forceTrue("protocol/membership", "c.hasEnoughLogs(active)"),
+		forceTrue("protocol/membership", "len(counts.undeclared) == 0"),
 	},
 	{
 		"R8 a declaration without a leader does not reach the partitions", "simulator.TestRaceJoinIsLoggedBeforeDeclaration",

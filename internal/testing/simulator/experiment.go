@@ -63,7 +63,7 @@ func planExperiments(adjustSettings func(*settings, *rand.Rand), groups ...[]exp
 }
 
 // experimentCoordinatorCounts is the cycle in which the rotations of experimentPlans select a coordinator count.
-var experimentCoordinatorCounts = []int{clustermap.BaseCoordinatorCount, clustermap.MaxCoordinatorCount, clustermap.MaxCoordinatorCount}
+var experimentCoordinatorCounts = []int{clustermap.BaseCoordinatorCount, clustermap.UsualCoordinatorCount, clustermap.UsualCoordinatorCount}
 
 type experiment struct {
 	*workload

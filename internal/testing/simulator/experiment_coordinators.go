@@ -49,7 +49,7 @@ func (e *experiment) growRaftLog(entryCount int) {
 }
 
 func (e *experiment) restartWithoutCoordinator() {
-	e.expectWithin(5*e.lease, "M17: five coordinators", func() bool { return len(e.listCoordinators(e.findLeader().process)) == 5 })
+	e.expectWithin(5*e.lease, "M17: at least five coordinators", func() bool { return len(e.listCoordinators(e.findLeader().process)) >= 5 })
 	e.growRaftLog(drawOne(e.random, 0, 100, e.settings.config.Membership.MaxLogEntries/2))
 	absent := drawOne(e.random, e.listCoordinators(e.findLeader().process)...)
 	e.restartAllExcept(absent)

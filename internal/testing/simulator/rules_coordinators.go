@@ -98,14 +98,44 @@ func (r *coordinatorRules) checkRecovery(s *step, last *membership.CoordinatorMe
 		}
 	}
 	for _, raftVoters := range recovered.RaftVoters {
-		missing := slices.DeleteFunc(slices.Clone(raftVoters), func(raftVoter clustermap.Coordinator) bool {
-			return slices.Contains(r.declaredNames, raftVoter.Name) || last.Starts.IsSuspended(raftVoter) || slices.ContainsFunc(r.reports, func(report *membership.CoordinatorMessage) bool {
-				return report.From == raftVoter.ID && report.HasStarts(&last.Starts)
+		r.checkReports(raftVoters, last)
+	}
+}
+
+// checkReports asserts that every majority of raftVoters has a member whose log the recovery has read,
+// even if one restarted disk is old, unless no other log can appear.
+func (r *coordinatorRules) checkReports(raftVoters []clustermap.Coordinator, last *membership.CoordinatorMessage) {
+	var missing []clustermap.Coordinator
+	unreadCount, runningCount, hasAbsentVoter := 0, 0, false
+	for _, raftVoter := range raftVoters {
+		hasReport := func(matches func(*membership.CoordinatorMessage) bool) bool {
+			return slices.ContainsFunc(r.reports, func(report *membership.CoordinatorMessage) bool {
+				return report.From == raftVoter.ID && report.HasStarts(&last.Starts) && matches(report)
 			})
-		})
-		if 2*len(missing) > len(raftVoters) {
-			r.failRule("M6", "recovered without a current report from the majority %+v", missing)
 		}
+		switch {
+		case raftVoter.ID == last.To:
+			missing = append(missing, raftVoter)
+			if r.requireSummary(membership.SummarizeLog(r.disk.controlLog)).LastIndex == 0 && raftVoter.Zone != "" {
+				unreadCount++
+			}
+		case hasReport(func(report *membership.CoordinatorMessage) bool { return report.IsRunning }):
+			runningCount++
+		case hasReport(func(report *membership.CoordinatorMessage) bool {
+			return r.requireSummary(report.SummarizeReport()).LastIndex > 0 || raftVoter.Zone == ""
+		}):
+		case hasReport(func(*membership.CoordinatorMessage) bool { return true }):
+			unreadCount++
+		case !slices.Contains(r.declaredNames, raftVoter.Name) && !last.Starts.IsSuspended(raftVoter):
+			missing, hasAbsentVoter = append(missing, raftVoter), true
+			unreadCount++
+		}
+	}
+	if 2*len(missing) > len(raftVoters) {
+		r.failRule("M6", "recovered without a current report from the majority %+v", missing)
+	}
+	if hasAbsentVoter && 2*(unreadCount+1) > len(raftVoters) && 2*(len(raftVoters)-runningCount) > len(raftVoters) {
+		r.failRule("M6", "recovered although %d of %+v are absent or empty, and only %d run Raft", unreadCount, raftVoters, runningCount)
 	}
 }
 

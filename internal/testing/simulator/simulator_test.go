@@ -25,7 +25,7 @@ func TestMain(m *testing.M) {
 func TestEveryExperiment(t *testing.T) {
 	t.Parallel()
 	for _, kind := range experimentPlans {
-		for _, coordinatorCount := range []int{clustermap.BaseCoordinatorCount, clustermap.MaxCoordinatorCount} {
+		for _, coordinatorCount := range []int{clustermap.BaseCoordinatorCount, clustermap.UsualCoordinatorCount} {
 			c := newCluster(1, nil)
 			require.NoError(t, c.catchFailure(func() { runExperiment(c, kind, coordinatorCount) }), "%s, with %d coordinators", kind.name, coordinatorCount)
 		}
