@@ -50,11 +50,21 @@ func (n *Node) stopFrontEndsBeforeLeaving() {
 	})
 }
 
-// finishRequests precedes the end of the node's loops.
+// finishRequests precedes the end of the node's loops. Either step blocks if the data path is stuck.
 func (n *Node) finishRequests() {
-	n.frontEnds.stopAll()
-	n.core.StopAdmitting()
-	ctx, cancel := context.WithTimeout(context.Background(), maxFinishTime)
-	defer cancel()
-	_ = n.waitUntil(ctx, func() bool { return n.CheckIsolation() != nil || !n.core.HasClientRequests() }) // Close fails the rest.
+	runWithTimeout(closeTimeout, func(context.Context) { n.frontEnds.stopAll() })
+	runWithTimeout(maxFinishTime, func(ctx context.Context) {
+		n.core.StopAdmitting()
+		_ = n.waitUntil(ctx, func() bool { return n.CheckIsolation() != nil || !n.core.HasClientRequests() }) // Close fails the rest.
+	})
+}
+
+// runWithTimeout returns when run does, or after timeout.
+func runWithTimeout(timeout time.Duration, run func(context.Context)) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	go func() {
+		defer cancel()
+		run(ctx)
+	}()
+	<-ctx.Done()
 }
