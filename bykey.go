@@ -71,12 +71,6 @@ func (n *Node) Enqueue(ctx context.Context, key, value string, options ...Option
 	return n.selectKey(key).Enqueue(ctx, value, options...)
 }
 
-// TrimQueue is [Handle.TrimQueue] by key. It accepts only 0, and math.MaxInt64 and above, and
-// otherwise fails with [ErrCursorRequired]. Use [Node.TrimQueueThrough].
-func (n *Node) TrimQueue(ctx context.Context, key string, sequence uint64, options ...Option) (removedCount int, err error) {
-	return n.selectKey(key).TrimQueue(ctx, sequence, options...)
-}
-
 // TrimQueueThrough is [Handle.TrimQueueThrough] by key.
 func (n *Node) TrimQueueThrough(ctx context.Context, key string, cursor QueueCursor, options ...Option) (removedCount int, err error) {
 	return n.selectKey(key).TrimQueueThrough(ctx, cursor, options...)

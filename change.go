@@ -94,8 +94,6 @@ type QueueLimit struct {
 // EnqueueWithLimit is [Enqueue] on a queue that must stay within limit. If it rejects the
 // entry, all the changes of its call fail with [ErrQueueFull], or with [ErrTooLarge] if
 // even an empty queue could not hold it. The limit is not stored, so pass it every time.
-//
-// Until an upgrade has raised the cluster's format to 4, it fails with [errors.ErrUnsupported].
 func EnqueueWithLimit(value string, limit QueueLimit) Change {
 	if limit.MaxEntries < 0 || limit.MaxBytes < 0 {
 		return Change{err: fmt.Errorf("the queue limit is %+v, but must not be negative", limit)}
@@ -106,10 +104,6 @@ func EnqueueWithLimit(value string, limit QueueLimit) Change {
 	}
 	return Change{operation: operation}
 }
-
-// TrimQueue is [Handle.TrimQueue] as a change. In [Node.Apply], it has the restriction of
-// [Node.TrimQueue]. In [Draft.Apply], sequence must come from that draft or its handle's session.
-func TrimQueue(sequence uint64) Change { return Change{operation: record.TrimQueue(sequence)} }
 
 // TrimQueueThrough is [Handle.TrimQueueThrough] as a change.
 func TrimQueueThrough(cursor QueueCursor) Change {

@@ -54,8 +54,7 @@ var (
 	// its changes remain. All Updates count as equal.
 	ErrRequestIDReused = clientapi.ErrRequestIDReused
 
-	// ErrInvalidRequestID reports a [WithRequestID] that starts with "once@", but
-	// lacks the rest of a timed id.
+	// ErrInvalidRequestID reports the zero [RequestID], or a text that [ParseRequestID] does not accept.
 	ErrInvalidRequestID = clientapi.ErrInvalidRequestID
 
 	// ErrWrongType reports a field or queue operation on a byte string, or the reverse.
@@ -79,13 +78,11 @@ var (
 	// ErrQueueFull reports an [EnqueueWithLimit] whose entry was rejected.
 	ErrQueueFull = record.ErrQueueFull
 
-	// ErrQueueReset reports a cursor or a sequence number of an earlier queue of the key.
+	// ErrQueueReset reports a cursor of an earlier queue of the key.
 	// Read again from the zero cursor.
 	ErrQueueReset = record.ErrQueueReset
 
-	// ErrCursorRequired reports a trim by key with a sequence number, which can match a later
-	// queue of the key. Pass a cursor from [Record.ReadQueue] to [Node.TrimQueueThrough].
-	// The refusal is final for a [WithRequestID], so a handle needs a new id for that trim.
+	// ErrCursorRequired reports a text that [ParseQueueCursor] does not accept, such as a sequence number.
 	ErrCursorRequired = record.ErrCursorRequired
 
 	// ErrLockNotHeld reports an operation whose [WithLock] has ended.

@@ -130,6 +130,52 @@ func ExampleWithRequestID() {
 	// 1 <nil>
 }
 
+func ExampleParseRequestID() {
+	ctx, node, closeNode := openExampleNode()
+	defer closeNode()
+
+	stored := node.NewRequestID().String()
+	for _, text := range []string{stored, stored, "order-17"} {
+		id, err := roamkv.ParseRequestID(text)
+		if err != nil {
+			fmt.Println(errors.Is(err, roamkv.ErrInvalidRequestID))
+			continue
+		}
+		fmt.Println(node.Increment(ctx, "device:42", "orders", 1, roamkv.WithRequestID(id)))
+	}
+	// Output:
+	// 1 <nil>
+	// 1 <nil>
+	// true
+}
+
+func ExampleRecord_ReadQueue() {
+	ctx, node, closeNode := openExampleNode()
+	defer closeNode()
+
+	if _, err := node.Apply(ctx, "device:42", []roamkv.Change{roamkv.Enqueue("hello"), roamkv.Enqueue("again")}); err != nil {
+		log.Fatal(err)
+	}
+	record, err := node.Get(ctx, "device:42")
+	if err != nil {
+		log.Fatal(err)
+	}
+	var sent roamkv.QueueCursor
+	messages, _, err := record.ReadQueue(sent)
+	if err != nil {
+		log.Fatal(err)
+	}
+	for cursor, message := range messages {
+		fmt.Println(cursor.Sequence(), message)
+		sent = cursor
+	}
+	fmt.Println(node.TrimQueueThrough(ctx, "device:42", sent))
+	// Output:
+	// 1 hello
+	// 2 again
+	// 2 <nil>
+}
+
 // openExampleNode returns the only node of a temporary cluster.
 func openExampleNode() (ctx context.Context, node *roamkv.Node, closeNode func()) {
 	directory, err := os.MkdirTemp("", "roamkv")

@@ -107,19 +107,11 @@ func (r recordRef) Increment(ctx context.Context, field string, delta int64, opt
 //
 // A queue keeps its record and its numbering even when it is empty. Delete, Set and an
 // expiry remove it. The next one continues the numbering while the record's token is
-// live, or within one commit, and otherwise starts at 1 again.
+// live, or within one commit, and otherwise starts at 1 again. So a number is no position
+// for a read or a trim, which take a [QueueCursor].
 func (r recordRef) Enqueue(ctx context.Context, value string, options ...Option) (sequence uint64, err error) {
 	result, err := r.applyChange(ctx, Enqueue(value), options)
 	return uint64(result.Number), err
-}
-
-// TrimQueue removes the queue's entries up to and including sequence. It fails with
-// [ErrQueueReset] if the queue has not reached sequence, except that math.MaxInt64 and above
-// remove all entries. Numbers can repeat between tokens, so sequence must come from this
-// session. To keep a position for longer, use [Handle.TrimQueueThrough].
-func (r recordRef) TrimQueue(ctx context.Context, sequence uint64, options ...Option) (removedCount int, err error) {
-	result, err := r.applyChange(ctx, TrimQueue(sequence), options)
-	return int(result.Number), err
 }
 
 // TrimQueueThrough removes the entries up to and including that of cursor, which comes from

@@ -11,9 +11,11 @@ import (
 
 // Option modifies one operation on a record.
 type Option struct {
-	requestID   string
-	confirmRead bool
-	locks       *lockList
+	requestID string
+	// hasZeroRequestID refuses a write, which would otherwise run without an id.
+	hasZeroRequestID bool
+	confirmRead      bool
+	locks            *lockList
 }
 
 // lockList is an immutable list. A slice would make options incomparable.
@@ -26,16 +28,15 @@ type lockList struct {
 // the same id and key, on any node, returns the first result. An outage of the record
 // starts that time again.
 //
-// Take the id from [Node.NewRequestID]. It is a timed id, which is safe to repeat at any
-// time: a later repeat returns the first result, or else [ErrRequestIDExpired]. Any other
-// text is a plain id. The store cannot tell its age, so a repeat that reaches a node
-// after those 30 seconds may count as a new write.
+// A later repeat returns the first result, or else [ErrRequestIDExpired].
 //
-// The id has at most 128 bytes, and must be new for each intended write: another
+// Take a new id from [Node.NewRequestID] for each intended write: another
 // operation under it fails with [ErrRequestIDReused]. Get ignores it. A record keeps
 // 4 MiB of ids and results, enough for 3,000 increments a second, and then refuses
 // new ids with ErrUnavailable until the oldest expire, which none does during an outage.
-func WithRequestID(id string) Option { return Option{requestID: id} }
+func WithRequestID(id RequestID) Option {
+	return Option{requestID: id.text, hasZeroRequestID: id == RequestID{}}
+}
 
 // WithConfirmedRead makes a read confirm its ownership with the record's
 // replicas even with [Config.LeaseReads], as every read does by default. That costs
@@ -49,6 +50,7 @@ func WithLock(lock Lock) Option { return Option{locks: &lockList{lock: lock}} }
 func mergeOptions(options []Option) (merged Option) {
 	for _, option := range options {
 		merged.requestID = cmp.Or(option.requestID, merged.requestID)
+		merged.hasZeroRequestID = merged.hasZeroRequestID || option.hasZeroRequestID
 		if option.locks != nil {
 			merged.locks = &lockList{option.locks.lock, merged.locks}
 		}
@@ -110,8 +112,8 @@ func WithAttempt(clientID string, attemptNumber uint64) AcquireOption {
 // A repeat acquires the record again, applies nothing, and returns the record as it was
 // before the first call. That lacks any later writes, so [OnChange] runs. If the acquire
 // is refused, the repeat returns [ErrAlreadyApplied]. Acquire ignores the option.
-func WithAcquireRequestID(id string) AcquireOption {
-	return AcquireOption{kind: requestIDOption, text: id}
+func WithAcquireRequestID(id RequestID) AcquireOption {
+	return AcquireOption{kind: requestIDOption, text: id.text}
 }
 
 // WithGracePeriod sets for how long the token outlasts its handle after a crash, an absence
@@ -146,8 +148,11 @@ func applyAcquireOptions(request *ownership.Request, bound *callbacks, options [
 		case attemptOption:
 			condition.ClientID, condition.Attempt, hasAttempt = option.text, option.number, true
 		case requestIDOption:
-			if len(request.Operations) > 0 {
-				request.RequestID = option.text
+			if len(request.Operations) == 0 {
+				continue
+			}
+			if request.RequestID = option.text; option.text == "" {
+				return errZeroRequestID
 			}
 		case gracePeriodOption:
 			if request.Options.GracePeriod = time.Duration(option.number); request.Options.GracePeriod <= 0 {

@@ -1,18 +1,32 @@
 package roamkv
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
-// QueueCursor is the position after one entry of a queue. Unlike a sequence number, it also
-// identifies the queue, so a later queue of the same key refuses it with [ErrQueueReset].
-// The zero cursor precedes the first entry of any queue.
+// QueueCursor is the position after one entry of a queue, as [Record.ReadQueue] returns it. Unlike a
+// sequence number, it also identifies the queue, so a later queue of the same key refuses it with
+// [ErrQueueReset]. Cursors are comparable, and can be stored as text.
+//
+// The zero cursor precedes the first entry of any queue, so a trim through it removes nothing.
 type QueueCursor struct {
 	cursor record.Cursor
+}
+
+// QueueEnd returns the cursor that follows the last entry of any queue. A trim through
+// it removes all entries, including those that the caller has not read.
+func QueueEnd() QueueCursor { return QueueCursor{record.EndCursor} }
+
+// ParseQueueCursor accepts a result of [QueueCursor.String]. Any other text, such as
+// a sequence number, fails with [ErrCursorRequired].
+func ParseQueueCursor(text string) (QueueCursor, error) {
+	cursor, err := record.ParseCursor(text)
+	if err != nil {
+		return QueueCursor{}, fmt.Errorf("%w: pass the zero QueueCursor, or one that Record.ReadQueue has returned", err)
+	}
+	return QueueCursor{cursor}, nil
 }
 
 // Sequence returns the entry's sequence number.
@@ -24,29 +38,11 @@ func (c QueueCursor) String() string { return c.cursor.String() }
 // MarshalText returns [QueueCursor.String].
 func (c QueueCursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
 
-// UnmarshalText accepts a result of [QueueCursor.String], or a sequence number,
-// which has the restrictions of [Handle.TrimQueue].
+// UnmarshalText is [ParseQueueCursor].
 func (c *QueueCursor) UnmarshalText(text []byte) error {
-	cursor, isValid := record.ParseCursor(string(text))
-	if !isValid {
-		return fmt.Errorf("%q is not a queue cursor", text)
+	parsed, err := ParseQueueCursor(string(text))
+	if err == nil {
+		*c = parsed
 	}
-	c.cursor = cursor
-	return nil
-}
-
-// checkQueueCursors refuses a step by key if one of its operations has a plain sequence number (Q3).
-func (r recordRef) checkQueueCursors(operations []record.Operation) error {
-	if r.handle != nil {
-		return nil
-	}
-	for index := range operations {
-		err := node.CheckCursorWithoutToken(&operations[index], r.node.internal.Map())
-		if errors.Is(err, ErrCursorRequired) {
-			return fmt.Errorf("%w: pass a cursor from Record.ReadQueue to TrimQueueThrough, or use a handle, with a new request id if any", err)
-		} else if err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }

@@ -50,13 +50,6 @@ func (r Record) ReadQueue(cursor QueueCursor) (entries iter.Seq2[QueueCursor, st
 	}, missedCount, err
 }
 
-// QueueAfter iterates in order over the sequence numbers and values of the queue's
-// entries that follow sequence. With 0, it yields all of them. Unlike
-// [Record.ReadQueue], it reports neither a gap nor a reset.
-func (r Record) QueueAfter(sequence uint64) iter.Seq2[uint64, string] {
-	return r.encoded.Queue().SkipThrough(sequence).All()
-}
-
 // QueueLength returns the number of entries in the queue.
 func (r Record) QueueLength() int { return r.encoded.Queue().Len() }
 

@@ -2,7 +2,6 @@ package roamkv
 
 import (
 	"context"
-	"errors"
 	"sync"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -21,7 +20,7 @@ type recordRef struct {
 
 // read returns the record, from local memory if nothing requires a request.
 func (r recordRef) read(ctx context.Context, option Option, turn clientapi.Turn) (record.Record, error) {
-	option.requestID = ""
+	option.requestID, option.hasZeroRequestID = "", false
 	if option == (Option{}) && turn == clientapi.NoTurn && ctx.Err() == nil {
 		if encoded, ok := r.readLocal(); ok {
 			return encoded, nil
@@ -76,9 +75,8 @@ func (r recordRef) runStep(ctx context.Context, option Option, turn clientapi.Tu
 // executeStep applies operations as one atomic step. It returns the first
 // failure, or else the call, which the caller recycles.
 func (r recordRef) executeStep(ctx context.Context, option Option, turn clientapi.Turn, operations []record.Operation) (*call, error) {
-	cursorErr := r.checkQueueCursors(operations)
-	if cursorErr != nil && (option.requestID == "" || !errors.Is(cursorErr, ErrCursorRequired)) {
-		return nil, cursorErr
+	if option.hasZeroRequestID {
+		return nil, errZeroRequestID
 	}
 	c := calls.Get().(*call)
 	request := &c.request
@@ -88,9 +86,6 @@ func (r recordRef) executeStep(ctx context.Context, option Option, turn clientap
 	request.HasNoPredecessor = true
 	if r.handle != nil {
 		request.Token = r.handle.Token()
-	} else if cursorErr != nil {
-		// The step must not run, but its id may have results from a run with a token.
-		request.Token = clientapi.RepeatOnlyToken
 	}
 	for required := option.locks; required != nil; required = required.next {
 		request.Operations = append(request.Operations, record.RequireLock(required.lock.Name, required.lock.Token))
@@ -98,9 +93,6 @@ func (r recordRef) executeStep(ctx context.Context, option Option, turn clientap
 	request.Operations = append(request.Operations, operations...)
 	if err := r.node.internal.Execute(ctx, request); err != nil {
 		// c is not reused: an abandoned batch may still refer to its operations.
-		if cursorErr != nil && errors.Is(err, ErrFenced) {
-			return nil, cursorErr
-		}
 		return nil, err
 	}
 	if err := findFailure(request.Results); err != nil {

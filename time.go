@@ -2,12 +2,10 @@ package roamkv
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -28,15 +26,4 @@ func (n *Node) ClusterTime(ctx context.Context) (time.Time, error) {
 			return time.Time{}, fmt.Errorf("wait for cluster time on an isolated node: %w", err)
 		}
 	}
-}
-
-// NewRequestID returns a timed id for [WithRequestID]. Call it once for each write, just
-// before the first attempt. The id has the form "once@UNIX_MILLISECONDS:UNIQUE_TEXT",
-// so a device can also make its own, if its clock is within 10 seconds of cluster time.
-func (n *Node) NewRequestID() string {
-	now, isSynchronized := n.internal.GetClusterTime()
-	if !isSynchronized {
-		now = time.Now()
-	}
-	return clientapi.FormatTimedRequestID(now, rand.Text())
 }

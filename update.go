@@ -42,6 +42,9 @@ func (r recordRef) UpdateWithResult(ctx context.Context, modify func(*Draft) (re
 	defer r.node.updates.leave(r.key)
 
 	u := update{recordRef: r, modify: modify, option: mergeOptions(options)}
+	if u.option.hasZeroRequestID {
+		return "", errZeroRequestID
+	}
 	// The loop ends with ctx, because every attempt checks it.
 	for readTurn := clientapi.NoTurn; ; readTurn = clientapi.BeginTurn {
 		if isConflict, err := u.runAttempt(ctx, readTurn); !isConflict {

@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -116,7 +115,7 @@ func TestRepairOfHeldRecordHidesNoQueueEntry(t *testing.T) {
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "backup")
 	runTransfer(t, exitSuccess, reader, "backup", path)
-	cursor, err := served.Enqueue(ctx, "key", "read")
+	_, err = served.Enqueue(ctx, "key", "read")
 	require.NoError(t, err)
 
 	runTransfer(t, exitSuccess, writer, "del", "key")
@@ -125,7 +124,7 @@ func TestRepairOfHeldRecordHidesNoQueueEntry(t *testing.T) {
 	require.NoError(t, err)
 	stored, err := handle.Get(ctx)
 	require.NoError(t, err)
-	require.Equal(t, map[uint64]string{3: "saved", 4: "new"}, maps.Collect(stored.QueueAfter(cursor)))
+	require.Equal(t, map[uint64]string{3: "saved", 4: "new"}, testcluster.CollectQueue(stored))
 }
 
 func TestImportCommandRefusesPasswordInURL(t *testing.T) {

@@ -76,11 +76,13 @@ func TestRecordCommands(t *testing.T) {
 
 	const key, value = "device\x1b[2J", "line\n\xff\u202e"
 	requireExitCode(t, exitNegative, "get", key)
-	exitCode, _ := captureCommand(t, value, "set", key, "-", "--request-id", "first")
+	requestID := testcluster.GetRequestID(t, "first").String()
+	requireExitCode(t, exitUsage, "set", key, value, "--request-id", "plain")
+	exitCode, _ := captureCommand(t, value, "set", key, "-", "--request-id", requestID)
 	require.Equal(t, exitSuccess, exitCode)
-	requireExitCode(t, exitSuccess, "set", key, value, "--request-id", "first")
-	requireExitCode(t, exitNegative, "set", key, "other", "--request-id", "first")
-	requireExitCode(t, exitNegative, "del", key, "--request-id", "first")
+	requireExitCode(t, exitSuccess, "set", key, value, "--request-id", requestID)
+	requireExitCode(t, exitNegative, "set", key, "other", "--request-id", requestID)
+	requireExitCode(t, exitNegative, "del", key, "--request-id", requestID)
 	require.Equal(t, value, requireExitCode(t, exitSuccess, "get", key, "--raw"))
 	require.Equal(t, `"line\n\xff\u202e"`+"\n", requireExitCode(t, exitSuccess, "get", key))
 	require.Contains(t, requireExitCode(t, exitSuccess, "hot-keys"), `"device\x1b[2J"`)

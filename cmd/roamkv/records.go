@@ -72,7 +72,7 @@ func newSetCommand() *cobra.Command {
 	}
 	command.Flags().String("field", "", "write only the field with this `name`")
 	command.Flags().Duration("ttl", 0, "time after which the record expires")
-	command.Flags().String("request-id", "", "`id` under which a repeat of this write has no effect: for 30 s, or for ever if it is once@UNIX_MILLISECONDS:TEXT")
+	command.Flags().String("request-id", "", "`id` under which a repeat of this write has no effect: once@UNIX_MILLISECONDS:TEXT, with the time of the first attempt")
 	command.MarkFlagsMutuallyExclusive("field", "ttl")
 	// The input is read first, so that the time to type it does not count as timeout.
 	var value string

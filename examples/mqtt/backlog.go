@@ -86,9 +86,6 @@ func (w backlogWriter) applyIfSubscribed(ctx context.Context, changes ...roamkv.
 
 func (w backlogWriter) tryEnqueue(ctx context.Context) (isFull bool, err error) {
 	_, err = w.applyIfSubscribed(ctx, roamkv.EnqueueWithLimit(w.message, roamkv.QueueLimit{MaxEntries: maxQueuedMessages}))
-	if errors.Is(err, errors.ErrUnsupported) { // The cluster is being upgraded from a release without limits.
-		_, err = w.applyIfSubscribed(ctx, roamkv.Enqueue(w.message))
-	}
 	return errors.Is(err, roamkv.ErrQueueFull) || errors.Is(err, roamkv.ErrTooLarge), err
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -109,8 +110,8 @@ func (s *session) sendMessages() error {
 		}
 		s.cachedPageKey, s.cachedMessages = "", nil
 	}
-	for sequence, message := range record.QueueAfter(s.sentSequence) {
-		if !s.sendMessage(sequence, message) {
+	for cursor, message := range listQueue(record) {
+		if cursor.Sequence() > s.sentSequence && !s.sendMessage(cursor.Sequence(), message) {
 			break
 		}
 	}
@@ -141,11 +142,23 @@ func (s *session) trimBacklog(ctx context.Context, record roamkv.Record) error {
 			changes = append(changes, roamkv.SetField(page.key, page.formatRange()))
 		}
 	}
-	if record.QueueLength() > 0 && acknowledgedSequence > record.LastSequence()-uint64(record.QueueLength()) {
-		changes = append(changes, roamkv.TrimQueue(acknowledgedSequence))
+	var acknowledged roamkv.QueueCursor
+	for cursor := range listQueue(record) {
+		if cursor.Sequence() > acknowledgedSequence {
+			break
+		}
+		acknowledged = cursor
+	}
+	if acknowledged != (roamkv.QueueCursor{}) {
+		changes = append(changes, roamkv.TrimQueueThrough(acknowledged))
 	}
 	if len(changes) == 0 {
 		return nil
 	}
 	return s.applyChanges(ctx, changes...)
+}
+
+func listQueue(record roamkv.Record) iter.Seq2[roamkv.QueueCursor, string] {
+	entries, _, _ := record.ReadQueue(roamkv.QueueCursor{}) // The zero cursor fits every queue.
+	return entries
 }

@@ -70,7 +70,7 @@ func startGoRedis(address string) *libraryClient {
 		key, pipeline := fmt.Sprint(l.prefix, ":", len(l.listOutcomes())), client.Pipeline()
 		pipeline.Do(ctx, "ROAM.ACQUIRE", key+":device")
 		pipeline.Incr(ctx, key+":plain")
-		pipeline.Do(ctx, "ROAM.ONCE", "id", "INCR", key+":once")
+		pipeline.Do(ctx, "ROAM.ONCE", newRequestID(), "INCR", key+":once")
 		_, pipelineErr := pipeline.Exec(ctx)
 		watchErr := client.Watch(ctx, func(watching *redis.Tx) error {
 			_, err := watching.TxPipelined(ctx, func(queued redis.Pipeliner) error { return queued.Set(ctx, key+":watched", 1, 0).Err() })

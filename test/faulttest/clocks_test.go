@@ -1,7 +1,6 @@
 package faulttest
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -51,7 +50,7 @@ func TestTimedIDAppliesOnceDespiteWrongClocks(t *testing.T) {
 	c := startEmbeddedCluster(t)
 	key := newKey("timed")
 	newIncrement := func() call.Request {
-		return call.Request{Action: call.Increment, Key: key, RequestID: fmt.Sprint("once@", time.Now().UnixMilli(), ":", newID())}
+		return call.Request{Action: call.Increment, Key: key, RequestID: newRequestID()}
 	}
 	applyIncrement := func(request call.Request) {
 		c.waitUntil(request.RequestID+" succeeds", func() bool { return c.pickNode().attemptCall(request).Outcome == call.Succeeded })

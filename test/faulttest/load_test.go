@@ -45,6 +45,8 @@ type load struct {
 
 func newKey(prefix string) string { return fmt.Sprintf("%s-%08d", prefix, newID()) }
 
+func newRequestID() string { return fmt.Sprintf("once@%d:%d", time.Now().UnixMilli(), newID()) }
+
 func newLoadKey(prefix string, index int) string {
 	if index%largeKeyInterval == 0 {
 		return newKey(call.LargeKeyPrefix + prefix)
@@ -136,7 +138,7 @@ func (l *load) drawRequest(n *node, key string, view clientView) call.Request {
 	if view.token != 0 && rand.IntN(3) > 0 {
 		request.Token = view.token
 	} else if request.Action != call.Get && rand.IntN(3) == 0 {
-		request.RequestID = newKey("request")
+		request.RequestID = newRequestID()
 	}
 	return request
 }

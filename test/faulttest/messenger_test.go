@@ -3,6 +3,7 @@ package faulttest
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -86,20 +87,19 @@ func (c redisConnection) enqueue(entry call.QueueEntry) call.MessagingReply {
 	return reply
 }
 
-// runQueueCommand passes the sequence number of position, because format 3 has no cursors.
-// If the node requires a cursor, it adds the id of the queue, which must have an entry.
+// runQueueCommand adds the id of the queue to the sequence number of position. Unless that is 0, the queue must have an entry.
 func (c redisConnection) runQueueCommand(name string, position call.QueueEntry, options ...any) *redis.Cmd {
 	ctx := context.Background()
-	result := c.Do(ctx, append([]any{name, position.Key, position.Sequence}, options...)...)
-	if !redis.HasErrorPrefix(result.Err(), "a queue cursor is required") {
-		return result
+	if position.Sequence == 0 {
+		return c.Do(ctx, append([]any{name, position.Key, 0}, options...)...)
 	}
 	firstPage := c.Do(ctx, "ROAM.READQUEUE", position.Key, 0, "COUNT", 1)
 	pairs, err := firstPage.Slice()
 	if err != nil {
 		return firstPage
 	} else if len(pairs) == 0 {
-		return result
+		firstPage.SetErr(errors.New("the queue has lost its entries"))
+		return firstPage
 	}
 	_, queueID, _ := strings.Cut(fmt.Sprint(pairs[0].([]any)[0]), "@")
 	return c.Do(ctx, append([]any{name, position.Key, fmt.Sprint(position.Sequence, "@", queueID)}, options...)...)

@@ -87,11 +87,6 @@ func buildPreviousRelease(t *testing.T, patches ...mutation.Patch) (outputDirect
 		t.Skip("the fault suite does not run with -short")
 	}
 	suiteDirectory, outputDirectory := filepath.Join(release.Extract(t, release.Commit), "test/faulttest"), t.TempDir()
-	for _, path := range []string{"embeddednode/messaging.go", "internal/call/messaging.go"} {
-		source, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(filepath.Join(suiteDirectory, path), source, 0o600))
-	}
 	sources, err := mutation.Apply(filepath.Join(suiteDirectory, "../../internal"), patches)
 	require.NoError(t, err)
 	for path, source := range sources {
@@ -208,7 +203,7 @@ type repeatChecker struct {
 
 func (k *repeatChecker) writeAndRepeat(client messenger) {
 	isExpired := func(o operation) bool { return time.Since(o.CalledAt) >= retryWindow }
-	request := call.Request{Action: call.Increment, Key: newKey("repeated"), RequestID: newKey("request")}
+	request := call.Request{Action: call.Increment, Key: newKey("repeated"), RequestID: newRequestID()}
 	k.writes = append(slices.DeleteFunc(k.writes, isExpired), operation{Request: request, CalledAt: time.Now()})
 	for _, o := range []operation{k.writes[len(k.writes)-1], pickOne(k.writes)} {
 		if reply := client.execute(o.Request); !isExpired(o) && isAnswered(k.t, reply) {

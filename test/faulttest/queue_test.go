@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/assert"
@@ -28,15 +29,18 @@ func isAnswered(t *testing.T, reply call.Reply) bool {
 	return reply.Outcome == call.Succeeded
 }
 
+// newEntryValue returns 100 bytes, which are also a request id.
+func newEntryValue() string { return fmt.Sprintf("once@%d:%081d", time.Now().UnixMilli(), newID()) }
+
 // newProducer repeats each value, under one request id, until it is acknowledged.
 func (k *queueChecker) newProducer() func(messenger) {
-	value := fmt.Sprintf("%0100d", newID())
+	value := newEntryValue()
 	return func(client messenger) {
 		if reply := client.enqueue(call.QueueEntry{Key: k.key, Value: value}); isAnswered(k.t, reply.Reply) {
 			assert.Equal(k.t, reply.Value, reply.Entries[0].Sequence, "the field and the queue must share a commit")
 			k.acknowledged.Store(value, reply.Value)
 			k.acknowledgedSequence.Store(reply.Value)
-			value = fmt.Sprintf("%0100d", newID())
+			value = newEntryValue()
 		}
 	}
 }

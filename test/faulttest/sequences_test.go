@@ -137,7 +137,7 @@ func TestLargestRecordOutlastsCrashesOfItsOwners(t *testing.T) {
 	runScenario(t, clusterOptions{nodeCount: 4, timeout: retryWindow / 2}, func(c *cluster) {
 		// The repeats of a command with a request id must return its first result.
 		executeOnce := func(command ...any) (reply string, err error) {
-			id := fmt.Sprint("once@", time.Now().UnixMilli(), ":", newID())
+			id := newRequestID()
 			c.waitUntil("a node answers "+id, func() bool {
 				client := c.pickNode().getRedisClient()
 				if client == nil {

@@ -34,7 +34,7 @@ func (w *worker) makeCall(ctx context.Context, op *operation, kind history.Kind,
 	case kind == history.KindUpdate:
 		err = record.Update(ctx, payload)
 	case call.HasRequestID():
-		count, err = record.(target.Deduplicator).IncrementOnce(ctx, formatID(call.WriteID))
+		count, err = record.(target.Deduplicator).IncrementOnce(ctx, op.request.text)
 		entry.Count = uint32(count)
 	case kind == history.KindIncrement:
 		count, err = record.Increment(ctx)

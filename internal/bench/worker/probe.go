@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/history"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 )
 
 // Probes are calls that ordinary traffic makes too rarely for the checker to see
@@ -34,12 +35,15 @@ func (g *generator) selectForProbe(kind history.Kind) bool {
 type request struct {
 	id          uint64
 	firstUsedAt time.Duration
+	// text is the id that the store gets.
+	text string
 }
 
 // assignRequestID returns the same id for every attempt of op.
 func (w *worker) assignRequestID(op *operation) uint64 {
 	if op.request == nil {
 		op.request = &request{id: w.nextWriteID.Add(1), firstUsedAt: w.clock.Now()}
+		op.request.text = clientapi.FormatTimedRequestID(time.Now(), formatID(op.request.id))
 	}
 	return op.request.id
 }

@@ -26,7 +26,7 @@ func TestBatchWithRecordThatNoOperationProducesIsRefused(t *testing.T) {
 		"exceeds": {encodeSequences(1), encodeSequences(math.MaxInt64 + 1)},
 	} {
 		var batch bulk.Batch
-		batch.Add(bulk.Entry{Key: "key", Record: record.Record(strings.Replace(string(valid), replacement[0], replacement[1], 1))})
+		batch.Add(bulk.Entry{Key: "key", Record: record.Record(strings.Replace(string(valid.WithPortableQueue()), replacement[0], replacement[1], 1))})
 		_, err := c.getClient(0).WriteBatch(t.Context(), admin.Destination{}, &batch)
 		requireCode(t, admin.CodeInvalid, err)
 		require.ErrorContains(t, err, expectedError)

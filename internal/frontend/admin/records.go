@@ -187,7 +187,11 @@ func (s *Server) setRecord(request *http.Request, value []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, requestID := request.Context(), roamkv.WithRequestID(query.Get("request_id"))
+	requestID, err := parseRequestID(query)
+	if err != nil {
+		return nil, err
+	}
+	ctx := request.Context()
 	switch {
 	case query.Has("field") && query.Has("ttl"):
 		err = newError(CodeInvalid, "ttl applies to a whole record, and cannot be combined with field")
@@ -201,13 +205,26 @@ func (s *Server) setRecord(request *http.Request, value []byte) (any, error) {
 	return Record{Key: Text(key)}, err
 }
 
+// parseRequestID returns the zero Option if query has no request_id.
+func parseRequestID(query url.Values) (roamkv.Option, error) {
+	if !query.Has("request_id") {
+		return roamkv.Option{}, nil
+	}
+	id, err := roamkv.ParseRequestID(query.Get("request_id"))
+	return roamkv.WithRequestID(id), err
+}
+
 func (s *Server) deleteRecord(request *http.Request) (any, error) {
 	key, query, err := parseKeyQuery(request)
 	if err != nil {
 		return nil, err
 	}
+	requestID, err := parseRequestID(query)
+	if err != nil {
+		return nil, err
+	}
 	var existed bool
-	if ctx, requestID := request.Context(), roamkv.WithRequestID(query.Get("request_id")); query.Has("field") {
+	if ctx := request.Context(); query.Has("field") {
 		existed, err = s.public.DeleteField(ctx, key, query.Get("field"), requestID)
 	} else {
 		existed, err = s.public.Delete(ctx, key, requestID)

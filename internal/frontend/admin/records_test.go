@@ -40,7 +40,7 @@ func TestRemovedQueueIsNotShown(t *testing.T) {
 		changes  []roamkv.Change
 		expected admin.Record
 	}{
-		{[]roamkv.Change{roamkv.Enqueue("entry"), roamkv.TrimQueue(1)}, admin.Record{Queue: &admin.Queue{LastSequence: 1}}},
+		{[]roamkv.Change{roamkv.Enqueue("entry"), roamkv.TrimQueueThrough(roamkv.QueueEnd())}, admin.Record{Queue: &admin.Queue{LastSequence: 1}}},
 		{[]roamkv.Change{roamkv.Set("value")}, admin.Record{Value: new(admin.Text("value"))}},
 		{[]roamkv.Change{roamkv.Set("")}, admin.Record{Value: new(admin.Text(""))}},
 		{[]roamkv.Change{roamkv.Delete(), roamkv.SetField("a", "1")}, admin.Record{Fields: []admin.Field{{Name: "a", Value: "1"}}}},

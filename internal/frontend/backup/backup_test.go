@@ -86,7 +86,7 @@ func TestRestoreKeepsContentsExpiryAndLocks(t *testing.T) {
 	require.NoError(t, writer.SetFields(ctx, "hash", fields))
 	require.NoError(t, writer.SetWithTTL(ctx, "expiring", "value", time.Hour))
 	require.NoError(t, writer.Set(ctx, "deleted", "value"))
-	must(writer.Delete(ctx, "deleted", roamkv.WithRequestID("keeps the tombstone")))(t)
+	must(writer.Delete(ctx, "deleted", testcluster.WithRequestID(t, "keeps the tombstone")))(t)
 	locks := map[string]roamkv.Lock{}
 	for _, key := range []string{"hash", "only locked", "expired but locked"} {
 		locks[key] = must(writer.Lock(ctx, key, "migration", "worker", time.Hour))(t)

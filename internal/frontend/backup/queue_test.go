@@ -1,7 +1,6 @@
 package backup_test
 
 import (
-	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +16,8 @@ func TestRestoreKeepsQueueAndItsNumbering(t *testing.T) {
 	source := testcluster.Start(t, options).Node(0)
 	for key, trimmedSequence := range map[string]uint64{"trimmed": 1, "empty": 2} {
 		require.NoError(t, source.Update(ctx, key, func(draft *roamkv.Draft) error {
-			draft.Apply(roamkv.Enqueue("a"), roamkv.Enqueue("b"), roamkv.TrimQueue(trimmedSequence))
+			draft.Apply(roamkv.Enqueue("a"), roamkv.Enqueue("b"))
+			draft.Apply(roamkv.TrimQueueThrough(testcluster.FindCursor(t, draft.Record, trimmedSequence)))
 			return nil
 		}))
 	}
@@ -25,7 +25,7 @@ func TestRestoreKeepsQueueAndItsNumbering(t *testing.T) {
 	target := backuptest.StartCluster(t, options, file.Summary.FormatID()).Node(0)
 	restoreBackup(t, file, target)
 	for key, expected := range map[string]map[uint64]string{"trimmed": {2: "b"}, "empty": {}} {
-		require.Equal(t, expected, maps.Collect(must(target.Get(ctx, key))(t).QueueAfter(0)))
+		require.Equal(t, expected, testcluster.CollectQueue(must(target.Get(ctx, key))(t)))
 		require.EqualValues(t, 3, must(target.Enqueue(ctx, key, "c"))(t))
 	}
 }
@@ -48,8 +48,6 @@ func TestPositionThatFollowedBackupTrimsNoEntryAfterRestore(t *testing.T) {
 	restoreBackup(t, file, target)
 	require.Equal(t, lastCursor.Sequence(), must(target.Enqueue(ctx, "inbox", "unread"))(t))
 
-	_, err = target.TrimQueue(ctx, "inbox", lastCursor.Sequence())
-	require.ErrorIs(t, err, roamkv.ErrCursorRequired)
 	_, err = target.TrimQueueThrough(ctx, "inbox", lastCursor)
 	require.ErrorIs(t, err, roamkv.ErrQueueReset)
 	require.Equal(t, 2, must(target.Get(ctx, "inbox"))(t).QueueLength())

@@ -6,12 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 func TestEntryWithQueueExpires(t *testing.T) {
 	operations := []record.Operation{record.Enqueue("entry"), record.SetExpiry(1000)}
-	stored, _ := record.Apply("", operations, record.Context{Now: 1000, FormatVersion: wire.Version}, make([]record.Result, len(operations)))
+	stored, _ := record.Apply("", operations, record.Context{Now: 1000}, make([]record.Result, len(operations)))
 	entry := Entry{Record: stored}
 
 	require.False(t, entry.isExpired(1999))

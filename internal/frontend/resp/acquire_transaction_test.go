@@ -65,7 +65,7 @@ func TestFailedReadAbortsAcquireTransaction(t *testing.T) {
 			"HSCAN string 0": "WRONGTYPE", "MGET" + strings.Repeat(" string", 40): "ERR repeated keys", "SELECT 1": "ERR", "CONFIG unknown": "ERR",
 		},
 		"hash": {
-			"ROAM.READQUEUE hash 2": "QUEUERESET", "ROAM.READQUEUE hash 1@1.1": "QUEUERESET", "HSCAN hash 0 COUNT x": "ERR",
+			"ROAM.READQUEUE hash 2": "ERR a queue cursor", "ROAM.READQUEUE hash 1@1.1": "QUEUERESET", "HSCAN hash 0 COUNT x": "ERR",
 			"HMGET hash f f f f": "ERR repeated field names",
 		},
 	} {

@@ -49,10 +49,6 @@ type invocation struct {
 	command   *command
 	arguments []string
 	operation record.Operation
-	// prefersCursors is set for a read of a queue without a token.
-	prefersCursors bool
-	// isRepeatOnly is set if the command lacks a cursor, so that it may only retrieve the first result of its request id.
-	isRepeatOnly bool
 	// err is the reply of a command that did not parse.
 	err error
 }

@@ -145,8 +145,8 @@ func parseToken(argument string) (uint64, error) {
 }
 
 func parseRequestID(argument string) (string, error) {
-	if argument == "" || len(argument) > clientapi.MaxRequestIDBytes {
-		return "", newError("ERR the request id has %d bytes, and must have 1 to %d", len(argument), clientapi.MaxRequestIDBytes)
+	if _, err := clientapi.ParseRequestIDTime(argument); err != nil {
+		return "", err
 	}
 	return strings.Clone(argument), nil
 }
@@ -170,9 +170,6 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 	if parsed.err != nil {
 		return parsed.err
 	}
-	if err := c.requireQueueCursors(&parsed, options); err != nil {
-		return err
-	}
 	pending.invocations = append(pending.invocations, parsed)
 	pending.request.Operations = append(pending.request.Operations, parsed.operation)
 	pending.size = measureArguments(arguments)
@@ -183,9 +180,6 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 func (c *connection) submitOperations(pending *call, key string, options requestOptions) {
 	pending.request.Key, pending.request.Token, pending.request.RequestID = key, options.token, options.requestID
 	pending.request.ConfirmRead = options.confirmRead
-	if pending.isRepeatOnly() {
-		pending.request.Token = clientapi.RepeatOnlyToken
-	}
 	c.submitCall(pending)
 }
 
@@ -201,9 +195,6 @@ func (c *connection) answerLocally(found *command, arguments []string, options r
 	local := &c.localInvocation
 	if *local = parseInvocation(found, arguments[0], arguments[1:]); local.err != nil {
 		return local.err
-	}
-	if err := c.requireQueueCursors(local, options); err != nil {
-		return err
 	}
 	var context record.Context
 	if kind := local.operation.Kind; kind == record.KindGetExpiry || kind == record.KindGetLock {

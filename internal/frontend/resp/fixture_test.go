@@ -117,9 +117,20 @@ func (c *testClient) sendCommands(commands ...string) {
 	c.t.Helper()
 	var encoded strings.Builder
 	for _, line := range commands {
-		encoded.WriteString(encodeCommand(strings.Split(line, " ")...))
+		encoded.WriteString(encodeCommand(c.resolveRequestIDs(strings.Split(line, " "))...))
 	}
 	c.sendRaw(encoded.String())
+}
+
+// resolveRequestIDs replaces each short name that follows ROAM.ONCE with its request id.
+func (c *testClient) resolveRequestIDs(arguments []string) []string {
+	const maxNameBytes = 64
+	for index := 1; index < len(arguments); index++ {
+		if name := arguments[index]; arguments[index-1] == "ROAM.ONCE" && name != "" && len(name) <= maxNameBytes && !strings.HasPrefix(name, "once@") {
+			arguments[index] = testcluster.GetRequestID(c.t, name).String()
+		}
+	}
+	return arguments
 }
 
 // closeOutput half-closes the connection.

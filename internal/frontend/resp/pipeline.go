@@ -2,12 +2,10 @@ package resp
 
 import (
 	"cmp"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -266,8 +264,6 @@ func (c *connection) writeCompletedCalls() {
 		}
 		done := c.pipeline.popDone()
 		switch {
-		case errors.Is(done.request.Err, clientapi.ErrFenced) && done.isRepeatOnly():
-			c.output.writeError(errCursorRequired)
 		case done.request.Err != nil:
 			c.output.writeError(cmp.Or(done.queryErr, done.request.Err))
 		case done.request.Handle != nil:

@@ -1,13 +1,12 @@
 package resp
 
 import (
-	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 var queueCommands = []*command{
@@ -49,6 +48,7 @@ func parseTrimQueue(arguments []string) (record.Operation, error) {
 }
 
 // parseReadQueue parses: cursor [COUNT count] [WITHMISSED] [WITHCURSORS]
+// WITHCURSORS changes only the fingerprint of a request id (O16), because every reply has cursors.
 func parseReadQueue(arguments []string) (record.Operation, error) {
 	cursor, err := parseQueueCursor(arguments[0])
 	count := uint64(math.MaxUint64)
@@ -61,17 +61,18 @@ func parseReadQueue(arguments []string) (record.Operation, error) {
 			err = errSyntax
 		}
 	}
-	if count = min(count, maxQueueReplyEntries); cursor.HasQueueID() || containsOption(arguments, "WITHCURSORS") {
-		return record.ReadQueueWithID(cursor, count), err
+	read := record.ReadQueue(cursor, min(count, maxQueueReplyEntries))
+	if containsOption(arguments, "WITHCURSORS") {
+		read = read.WithQueueID()
 	}
-	return record.ReadQueue(cursor.Sequence, count), err
+	return read, err
 }
 
 func containsOption(arguments []string, option string) bool {
 	return slices.ContainsFunc(arguments, func(argument string) bool { return strings.EqualFold(argument, option) })
 }
 
-// listReplyOptions returns the options of ROAM.READQUEUE that change the form of its reply.
+// listReplyOptions returns the options of ROAM.READQUEUE that belong to its label.
 func listReplyOptions(arguments []string) (options []string) {
 	for _, option := range [...]string{"WITHCURSORS", "WITHMISSED"} {
 		if containsOption(arguments, option) {
@@ -82,43 +83,11 @@ func listReplyOptions(arguments []string) (options []string) {
 }
 
 func parseQueueCursor(argument string) (record.Cursor, error) {
-	cursor, isValid := record.ParseCursor(argument)
-	if !isValid {
-		return cursor, newError("ERR '%s' is neither a sequence number nor a queue cursor", truncateArgument(argument))
+	cursor, err := record.ParseCursor(argument)
+	if err != nil {
+		return cursor, fmt.Errorf("%w: pass 0, or a cursor that ROAM.READQUEUE has returned", err)
 	}
 	return cursor, nil
-}
-
-var errCursorRequired = newError("ERR %v: pass a cursor from ROAM.READQUEUE key 0 WITHCURSORS, or use ROAM.FENCED, with a new request id if any", record.ErrCursorRequired)
-
-// isRepeatOnly reports whether the call must not run, although its request id may have results from a run with a token.
-func (pending *call) isRepeatOnly() bool {
-	return slices.ContainsFunc(pending.invocations, func(parsed invocation) bool { return parsed.isRepeatOnly })
-}
-
-// requireQueueCursors makes a command without a token accept and return only cursors (Q3).
-// It must not be called for a transaction that acquires a token.
-func (c *connection) requireQueueCursors(parsed *invocation, options requestOptions) error {
-	kind := parsed.operation.Kind
-	if options.token != 0 || parsed.err != nil || kind != record.KindReadQueue && kind != record.KindTrimQueue {
-		return nil
-	}
-	clusterMap := c.server.node.Map()
-	switch err := node.CheckCursorWithoutToken(&parsed.operation, clusterMap); {
-	case err == nil:
-	case !errors.Is(err, record.ErrCursorRequired):
-		return err
-	case options.requestID == "":
-		return errCursorRequired
-	default:
-		parsed.isRepeatOnly = true
-	}
-	parsed.prefersCursors = kind == record.KindReadQueue
-	// A repeat must match a first run through a node of format 4 (O16). From format 5, every result has the id.
-	if parsed.prefersCursors && options.requestID == "" && record.HasQueueIDs(clusterMap.GetFormatVersion()) {
-		parsed.operation = parsed.operation.WithQueueID()
-	}
-	return nil
 }
 
 func replyQueue(w *replyWriter, read *invocation, result *record.Result) {
@@ -131,14 +100,8 @@ func replyQueue(w *replyWriter, read *invocation, result *record.Result) {
 		w.writeArrayHeader(2)
 		w.writeInteger(int64(missedCount))
 	}
-	hasCursors := containsOption(read.arguments, "WITHCURSORS") || read.prefersCursors && read.operation.HasQueueID(result)
 	w.writeArrayHeader(queue.Len())
 	for sequence, value := range queue.All() {
-		if w.writeArrayHeader(2); hasCursors {
-			w.writeBulk(queue.GetCursor(sequence).String())
-		} else {
-			w.writeInteger(int64(sequence))
-		}
-		w.writeBulk(value)
+		w.writeBulkArray(queue.GetCursor(sequence).String(), value)
 	}
 }

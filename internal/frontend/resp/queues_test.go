@@ -7,9 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 // readCursor returns the cursor of the entry of "key" that has sequence.
@@ -41,8 +38,8 @@ func TestQueueCommands(t *testing.T) {
 		client.requireReply("ROAM.READQUEUE key "+client.readCursor(1), []any{second})
 		client.requireReply("ROAM.READQUEUE key 18446744073709551615", []any{})
 	}
-	holder.requireReply(fenced+" ROAM.READQUEUE key 0", []any{[]any{int64(1), "a"}, []any{int64(2), "b"}})
-	holder.requireReply(fenced+" ROAM.READQUEUE key 1", []any{[]any{int64(2), "b"}})
+	holder.requireReply(fenced+" ROAM.READQUEUE key 0 COUNT 1", []any{[]any{holder.readCursor(1), "a"}})
+	holder.requireReply(fenced+" ROAM.READQUEUE key "+holder.readCursor(1), []any{[]any{holder.readCursor(2), "b"}})
 	for _, invalid := range []string{"TRIMQUEUE key -1", "READQUEUE key x", "READQUEUE key 0 COUNT 0", "READQUEUE key 0 1"} {
 		holder.requireError("ROAM."+invalid, "ERR")
 	}
@@ -65,12 +62,12 @@ func TestQueueReportsLimitGapAndReset(t *testing.T) {
 		backEnd.requireError("ROAM.ENQUEUE key c "+invalid, "ERR")
 	}
 	fenced, cursor := "ROAM.FENCED "+token, holder.readCursor(2)
-	holder.requireReply(fenced+" ROAM.READQUEUE key 0 COUNT 5 WITHMISSED", []any{int64(1), []any{[]any{int64(2), "b"}}})
+	holder.requireReply(fenced+" ROAM.READQUEUE key 0 COUNT 5 WITHMISSED", []any{int64(1), []any{[]any{cursor, "b"}}})
 
 	backEnd.requireReply("DEL key", int64(1))
-	holder.requireReply(fenced+" ROAM.READQUEUE key 1 WITHMISSED", []any{int64(1), []any{}})
-	holder.requireReply(fenced+" ROAM.READQUEUE key 2 WITHMISSED", []any{int64(0), []any{}})
-	holder.requireError(fenced+" ROAM.READQUEUE key 3", "QUEUERESET")
+	holder.requireReply(fenced+" ROAM.READQUEUE key 1"+cursor[1:]+" WITHMISSED", []any{int64(1), []any{}})
+	holder.requireReply(fenced+" ROAM.READQUEUE key "+cursor+" WITHMISSED", []any{int64(0), []any{}})
+	holder.requireError(fenced+" ROAM.READQUEUE key 3"+cursor[1:], "QUEUERESET")
 	for _, client := range []*testClient{holder, backEnd} {
 		client.requireReply("ROAM.READQUEUE key 1"+cursor[1:]+" WITHMISSED", []any{int64(1), []any{}})
 		client.requireReply("ROAM.READQUEUE key "+cursor+" WITHMISSED", []any{int64(0), []any{}})
@@ -136,76 +133,31 @@ func TestPlainNumberSkipsNoEntryOfRecreatedQueue(t *testing.T) {
 	}
 }
 
-func TestSessionUsesPlainNumbers(t *testing.T) {
+func TestSessionRefusesPlainNumbers(t *testing.T) {
+	const refusal = "ERR a queue cursor is required, because the sequence number 1 can match a later queue of the key: pass 0, or a cursor that ROAM.READQUEUE"
 	client := connectClient(t, startSingleNode(t, Config{}))
-	client.runTransaction("ROAM.ENQUEUE key a", "ROAM.ENQUEUE key b", "ROAM.ENQUEUE key c")
-	replies := client.runTransaction("ROAM.ACQUIRE key", "ROAM.READQUEUE key 2", "ROAM.TRIMQUEUE key 1").([]any)
-	require.Equal(t, []any{[]any{[]any{int64(3), "c"}}, int64(1)}, replies[1:])
-	fenced := "ROAM.FENCED " + replies[0].(string)
-	require.Equal(t, replies[1:], client.runTransaction("ROAM.READQUEUE key 2", fenced+" ROAM.TRIMQUEUE key 2"))
-	client.requireError("ROAM.READQUEUE key 2", "ERR a queue cursor is required")
-	client.requireReply(fenced+" ROAM.TRIMQUEUE key 3", int64(1))
+	client.runTransaction("ROAM.ENQUEUE key a", "ROAM.ENQUEUE key b")
+	replies := client.runTransaction("ROAM.ACQUIRE key", "ROAM.READQUEUE key 0 COUNT 1").([]any)
+	require.Equal(t, []any{[]any{client.readCursor(1), "a"}}, replies[1])
+	fenced := "ROAM.FENCED " + replies[0].(string) + " "
+
+	for _, command := range []string{"ROAM.READQUEUE key 1", "ROAM.TRIMQUEUE key 1"} {
+		client.requireError(fenced+command, refusal)
+		client.requireError(fenced+"ROAM.ONCE id "+command, refusal)
+		requireErrorReply(t, client.runTransaction(fenced+"HSET key field value", command), refusal)
+		requireErrorReply(t, client.runTransaction("ROAM.ACQUIRE key", "HSET key field value", command), refusal)
+	}
+
+	client.requireReply("HLEN key", int64(0))
+	client.requireReply(fenced+"ROAM.TRIMQUEUE key "+client.readCursor(2), int64(2))
 }
 
 func TestRepeatByKeyOfAppliedTrimReturnsFirstReply(t *testing.T) {
 	client := connectClient(t, startSingleNode(t, Config{}))
-	client.runTransaction("ROAM.ENQUEUE key a", "ROAM.ENQUEUE key b", "ROAM.ENQUEUE key c", "ROAM.ENQUEUE key d")
-	fenced := "ROAM.FENCED " + client.callForString("ROAM.ACQUIRE key")
-	client.requireError("ROAM.ONCE refused ROAM.TRIMQUEUE key 1", "ERR a queue cursor is required")
-	client.requireReply(fenced+" ROAM.ONCE single ROAM.TRIMQUEUE key 1", int64(1))
-	firstReply := client.runTransaction(fenced+" ROAM.TRIMQUEUE key 3", "ROAM.ONCE transaction HINCRBY key count 2")
-	require.Equal(t, []any{int64(2), int64(2)}, firstReply)
-	fenced = "ROAM.FENCED " + client.callForString("ROAM.ACQUIRE key")
+	client.runTransaction("ROAM.ENQUEUE key a", "ROAM.ENQUEUE key b", "ROAM.ENQUEUE key c")
+	trim := "ROAM.ONCE id ROAM.TRIMQUEUE key " + client.readCursor(2)
+	client.requireReply("ROAM.FENCED "+client.callForString("ROAM.ACQUIRE key")+" "+trim, int64(2))
+	client.callForString("ROAM.ACQUIRE key")
 
-	client.requireReply("ROAM.ONCE single ROAM.TRIMQUEUE key 1", int64(1))
-	require.Equal(t, firstReply, client.runTransaction("ROAM.TRIMQUEUE key 3", "ROAM.ONCE transaction HINCRBY key count 2"))
-
-	requireErrorReply(t, client.runTransaction("ROAM.TRIMQUEUE key 4", "ROAM.ONCE unused HINCRBY key count 2"), "ERR a queue cursor is required")
-	client.requireError("ROAM.ONCE read ROAM.READQUEUE key 3", "ERR a queue cursor is required")
-	client.requireReply("HGET key count", "2")
-	client.requireReply(fenced+" ROAM.TRIMQUEUE key 4", int64(1))
-}
-
-func TestRefusedRepeatByKeyOfTrimStopsDelayedFirstAttempt(t *testing.T) {
-	_, servers := startThreeNodes(t)
-	holder := connectClient(t, servers[0])
-	holder.runTransaction("ROAM.ENQUEUE key a", "ROAM.ENQUEUE key b")
-	fenced := "ROAM.FENCED " + holder.callForString("ROAM.ACQUIRE key")
-
-	for index, server := range servers[:2] {
-		trim := fmt.Sprintf("ROAM.ONCE id%d ROAM.TRIMQUEUE key 1", index)
-		for range 2 {
-			connectClient(t, server).requireError(trim, "ERR a queue cursor is required")
-		}
-		holder.requireError(fenced+" "+trim, "ERR a queue cursor is required")
-	}
-
-	holder.requireReply(fenced+" ROAM.ONCE new ROAM.TRIMQUEUE key 1", int64(1))
-}
-
-// storeWithFormat imitates a node whose map has formatVersion.
-type storeWithFormat struct {
-	Store
-	formatVersion uint32
-}
-
-func (s storeWithFormat) Map() *clustermap.Map {
-	current := *s.Store.Map()
-	current.Settings.FormatVersion = s.formatVersion
-	return &current
-}
-
-func TestPlainNumberIsAcceptedOnlyInFormatWithoutCursors(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
-	connectThrough := func(store Store) *testClient {
-		server, err := Listen(Config{Address: "127.0.0.1:0"}, store)
-		require.NoError(t, err)
-		t.Cleanup(func() { server.Close() })
-		return connectClient(t, server)
-	}
-	former := connectThrough(storeWithFormat{cluster.Internal(0), 3})
-	former.requireReply("ROAM.ENQUEUE key a", int64(1))
-	connectThrough(joiningStore{cluster.Internal(0)}).requireError("ROAM.TRIMQUEUE key 1", "TRYAGAIN")
-	connectThrough(storeWithFormat{cluster.Internal(0), 4}).requireError("ROAM.TRIMQUEUE key 1", "ERR a queue cursor is required")
-	former.requireReply("ROAM.TRIMQUEUE key 1", int64(1))
+	client.requireReply(trim, int64(2))
 }

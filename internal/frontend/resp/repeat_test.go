@@ -95,3 +95,17 @@ func TestRequestAtJoiningNodeKeepsLabels(t *testing.T) {
 	requireErrorReply(t, joining.runTransaction("ROAM.ACQUIRE key", "HGETALL key", "ROAM.ONCE id SET key new"), "WRONGTYPE")
 	joined.requireReply("GET key", "old")
 }
+
+func TestPlainRequestIDIsRefused(t *testing.T) {
+	const refusal = `ERR invalid request id: got "plain", expected once@UNIX_MILLISECONDS:UNIQUE_TEXT`
+	client := connectClient(t, startSingleNode(t, Config{}))
+	write := encodeCommand("ROAM.ONCE", "plain", "INCR", "key")
+
+	client.sendRaw(write + encodeCommand("MULTI") + write + encodeCommand("INCR", "key") + encodeCommand("EXEC"))
+
+	replies := client.receiveElements(5)
+	requireErrorReply(t, replies[0], refusal)
+	requireErrorReply(t, replies[2], refusal)
+	requireErrorReply(t, replies[4], "EXECABORT")
+	client.requireReply("EXISTS key", int64(0))
+}

@@ -70,7 +70,7 @@ func TestOnceReturnsTheFirstReplyOnAnyNode(t *testing.T) {
 
 	second.requireReply("ROAM.ONCE c GETSET d 5", "1")
 	second.requireError("ROAM.ONCE c HGETALL d", "ERR request id reused")
-	second.requireError("ROAM.ONCE "+strings.Repeat("x", 129)+" INCR d", "ERR the request id has 129 bytes")
+	second.requireError("ROAM.ONCE "+strings.Repeat("x", 129)+" INCR d", "ERR too large: the request id has 129 bytes")
 	second.requireError("ROAM.ONCE x ROAM.ONCE y INCR d", "ERR 'roam.once' cannot be nested")
 	second.requireError("ROAM.ONCE x ROAM.ACQUIRE d", "ERR 'roam.acquire' cannot follow")
 	second.requireReply("GET d", "5")
@@ -159,7 +159,7 @@ func TestRequestIDsBeyondTheLimitAreRefusedAndNeverAppliedTwice(t *testing.T) {
 	owner.requireReply("HDEL d padding", int64(1))
 	commands := make([]string, idCount)
 	for index := range commands {
-		commands[index] = fmt.Sprintf("ROAM.ONCE %0128d INCR d", index)
+		commands[index] = fmt.Sprintf("ROAM.ONCE %064d INCR d", index)
 	}
 
 	firstReplies, refusalCount := make(map[int]any), 0

@@ -246,8 +246,9 @@ func (c *connection) runExec(_ []string, options requestOptions) error {
 }
 
 func (c *connection) submitTransaction(t *transaction) error {
+	// The other commands of a client that still passes sequence numbers must not commit without its trim.
 	for index := range t.invocations {
-		if err := c.requireQueueCursors(&t.invocations[index], t.options); err != nil {
+		if err := t.invocations[index].err; errors.Is(err, record.ErrCursorRequired) {
 			return err
 		}
 	}

@@ -45,7 +45,7 @@ func TestRequestIDOfAnotherCommandIsRejected(t *testing.T) {
 func TestRepeatMayUseAnotherInterfaceOrFieldOrder(t *testing.T) {
 	cluster, servers := startThreeNodes(t)
 	client := connectClient(t, servers[0])
-	require.NoError(t, cluster.Node(1).SetField(t.Context(), "key", "a", "1", roamkv.WithRequestID("1")))
+	require.NoError(t, cluster.Node(1).SetField(t.Context(), "key", "a", "1", testcluster.WithRequestID(t, "1")))
 	client.requireReply("ROAM.ONCE 1 HSET key a 1", int64(1))
 	client.requireReply("ROAM.ONCE 2 HSET key b 2 c 3", int64(2))
 	client.requireReply("ROAM.ONCE 2 HSET key c 3 b 2", int64(2))

@@ -11,7 +11,7 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 	// ErrOutcomeUnknown means that the request may have been applied.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
-	// ErrRequestIDExpired is an ErrOutcomeUnknown that no retry can resolve (O21).
+	// ErrRequestIDExpired is an ErrOutcomeUnknown that no retry can resolve (O22).
 	ErrRequestIDExpired = fmt.Errorf("%w: request id expired", ErrOutcomeUnknown)
 	// ErrFenced means that the token is not current. The request was not applied.
 	ErrFenced = errors.New("fenced")
@@ -25,7 +25,7 @@ var (
 	// ErrRequestIDReused means that the request id belongs to other operations (O16).
 	// The request was not applied.
 	ErrRequestIDReused = errors.New("request id reused")
-	// ErrInvalidRequestID means that a timed request id (O22) is malformed. The request was not applied.
+	// ErrInvalidRequestID means that a request id lacks its time (O22) or is malformed. The request was not applied.
 	ErrInvalidRequestID = errors.New("invalid request id")
 )
 

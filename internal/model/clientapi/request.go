@@ -20,9 +20,6 @@ const MaxDuration = 10 * 365 * 24 * time.Hour
 // InvalidToken is never current. With it, a request only retrieves the first results of its id.
 const InvalidToken = math.MaxUint64
 
-// RepeatOnlyToken is like InvalidToken, but its refusal is final for the id under every live token (O15).
-const RepeatOnlyToken = InvalidToken - 1
-
 // Action selects what a request does.
 type Action uint8
 

@@ -22,7 +22,7 @@ type Context struct {
 	// Version is unique and rising. It becomes the revision of a changed record
 	// and the fencing token of a new lock.
 	Version versioned.Version
-	// HasSession is set while the record's token is live.
+	// HasSession is set while the record's token is live. A removed queue then keeps its numbering (Q2).
 	HasSession bool
 	// Held is set while that token is attached, which suspends the idle expiry.
 	Held bool
@@ -30,8 +30,6 @@ type Context struct {
 	HasHandle bool
 	// Suspension, which Apply updates, is nil unless the token is live and has no handle (Q1).
 	Suspension *IdleSuspension
-	// FormatVersion is the cluster's format (M12).
-	FormatVersion uint32
 	// MaxBytes limits the size of the contents. 0 means DefaultMaxBytes.
 	MaxBytes int
 	// Work, if not nil, gets the work of the step, and limits it to MaxStepWork.
@@ -74,7 +72,7 @@ func Apply(current Record, operations []Operation, context Context, results []Re
 			unchangedCount++
 		}
 	}
-	if changed && !context.keepsQueueNumbering() {
+	if changed && !context.HasSession {
 		next = next.TrimRemovedQueue()
 	}
 	return next, changed || len(next) != len(current)
@@ -347,7 +345,7 @@ func (e *editor) replace(operation *Operation) Result {
 		if !operation.hasFlag(IfAbsent) || source.idleTimeout != 0 {
 			e.context.Suspension.discard()
 		}
-		if !e.context.keepsQueueNumbering() {
+		if !e.context.HasSession {
 			e.queue = Queue{}
 		}
 		source.queue = source.queue.renumberAfter(e.queue.lastSequence)

@@ -18,7 +18,7 @@ type owner struct {
 }
 
 func newOwner(t *testing.T) *owner {
-	return &owner{t: t, context: Context{Now: 1000, FormatVersion: queueFormatVersion}}
+	return &owner{t: t, context: Context{Now: 1000}}
 }
 
 func (o *owner) runStep(operations ...Operation) []Result {

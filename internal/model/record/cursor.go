@@ -5,45 +5,49 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
-// Cursor is the position after one entry of a queue (Q3).
+// Cursor is the position after one entry of a queue (Q3). The zero Cursor precedes every queue.
 type Cursor struct {
 	Sequence uint64
-	// queueID is the encoded id of the queue, or "" if the cursor is only a number.
+	// queueID is the encoded id of the queue, or "" in the zero Cursor and in EndCursor.
 	queueID string
 }
 
-// ErrCursorRequired refuses a request that has a plain sequence number and no token.
-var ErrCursorRequired = errors.New("a queue cursor is required without a token, because a sequence number can match a later queue")
+// EndCursor follows the last entry of every queue.
+var EndCursor = Cursor{Sequence: maxSequence}
 
-// HasQueueIDs reports whether every node of a cluster with formatVersion returns and checks the ids of queues.
-func HasQueueIDs(formatVersion uint32) bool { return formatVersion >= queueFormatVersion }
+// ErrCursorRequired refuses a text that is not a cursor.
+var ErrCursorRequired = errors.New("a queue cursor is required")
 
 // cursorFormat is the text of a cursor with a queue id.
 const cursorFormat = "%d@%x.%x"
 
-// ParseCursor is the inverse of Cursor.String.
-func ParseCursor(text string) (cursor Cursor, isValid bool) {
-	if !strings.Contains(text, "@") {
-		sequence, err := strconv.ParseUint(text, 10, 64)
-		return Cursor{Sequence: sequence}, err == nil
+// ParseCursor is the inverse of Cursor.String. Of plain numbers it accepts only 0, and maxSequence
+// and above, because they mean the same in every queue.
+func ParseCursor(text string) (Cursor, error) {
+	if sequence, err := strconv.ParseUint(text, 10, 64); err == nil {
+		if sequence != 0 && sequence < maxSequence {
+			return Cursor{}, fmt.Errorf("%w, because the sequence number %d can match a later queue of the key", ErrCursorRequired, sequence)
+		}
+		return Cursor{Sequence: sequence}, nil
 	}
+	var cursor Cursor
 	var id versioned.Version
 	_, err := fmt.Sscanf(text, cursorFormat, &cursor.Sequence, &id.Sequence, &id.Counter)
-	cursor.queueID = string(appendVersion(nil, id))
-	return cursor, err == nil && cursor.Sequence <= maxSequence && cursor.String() == text
+	if cursor.queueID = string(appendVersion(nil, id)); err != nil || cursor.Sequence > maxSequence || cursor.String() != text {
+		return Cursor{}, fmt.Errorf("%w, but got %.64q", ErrCursorRequired, text)
+	}
+	return cursor, nil
 }
 
-// HasQueueID reports whether the cursor is more than a number.
-func (c Cursor) HasQueueID() bool { return c.queueID != "" }
+func (c Cursor) hasQueueID() bool { return c.queueID != "" }
 
 // String returns the sequence number in decimal, followed by the queue's id if there is one.
 func (c Cursor) String() string {
-	if !c.HasQueueID() {
+	if !c.hasQueueID() {
 		return strconv.FormatUint(c.Sequence, 10)
 	}
 	id := readVersion(c.queueID)
@@ -71,7 +75,10 @@ func (q Queue) CheckCursor(cursor Cursor) (missedCount uint64, err error) {
 }
 
 func (q Queue) checkForReset(cursor Cursor) Result {
-	if cursor.HasQueueID() && cursor.Sequence != 0 && cursor != q.GetCursor(cursor.Sequence) {
+	if cursor.Sequence == 0 || cursor.Sequence >= maxSequence && !cursor.hasQueueID() {
+		return Result{}
+	}
+	if cursor != q.GetCursor(cursor.Sequence) {
 		return newFailure(FailureQueueReset, "the cursor belongs to an earlier queue of the key")
 	}
 	if q.lastSequence < cursor.Sequence && cursor.Sequence < maxSequence {
@@ -83,28 +90,17 @@ func (q Queue) checkForReset(cursor Cursor) Result {
 // GetCursor returns the parameter of a trim or a read of the queue.
 func (o *Operation) GetCursor() Cursor { return Cursor{uint64(o.Number), o.Expected} }
 
-// HasPlainSequence reports whether o reads or trims a queue at a sequence number without a queue id.
-// 0 and maxSequence or more do not count, because they mean the same in every queue.
-func (o *Operation) HasPlainSequence() bool {
-	cursor := o.GetCursor()
-	return (o.Kind == KindReadQueue || o.Kind == KindTrimQueue) && !cursor.HasQueueID() && cursor.Sequence != 0 && cursor.Sequence < maxSequence
-}
-
-// WithQueueID returns o, which reads the queue, as a ReadQueueWithID.
+// WithQueueID returns o, which reads the queue, with the flag of a read that names a cursor.
+// Every result has the id, but the flag is part of the stored fingerprints (O16).
 func (o Operation) WithQueueID() Operation { return o.With(returnsQueueID) }
 
-// HasQueueID reports whether DecodeQueue finds the queue's id in result.
-func (o *Operation) HasQueueID(result *Result) bool {
-	return result.Number < 0 || o.hasFlag(returnsQueueID)
-}
-
-// GetResultFlags returns the flags of o on which the meaning of a result of format 5 depends (O16).
+// GetResultFlags returns the flags of o on which the meaning of a result depends (O16).
 // A page has the queue's id, whether or not its read has asked for it.
 func (o *Operation) GetResultFlags() Flags { return o.Flags &^ (MustSucceed | returnsQueueID) }
 
 // selectQueueID returns the id of the queue that follows previous. Versions never repeat for a key, even after a purge.
 func (c *Context) selectQueueID(previous Queue) string {
-	if previous.lastSequence != 0 || c.FormatVersion < queueFormatVersion {
+	if previous.lastSequence != 0 {
 		return previous.id
 	}
 	return string(appendVersion(nil, cmp.Or(c.newQueueID, c.Version)))

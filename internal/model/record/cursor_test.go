@@ -1,6 +1,7 @@
 package record
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,12 +18,25 @@ func (o *owner) readQueue(read Operation) Queue {
 	return queue
 }
 
-func TestDecodeQueueRejectsResultOfOtherRead(t *testing.T) {
+func TestDecodeQueueAcceptsLoggedResultOfFormat4(t *testing.T) {
+	read, logged := ReadQueue(Cursor{}, 2), &Result{Found: true, Number: 1, Value: "\x05short"}
+	queue, missedCount, err := read.DecodeQueue(logged)
+	require.NoError(t, err)
+	require.Equal(t, map[uint64]string{2: "short"}, maps.Collect(queue.All()))
+	require.EqualValues(t, 1, missedCount)
+
+	read = read.WithQueueID()
+	_, _, err = read.DecodeQueue(logged)
+	require.ErrorIs(t, err, ErrInvalidOperation, "the result belongs to another read")
+}
+
+func TestOwnerRefusesPlainSequenceNumber(t *testing.T) {
 	o := newOwner(t)
-	o.runStep(Enqueue("short"), Enqueue("other"))
-	read := ReadQueueWithID(Cursor{}, 2)
-	_, _, err := read.DecodeQueue(o.run(ReadQueue(0, 2)))
-	require.ErrorIs(t, err, ErrInvalidOperation)
+	o.setSession(true, true)
+	o.runStep(Enqueue("first"), Enqueue("second"))
+	for _, operation := range []Operation{ReadQueue(Cursor{Sequence: 1}, 1), TrimQueueThrough(Cursor{Sequence: 1})} {
+		require.ErrorIs(t, o.run(operation).Err(), ErrQueueReset)
+	}
 }
 
 func TestCursorOfEarlierQueueIsRefusedUnlessNumberingContinued(t *testing.T) {
@@ -33,20 +47,21 @@ func TestCursorOfEarlierQueueIsRefusedUnlessNumberingContinued(t *testing.T) {
 		"draft":   {Delete(), Replace(source.record)},
 		"restore": {Restore(source.record)},
 	} {
-		for _, firstFormat := range []uint32{queueFormatVersion - 1, queueFormatVersion} {
+		for _, isFormat3 := range []bool{false, true} {
 			for _, hasToken := range []bool{false, true} {
 				o := newOwner(t)
-				o.context.FormatVersion = firstFormat
 				o.setSession(hasToken, false)
 				o.runStep(Enqueue("old"), Enqueue("old"))
+				if isFormat3 {
+					o.record = o.record.WithPortableQueue()
+				}
 				cursor := o.record.Queue().GetCursor(2)
-				o.context.FormatVersion = queueFormatVersion
 				for _, operation := range steps {
 					o.run(operation)
 				}
 				o.runStep(Enqueue("new"), Enqueue("new"))
 
-				readErr := o.run(ReadQueueWithID(cursor, 1)).Err()
+				readErr := o.run(ReadQueue(cursor, 1)).Err()
 				trimErr := o.run(TrimQueueThrough(cursor)).Err()
 
 				for _, err := range []error{readErr, trimErr} {
@@ -63,11 +78,9 @@ func TestCursorOfEarlierQueueIsRefusedUnlessNumberingContinued(t *testing.T) {
 }
 
 func TestQueueIDOutlastsDraftAndIsNotPortable(t *testing.T) {
-	o, format3 := newOwner(t), newOwner(t)
-	format3.context.FormatVersion = queueFormatVersion - 1
+	o := newOwner(t)
 	o.run(Enqueue("first"))
-	format3.run(Enqueue("first"))
-	require.Equal(t, format3.record, o.record.WithPortableQueue())
+	require.Equal(t, "1@0.0", o.record.WithPortableQueue().Queue().GetCursor(1).String())
 
 	cursor := o.record.Queue().GetCursor(1)
 	var draft Draft
@@ -78,12 +91,12 @@ func TestQueueIDOutlastsDraftAndIsNotPortable(t *testing.T) {
 
 func TestParseCursor(t *testing.T) {
 	for _, text := range []string{"0", "18446744073709551615", "7@0.0", "7@10000000001.a"} {
-		cursor, isValid := ParseCursor(text)
-		require.True(t, isValid, text)
+		cursor, err := ParseCursor(text)
+		require.NoError(t, err, text)
 		require.Equal(t, text, cursor.String())
 	}
-	for _, text := range []string{"", "-1", "7@", "@1.1", "7@1", "7@1.1x", "7@1.g", "18446744073709551615@1.1"} {
-		_, isValid := ParseCursor(text)
-		require.False(t, isValid, text)
+	for _, text := range []string{"", "1", "9223372036854775806", "-1", "7@", "@1.1", "7@1", "7@1.1x", "7@1.g", "18446744073709551615@1.1"} {
+		_, err := ParseCursor(text)
+		require.ErrorIs(t, err, ErrCursorRequired, text)
 	}
 }

@@ -41,7 +41,7 @@ func (d *Draft) ApplyToContents(current Record, operation Operation, maxBytes in
 	}
 	var results [1]Result
 	// A draft is one step, within which a queue's numbering always continues.
-	context := Context{Version: current.Revision(), MaxBytes: maxBytes, HasSession: true, FormatVersion: queueFormatVersion, newQueueID: d.QueueID}
+	context := Context{Version: current.Revision(), MaxBytes: maxBytes, HasSession: true, newQueueID: d.QueueID}
 	next, _ := Apply(current, []Operation{operation}, context, results[:])
 	return next, results[0]
 }

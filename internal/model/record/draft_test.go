@@ -18,7 +18,7 @@ func drawChange(random *rand.Rand) Operation {
 	changes := []Operation{
 		Set(value, 0), Set(value, 1000*number), CompareAndSwap("", value), Delete(), Delete(), SetField(name, value), SetFields("0", value, "1", ""),
 		DeleteFields(name), DeleteFields("0", "1"), CompareAndSwapField(name, "", value), IncrementField(name, 1), Enqueue(value), Enqueue(value),
-		EnqueueWithLimit(value, number, 0), EnqueueWithLimit(value, 0, 0).With(DropOldest), TrimQueue(uint64(number)), AcquireLock(name, "holder", 1000*number),
+		EnqueueWithLimit(value, number, 0), EnqueueWithLimit(value, 0, 0).With(DropOldest), TrimQueueThrough([]Cursor{{}, EndCursor, Queue{}.GetCursor(1)}[number%3]), AcquireLock(name, "holder", 1000*number),
 		ReleaseLock(name, "holder", ""), SetExpiry(1000 * number), SetIdleTimeout(1000 * number), SetIdleTimeout(1000 * number), Persist(),
 	}
 	return changes[random.IntN(len(changes))].With(MustSucceed)
@@ -48,7 +48,7 @@ func TestDraftHasSameEffectAsApply(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 50_000 {
 		o := newOwner(t)
-		o.context.FormatVersion, o.context.MaxBytes = wire.Version, 128
+		o.context.MaxBytes = 128
 		o.setSession(true, true)
 		for range random.IntN(6) {
 			o.run(drawChange(random))

@@ -32,7 +32,7 @@ func (s *state) expire(context *Context) (changed bool) {
 		s.resetIdleExpiry(context)
 		changed = true
 	}
-	if s.queue.isRemoved() && !context.keepsQueueNumbering() {
+	if s.queue.isRemoved() && !context.HasSession {
 		s.queue, changed = Queue{}, true
 	}
 	return changed

@@ -13,14 +13,14 @@ import (
 func FuzzApply(f *testing.F) {
 	operations := []Operation{
 		SetFields("a", "1", "b", "2.5"), SetExpiry(100), SetIdleTimeout(50), AcquireLock("lock", "holder", 20),
-		Enqueue("first"), Enqueue(""), ReadQueue(1, 5), ReadQueueWithID(Cursor{}, 5), TrimQueueThrough(Queue{}.GetCursor(1)), TrimQueue(1), TrimQueue(9), EnqueueWithLimit("third", 1, 9).With(DropOldest),
+		Enqueue("first"), Enqueue(""), ReadQueue(Queue{}.GetCursor(1), 5), ReadQueue(Cursor{}, 5), TrimQueueThrough(Queue{}.GetCursor(1)), TrimQueueThrough(Cursor{Sequence: 1}), TrimQueueThrough(EndCursor), EnqueueWithLimit("third", 1, 9).With(DropOldest),
 		IncrementField("a", 1), IncrementFieldFloat("b", "1e3"), DeleteFields("a"), Set("12", 0).With(KeepExpiry),
 		Increment(1), SetRange(5, "x"), GetRange(-3, 9), ReleaseLock("lock", "holder", ""), Restore(newHash("a", "b")), Delete(),
 	}
 	var current Record
 	for _, operation := range operations {
 		f.Add(string(current), wire.Append(nil, &operation), uint8(10), false)
-		current, _ = Apply(current, []Operation{operation}, Context{Now: 1, HasSession: true, FormatVersion: queueFormatVersion}, make([]Result, 1))
+		current, _ = Apply(current, []Operation{operation}, Context{Now: 1, HasSession: true}, make([]Result, 1))
 	}
 	f.Fuzz(func(t *testing.T, encodedRecord string, encodedOperation []byte, now uint8, isHeld bool) {
 		var operation Operation
@@ -28,7 +28,7 @@ func FuzzApply(f *testing.F) {
 			return
 		}
 		context := Context{Now: int64(now), Version: versioned.Version{Sequence: 7, Counter: 9}, Held: isHeld, MaxBytes: 200}
-		context.HasSession, context.HasHandle, context.FormatVersion = isHeld, isHeld, queueFormatVersion
+		context.HasSession, context.HasHandle = isHeld, isHeld
 		before, _ := Expire(Record(encodedRecord), context)
 		require.NoError(t, before.Validate())
 

@@ -91,7 +91,7 @@ const (
 	asDeletion
 	// DropOldest makes EnqueueWithLimit remove the oldest entries instead of failing.
 	DropOldest
-	// returnsQueueID marks a ReadQueueWithID.
+	// returnsQueueID is set by WithQueueID.
 	returnsQueueID
 	// IndependentArguments marks a RequireRevision whose client has not read the record at that
 	// revision, so that a repeat of its step must have the same arguments (O16).
@@ -125,14 +125,6 @@ func (o Operation) With(flags Flags) Operation {
 
 // IsReadOnly reports whether the operation can never change a record.
 func (o *Operation) IsReadOnly() bool { return o.Kind <= lastReadOnlyKind }
-
-// GetMinFormatVersion returns the first format in which an owner can run the operation (M12).
-func (o *Operation) GetMinFormatVersion() uint32 {
-	if o.Kind == KindEnqueueWithLimit || o.hasFlag(returnsQueueID) {
-		return queueFormatVersion
-	}
-	return wire.MinVersion
-}
 
 // IsGuard reports whether the operation is a condition of its whole step.
 func (o *Operation) IsGuard() bool { return o.Kind == KindRequireRevision || o.Kind == KindRequireLock }

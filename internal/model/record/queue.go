@@ -10,10 +10,6 @@ import (
 )
 
 const (
-	// queueFormatVersion is the first format with removed queues, ids, limits and their failures.
-	queueFormatVersion = 4
-	// pageFormatVersion is the first format in which the result of a read is a whole page.
-	pageFormatVersion = 5
 	// fieldReserveDivisor gives the fraction of the size limit that a backlog of entries
 	// leaves free, so that a session can still write its fields: 16 KiB by default.
 	fieldReserveDivisor = 64
@@ -41,25 +37,19 @@ func EnqueueWithLimit(value string, maxCount, maxBytes int64) Operation {
 	return Operation{Kind: KindEnqueueWithLimit, Value: value, Number: maxCount, SecondNumber: maxBytes}
 }
 
-// TrimQueue removes the entries up to and including sequence, and returns their count in Number.
-// It fails with ErrQueueReset if the queue has not reached sequence.
-func TrimQueue(sequence uint64) Operation { return TrimQueueThrough(Cursor{Sequence: sequence}) }
-
-// TrimQueueThrough is a TrimQueue that also fails if cursor belongs to another queue.
+// TrimQueueThrough removes the entries up to and including that of cursor, and returns their
+// count in Number. It fails with ErrQueueReset if cursor belongs to another queue.
 func TrimQueueThrough(cursor Cursor) Operation {
 	return Operation{Kind: KindTrimQueue, Number: int64(cursor.Sequence), Expected: cursor.queueID}
 }
 
-// ReadQueue returns, for DecodeQueue, up to maxCount entries that follow afterSequence.
-// It fails with ErrQueueReset if the queue has not reached afterSequence.
-func ReadQueue(afterSequence, maxCount uint64) Operation {
-	return Operation{Kind: KindReadQueue, Number: int64(afterSequence), SecondNumber: int64(maxCount)}
-}
-
-// ReadQueueWithID is a ReadQueue whose result can check and return cursors.
-func ReadQueueWithID(after Cursor, maxCount uint64) Operation {
-	read := ReadQueue(after.Sequence, maxCount).With(returnsQueueID)
-	read.Expected = after.queueID
+// ReadQueue returns, for DecodeQueue, up to maxCount entries that follow cursor.
+// It fails with ErrQueueReset if cursor belongs to another queue.
+func ReadQueue(cursor Cursor, maxCount uint64) Operation {
+	read := Operation{Kind: KindReadQueue, Number: int64(cursor.Sequence), SecondNumber: int64(maxCount), Expected: cursor.queueID}
+	if cursor.hasQueueID() {
+		return read.WithQueueID()
+	}
 	return read
 }
 
@@ -77,7 +67,7 @@ func (r Record) TrimRemovedQueue() Record {
 }
 
 // WithPortableQueue returns the record without what only its owner may set: the id of
-// its queue, and the numbering of a removed one. Format 3 can decode the result.
+// its queue, and the numbering of a removed one.
 func (r Record) WithPortableQueue() Record {
 	if r = r.TrimRemovedQueue(); r.Queue().id == "" {
 		return r
@@ -92,10 +82,11 @@ func (r Record) WithPortableQueue() Record {
 //
 // A page has the complement of the sequence number before its entries in Number, and in Value the
 // queue's id, the missed count in decimal and the entries. So it does not depend on o, which may be a repeat (O16).
+// A request log of format 4 has results that are no pages.
 func (o *Operation) DecodeQueue(result *Result) (queue Queue, missedCount uint64, err error) {
 	queue = Queue{trimmedSequence: uint64(result.Number), entries: result.Value, exists: result.Found}
 	isPage, missedText := result.Number < 0, "0"
-	if o.HasQueueID(result) {
+	if isPage || o.hasFlag(returnsQueueID) {
 		queue.id, queue.entries, _ = cutString(result.Value)
 	}
 	if isPage {
@@ -186,11 +177,6 @@ func AlignQueues(base, next string) (baseOffset, nextOffset int) {
 	return len(base) - len(kept.entries) - len(kept.id) - len(before.contents), len(next) - len(after.queue.id) - after.measureContents()
 }
 
-// keepsQueueNumbering reports whether a removed queue's numbering outlasts the step (Q2).
-func (c *Context) keepsQueueNumbering() bool {
-	return c.HasSession && c.FormatVersion >= queueFormatVersion
-}
-
 // applyQueueLimit frees addedBytes in the queue, or returns the failure of operation (Q4).
 func (e *editor) applyQueueLimit(operation *Operation, addedBytes int) Result {
 	maxCount, maxBytes := cmp.Or(operation.Number, math.MaxInt64), cmp.Or(operation.SecondNumber, math.MaxInt64)
@@ -234,7 +220,7 @@ func (e *editor) enqueue(operation *Operation) Result {
 }
 
 func (e *editor) trimQueue(operation *Operation) Result {
-	if result := e.checkCursor(operation.GetCursor()); result.Failure != NoFailure {
+	if result := e.queue.checkForReset(operation.GetCursor()); result.Failure != NoFailure {
 		return result
 	}
 	kept := e.queue.SkipThrough(uint64(operation.Number))
@@ -248,26 +234,12 @@ func (e *editor) trimQueue(operation *Operation) Result {
 
 func (e *editor) readQueue(operation *Operation) Result {
 	cursor := operation.GetCursor()
-	if result := e.checkCursor(cursor); result.Failure != NoFailure {
+	if result := e.queue.checkForReset(cursor); result.Failure != NoFailure {
 		return result
 	}
 	unread := e.queue.SkipThrough(cursor.Sequence)
 	rest := unread.SkipThrough(unread.trimmedSequence + min(uint64(operation.SecondNumber), uint64(unread.Len())))
-	result := Result{Found: e.exists(), Number: int64(unread.trimmedSequence), Value: unread.entries[:len(unread.entries)-len(rest.entries)]}
-	if e.context.FormatVersion >= pageFormatVersion {
-		missedCount, _ := e.queue.CheckCursor(cursor)
-		header := appendString(appendString(nil, e.queue.id), strconv.FormatUint(missedCount, 10))
-		result.Number, result.Value = ^result.Number, string(header)+result.Value
-	} else if operation.hasFlag(returnsQueueID) {
-		result.Value = string(appendString(nil, e.queue.id)) + result.Value
-	}
-	return result
-}
-
-// checkCursor accepts every cursor in format 3, which has no FailureQueueReset.
-func (e *editor) checkCursor(cursor Cursor) Result {
-	if e.context.FormatVersion < queueFormatVersion {
-		return Result{}
-	}
-	return e.queue.checkForReset(cursor)
+	missedCount, _ := e.queue.CheckCursor(cursor)
+	header := appendString(appendString(nil, e.queue.id), strconv.FormatUint(missedCount, 10))
+	return Result{Found: e.exists(), Number: ^int64(unread.trimmedSequence), Value: string(header) + unread.entries[:len(unread.entries)-len(rest.entries)]}
 }

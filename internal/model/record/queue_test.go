@@ -25,11 +25,11 @@ func TestQueueMatchesModel(t *testing.T) {
 			entries[lastSequence] = value
 			require.EqualValues(t, lastSequence, o.run(Enqueue(value)).Number)
 		case choice < 55 && sequence > lastSequence:
-			require.ErrorIs(t, o.run(TrimQueue(sequence)).Err(), ErrQueueReset)
+			require.ErrorIs(t, o.run(o.buildTrim(sequence)).Err(), ErrQueueReset)
 		case choice < 55:
 			previousCount := len(entries)
 			maps.DeleteFunc(entries, func(candidate uint64, _ string) bool { return candidate <= sequence })
-			require.EqualValues(t, previousCount-len(entries), o.run(TrimQueue(sequence)).Number)
+			require.EqualValues(t, previousCount-len(entries), o.run(o.buildTrim(sequence)).Number)
 		case choice < 70:
 			expected, maxCount := map[uint64]string{}, random.IntN(5)
 			for next := sequence + 1; next <= lastSequence && len(expected) < maxCount; next++ {
@@ -37,7 +37,7 @@ func TestQueueMatchesModel(t *testing.T) {
 					expected[next] = value
 				}
 			}
-			require.Equal(t, expected, maps.Collect(o.readQueue(ReadQueue(sequence, uint64(maxCount))).All()))
+			require.Equal(t, expected, maps.Collect(o.readQueue(ReadQueue(o.record.Queue().GetCursor(sequence), uint64(maxCount))).All()))
 		case choice < 80:
 			fields[name] = value
 			o.runStep(SetFields(name, "first", name, "second"), SetField(name, value))
@@ -64,15 +64,15 @@ func TestQueueSharesTypeAndSizeLimitWithFields(t *testing.T) {
 	for _, operation := range []Operation{Enqueue(large), SetField("a", large), SetFields("a", large, "b", "")} {
 		require.ErrorIs(t, o.run(operation).Err(), ErrTooLarge)
 	}
-	require.Equal(t, 1, o.readQueue(ReadQueue(0, math.MaxUint64)).Len())
-	require.Zero(t, o.readQueue(ReadQueue(math.MaxUint64, math.MaxUint64)).Len())
+	require.Equal(t, 1, o.readQueue(ReadQueue(Cursor{}, math.MaxUint64)).Len())
+	require.Zero(t, o.readQueue(ReadQueue(EndCursor, math.MaxUint64)).Len())
 	for end := 1; end < len(o.record); end++ {
 		require.ErrorIs(t, o.record[:end].Validate(), ErrMalformed)
 	}
 
 	require.NoError(t, o.run(Set(large, 0)).Err())
 	require.Zero(t, o.record.Queue())
-	for _, operation := range []Operation{Enqueue(""), TrimQueue(1), ReadQueue(0, 1)} {
+	for _, operation := range []Operation{Enqueue(""), o.buildTrim(1), ReadQueue(Cursor{}, 1)} {
 		require.ErrorIs(t, o.run(operation).Err(), ErrWrongType)
 	}
 }
@@ -110,24 +110,11 @@ func TestRemovedQueueIsNoContentsAndEndsWithToken(t *testing.T) {
 	o.setSession(true, true)
 	o.runStep(Enqueue("old"), Delete(), SetField("a", ""), DeleteFields("a"))
 	require.False(t, o.record.Exists())
-	require.NoError(t, o.run(TrimQueue(1)).Err())
+	require.NoError(t, o.run(o.buildTrim(1)).Err())
 
 	o.setSession(false, false)
-	require.ErrorIs(t, o.run(TrimQueue(1)).Err(), ErrQueueReset)
+	require.ErrorIs(t, o.run(o.buildTrim(1)).Err(), ErrQueueReset)
 	require.EqualValues(t, 1, o.run(Enqueue("new")).Number)
-}
-
-func TestFormat3HasNoRemovedQueueAndNoNewFailure(t *testing.T) {
-	o := newOwner(t)
-	o.setSession(true, true)
-	o.context.FormatVersion = 3
-	o.run(Enqueue("old"))
-	var draft Draft
-	drafted, _ := draft.Apply(o.record, Set("value", 0), DefaultMaxBytes)
-	commit := draft.BuildCommit(drafted, "")
-	require.Zero(t, Record(commit.Value).Queue())
-	require.NoError(t, o.runStep(TrimQueue(2), commit)[0].Err())
-	require.Zero(t, o.record.Queue())
 }
 
 func TestQueueLimitRejectsNewestOrDropsOldest(t *testing.T) {
@@ -167,7 +154,7 @@ func TestQueueChangesAreSmallPatches(t *testing.T) {
 	for range 1000 {
 		o.run(newEnqueue())
 	}
-	for _, step := range [][]Operation{{newEnqueue()}, {TrimQueue(100)}, {TrimQueue(200), newEnqueue(), IncrementField("count", 1)}} {
+	for _, step := range [][]Operation{{newEnqueue()}, {o.buildTrim(100)}, {o.buildTrim(200), newEnqueue(), IncrementField("count", 1)}} {
 		base := string(o.record)
 		o.runStep(step...)
 		next := string(o.record)
@@ -191,4 +178,9 @@ func TestOneEntryLeavesSpaceForFields(t *testing.T) {
 		require.ErrorIs(t, o.run(enqueue(strings.Repeat("x", maxValueBytes+1))).Err(), ErrTooLarge)
 		require.NoError(t, o.run(SetField("session", strings.Repeat("x", 16_000))).Err())
 	}
+}
+
+// buildTrim returns a trim through sequence in the present queue.
+func (o *owner) buildTrim(sequence uint64) Operation {
+	return TrimQueueThrough(o.record.Queue().GetCursor(sequence))
 }

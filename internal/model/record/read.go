@@ -4,9 +4,6 @@ import "maps"
 
 // This file has the reads that return a Record, and the label that tells reads apart (O16).
 
-// LabelFormatVersion is the first format in which a request id compares the labels of reads.
-const LabelFormatVersion = 5
-
 // readView, in Operation.SecondNumber of a KindRead, selects the part of the record to return.
 type readView int64
 
@@ -59,7 +56,7 @@ func (o Operation) WithLabel(name string, arguments []string) Operation {
 	return o
 }
 
-// WithoutLabel returns the operation as format 4 has it, without a label or a view.
+// WithoutLabel returns the operation as a request log of format 4 has it, without a label or a view.
 func (o Operation) WithoutLabel() Operation {
 	switch {
 	case o.Kind == KindRead:
@@ -70,8 +67,8 @@ func (o Operation) WithoutLabel() Operation {
 	return o
 }
 
-// ApplyView completes the result of o if that is the whole record, which an owner of
-// format 4 returns for every view. It leaves any other result unchanged.
+// ApplyView completes the result of o if that is the whole record, which a request log
+// of format 4 has for every view. It leaves any other result unchanged.
 func (o *Operation) ApplyView(result *Result) {
 	if o.Kind != KindRead || readView(o.SecondNumber) == wholeRecordView || result.Failure != NoFailure || result.Number == viewApplied {
 		return

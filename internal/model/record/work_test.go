@@ -12,7 +12,7 @@ import (
 // applyMetered returns the failure of the last operation.
 func applyMetered(current Record, operations []Operation) (next Record, failure Failure) {
 	results := make([]Result, len(operations))
-	context := Context{MaxBytes: 4 << 20, FormatVersion: queueFormatVersion, Work: new(WorkMeter)}
+	context := Context{MaxBytes: 4 << 20, Work: new(WorkMeter)}
 	next, _ = Apply(current, operations, context, results)
 	return next, results[len(results)-1].Failure
 }
@@ -55,7 +55,7 @@ func TestStepAboveWorkLimitAppliesNothing(t *testing.T) {
 		"delete several":  {hash, repeatAfterWrite(Operation{Kind: KindDeleteFields, Fields: makeNames(16)})},
 		"read several":    {hash, repeatAfterWrite(ReadFields(makeNames(17)))},
 		"append":          {text, repeatAfterWrite(Operation{Kind: KindAppend, Value: "v"})},
-		"read queue":      {queue, repeatAfterWrite(ReadQueue(entryCount-1, 1))},
+		"read queue":      {queue, repeatAfterWrite(ReadQueue(queue.Queue().GetCursor(entryCount-1), 1))},
 		"grow by fields":  {"", growth},
 		"grow, then read": {"", append([]Operation{makeFieldsOperation(100_000)}, repeatAfterWrite(GetField("absent"))...)},
 	} {

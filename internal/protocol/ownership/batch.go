@@ -113,7 +113,7 @@ func (l *Layer) executeBatch(p *pipeline, j *job) bool {
 	case completed != nil && completed.ID == forwarded.ID:
 		j.outcomes = l.replayCalls(p, forwarded.Calls, completed.Outcomes)
 		return true
-	case completed != nil && completed.ID > forwarded.ID, l.isBelowFloor(p, forwarded):
+	case completed != nil && completed.ID > forwarded.ID, forwarded.CreatedAt <= m.Floor:
 	default:
 		version := p.latest.version
 		j.outcomes = l.executeCalls(p, forwarded.Calls)

@@ -75,9 +75,6 @@ type Config struct {
 	// second, a batch discards the largest results of other origins.
 	MaxRequestLogBytes     int
 	MaxCompletedBatchBytes int
-	// MaxUnresolvedRequests bounds the failed plain request ids that a process tracks (O21),
-	// at about 100 bytes each.
-	MaxUnresolvedRequests int
 	// GenerationRetention is how long after its last write a record that does
 	// not exist remembers its generation.
 	GenerationRetention time.Duration
@@ -156,7 +153,6 @@ func DefaultConfig() Config {
 		BatchWindow:            10 * time.Second,
 		MaxRequestLogBytes:     4 << 20,
 		MaxCompletedBatchBytes: 1 << 20,
-		MaxUnresolvedRequests:  1 << 19,
 		GenerationRetention:    10 * time.Minute,
 
 		MaxLocalWrites:    1024,
@@ -207,12 +203,6 @@ func (c *Config) getMaxAbsence() time.Duration {
 // getRepeatPeriod returns for how long clients may repeat a request id. The rest of
 // RetryWindow allows for the differences between clocks.
 func (c *Config) getRepeatPeriod() time.Duration { return c.RetryWindow * 3 / 4 }
-
-// getRequestTimeMargin splits that rest for a plain id (O21). One half is for clocks, and
-// a request that has waited for less than the other is never refused.
-func (c *Config) getRequestTimeMargin() time.Duration {
-	return (c.RetryWindow - c.getRepeatPeriod()) / 2
-}
 
 // GetMaxEventWait returns for how long an event may wait for its subscriber, and then its
 // acknowledgement for its commit. That leaves the subscriber as long before the repeat.

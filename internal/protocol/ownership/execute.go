@@ -36,7 +36,6 @@ func (l *Layer) buildRecordContext(p *pipeline) record.Context {
 	return record.Context{
 		Now: l.addMilliseconds(0), Version: p.getNextVersion(), MaxBytes: l.clusterMap.Settings.GetParameters().MaxRecordBytes,
 		Held: isAttached(p.latest.holder), HasSession: p.latest.hasSession(), HasHandle: isAttached(p.latest.holder) && p.hasHolder(),
-		FormatVersion: l.clusterMap.GetFormatVersion(),
 	}
 }
 
@@ -75,7 +74,7 @@ func (l *Layer) executeTask(p *pipeline, t *task) error {
 	}
 	s := step{operations: request.Operations, results: request.Results, usesHandle: request.Token != 0}
 	s.isFenced = isFenced(request, p.entry) && !l.isResuming(p.entry, request.Token)
-	s.token, s.firstSeenAt = request.Token, l.getFirstSeenTime(request)
+	s.token = request.Token
 	result, isWritten := l.applyOnce(p, request.RequestID, s)
 	t.inDoubt = isWritten
 	if request.DetachesHandle && !s.isFenced {

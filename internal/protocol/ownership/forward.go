@@ -1,13 +1,9 @@
 package ownership
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 // forward is a batch in flight, with the task of each call (O10).
@@ -17,11 +13,7 @@ type forward struct {
 	// hasUnansweredAttempt is set once an attempt has ended without an answer.
 	// The batch may then have run, and can only be retried under its own id.
 	hasUnansweredAttempt bool
-	// lacksLabels is set if the batch was built in format 4, in which calls with an id have no labels (O16).
-	lacksLabels bool
 }
-
-var errFormatRaised = fmt.Errorf("%w: the cluster adopted format %d while the request was forwarded", clientapi.ErrUnavailable, record.LabelFormatVersion)
 
 func (f *forward) hasPendingTask() bool {
 	return slices.ContainsFunc(f.tasks, func(t *task) bool { return !t.isDone() })
@@ -30,15 +22,13 @@ func (f *forward) hasPendingTask() bool {
 // startForward moves tasks from the head of the queue into a new batch.
 func (l *Layer) startForward(o *origin) {
 	f := &forward{batch: batch{
-		ID:           l.lastID + 1,
-		CreatedAt:    max(l.now.UnixMilli(), o.floor+1),
-		ConfigNumber: l.getBatchConfigNumber(o.key),
-		Turn:         o.queue[0].request.Turn,
+		ID:        l.lastID + 1,
+		CreatedAt: max(l.now.UnixMilli(), o.floor+1),
+		Turn:      o.queue[0].request.Turn,
 	}}
 	if l.isTurnRead(o, o.queue[0]) {
 		f.batch.Turn = duringTurn
 	}
-	f.lacksLabels = l.clusterMap.GetFormatVersion() < record.LabelFormatVersion
 	size, hasOrderedRead, justifiesMove := 0, false, false
 	for ; len(o.queue) > 0 && len(f.tasks) < l.config.MaxBatchCalls; o.queue = o.queue[1:] {
 		t := o.queue[0]
@@ -51,7 +41,7 @@ func (l *Layer) startForward(o *origin) {
 			next = call{ReleasedToken: request.Token, IsAbandoned: request.IsAbandoned}
 		}
 		if next.RequestID != "" {
-			next.Token, next.FirstSeenAt = request.Token, l.getFirstSeenTime(request)
+			next.Token = request.Token
 		}
 		isRepeatable := next.isRepeatable()
 		size += estimateSize(next.Operations)
@@ -63,11 +53,7 @@ func (l *Layer) startForward(o *origin) {
 		}
 		hasOrderedRead = hasOrderedRead || isRepeatable && !request.Unordered
 		justifiesMove = justifiesMove || len(next.Operations) > 0 && !next.Fenced && !request.KeepsOwner
-		if f.lacksLabels && next.RequestID != "" {
-			next.Operations = removeLabels(next.Operations)
-		} else {
-			next.Operations = slices.Clone(next.Operations)
-		}
+		next.Operations = slices.Clone(next.Operations)
 		f.batch.Calls = append(f.batch.Calls, next)
 		f.batch.ConfirmRead = f.batch.ConfirmRead || request.ConfirmRead
 		f.tasks = append(f.tasks, t)
@@ -133,7 +119,7 @@ func (l *Layer) failUnansweredForward(o *origin) {
 }
 
 // handleExecuted accepts the outcomes of any attempt of the present batch.
-func (l *Layer) handleExecuted(from clustermap.Incarnation, message *answer) {
+func (l *Layer) handleExecuted(message *answer) {
 	o := l.origins[message.Key]
 	if o == nil || o.forward == nil || o.forward.batch.ID != message.BatchID || len(message.Outcomes) > len(o.forward.tasks) {
 		return
@@ -145,15 +131,7 @@ func (l *Layer) handleExecuted(from clustermap.Incarnation, message *answer) {
 	}
 	for index, encoded := range message.Outcomes {
 		if t := f.tasks[index]; !t.isDone() {
-			err := l.decodeOutcome(encoded, t.request)
-			// An answer waits for its sender's map, so this node knows whether the first run can have had labels.
-			if f.lacksLabels && l.clusterMap.GetFormatVersion() >= record.LabelFormatVersion && errors.Is(err, clientapi.ErrRequestIDReused) {
-				err = errFormatRaised
-			}
-			if t.request.Token == clientapi.RepeatOnlyToken && errors.Is(err, clientapi.ErrFenced) && l.mayHaveRunInEarlierRelease(f, from) {
-				err = errUnloggedRefusal
-			}
-			l.completeTask(t, err)
+			l.completeTask(t, l.decodeOutcome(encoded, t.request))
 		}
 	}
 	o.requeue(f.tasks[len(message.Outcomes):])

@@ -48,6 +48,8 @@ type testCluster struct {
 	stored map[string]versioned.Copy
 	// congested is the node that answers no probe, or 0.
 	congested clustermap.Incarnation
+	// requestIDs has the id for each name that a request has had in place of one.
+	requestIDs map[string]string
 }
 
 type testNode struct {
@@ -333,6 +335,7 @@ func (c *testCluster) submit(id clustermap.Incarnation, request Request) *testRe
 	if r.Key == "" {
 		r.Key = testKey
 	}
+	r.RequestID = c.resolveRequestID(r.RequestID)
 	r.Done = func(*Request) {
 		require.False(c.t, r.isDone, "the request completed twice")
 		r.isDone = true

@@ -62,7 +62,7 @@ func (l *Layer) applyChangesOfAcquire(p *pipeline, request *Request) (result sta
 	if hasChanged {
 		l.setRecord(p, prepared)
 	}
-	s := step{operations: request.Operations, results: request.Results, isAcquire: true, firstSeenAt: l.getFirstSeenTime(request)}
+	s := step{operations: request.Operations, results: request.Results, isAcquire: true}
 	if result, isWritten = l.applyOnce(p, request.RequestID, s); hasChanged && (result != statusApplied || hasFailure(s.results)) {
 		l.setRecord(p, previous)
 		p.latest.getToken().SuspendedIdleTimeout = suspendedTimeout

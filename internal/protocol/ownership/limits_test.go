@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"errors"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,14 +21,6 @@ func TestOversizeRequestIsRefused(t *testing.T) {
 		makeRequest(record.Set(strings.Repeat("v", 3<<20), 0)),
 	} {
 		require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrTooLarge)
-	}
-}
-
-func TestQueueLimitNeedsFormat4(t *testing.T) {
-	c := newTestCluster(t)
-	for version, expected := range map[uint32]error{3: errors.ErrUnsupported, 4: nil} {
-		c.clusterMap.Settings.FormatVersion = version
-		require.ErrorIs(t, c.call(nodeA, makeRequest(record.EnqueueWithLimit("entry", 1, 0))).Err, expected)
 	}
 }
 
@@ -59,7 +50,7 @@ func TestRequestIDsAreBoundedAndForgotten(t *testing.T) {
 
 	c.runFor(DefaultConfig().RetryWindow)
 
-	require.Equal(t, int64(2), c.requireSuccess(increment("second")).Results[0].Number)
+	require.Equal(t, int64(2), c.requireSuccess(increment("third")).Results[0].Number)
 }
 
 func TestIdleRecordIsReleasedButHeldRecordIsNot(t *testing.T) {

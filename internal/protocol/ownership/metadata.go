@@ -15,7 +15,7 @@ type recordMetadata struct {
 	// Floor is the newest creation time of a batch whose stored result was dropped.
 	Floor int64
 	// RequestFloor is the latest expiry, in Unix milliseconds, of a request id that was
-	// dropped (O21). Format 3 instead stores the newest configuration number under which a
+	// dropped (O22). Format 3 instead stores the newest configuration number under which a
 	// tombstone of the key may have been purged, which as a time precedes every request.
 	RequestFloor uint64
 	// Requests is empty unless the copy comes from a data directory of format 2.

@@ -21,8 +21,6 @@ const (
 	statusTimeAhead
 	statusRequestIDExpired
 	statusRequestIDAhead
-	// statusRefusedByKey is only for a request that uses a local handle, so it is never sent.
-	statusRefusedByKey
 )
 
 // outcome is the result of a call, in the form that is sent and remembered.
@@ -65,8 +63,6 @@ func (l *Layer) convertStatus(result status, request *Request) error {
 	case statusRequestIDReused:
 		return fmt.Errorf("%w: an earlier request with this id has run on this key with other commands or arguments, and its changes remain; only this request was refused",
 			clientapi.ErrRequestIDReused)
-	case statusRefusedByKey:
-		return fmt.Errorf("%w: a call by key with this request id was refused, which is final; use a new request id", record.ErrCursorRequired)
 	case statusRequestIDExpired:
 		return fmt.Errorf("%w: the record cannot tell whether an earlier call with this id was applied; this call applied nothing, so do not retry it",
 			clientapi.ErrRequestIDExpired)

@@ -27,8 +27,6 @@ type Process struct {
 	lastMap *clustermap.Map
 	// drain is nil until BeginDrain.
 	drain *drainSchedule
-	// unresolved has the request ids that callers may still repeat (O21).
-	unresolved unresolvedRequests
 }
 
 // CountUnverified returns the number of unverified handles.

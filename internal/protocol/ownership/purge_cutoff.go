@@ -6,17 +6,10 @@ import (
 )
 
 // This file keeps a record's floors valid across the purge of its tombstone (O19).
-//
-// Format 3 has no cutoff. It compares configuration numbers instead, and so doubts every
-// batch that is older than the last reconfiguration.
 
 // setPurgedFloors starts the metadata of a record whose load found nothing.
 func (l *Layer) setPurgedFloors(p *pipeline) {
 	m, partition := p.latest.getMetadata(), l.clusterMap.Partitions[p.entry.partition]
-	if !l.clusterMap.HasPurgeCutoffs() {
-		m.RequestFloor = partition.CopiedConfigNumber
-		return
-	}
 	m.Floor = max(0, partition.PurgeCutoff-l.config.BatchWindow.Milliseconds())
 	m.RequestFloor = uint64(max(0, partition.PurgeCutoff-l.config.getRepeatPeriod().Milliseconds()))
 }
@@ -31,28 +24,10 @@ func (l *Layer) getFloorDeadline(m *recordMetadata, partition clustermap.Partiti
 	if floor != 0 {
 		deadline = max(deadline, floor+l.config.BatchWindow.Milliseconds())
 	}
-	if !l.clusterMap.HasPurgeCutoffs() || deadline <= l.clusterMap.Partitions[partition].PurgeCutoff {
+	if deadline <= l.clusterMap.Partitions[partition].PurgeCutoff {
 		return 0
 	}
 	return deadline
-}
-
-// getBatchConfigNumber returns the ConfigNumber of a new batch for key.
-func (l *Layer) getBatchConfigNumber(key string) uint64 {
-	if l.clusterMap.HasPurgeCutoffs() {
-		return 0
-	}
-	return l.findPartition(key).ConfigNumber
-}
-
-// isBelowFloor reports whether the record may have run and forgotten forwarded (O13).
-func (l *Layer) isBelowFloor(p *pipeline, forwarded *batch) bool {
-	m := p.latest.getMetadata()
-	purgedConfigNumber := m.RequestFloor
-	if l.clusterMap.HasPurgeCutoffs() {
-		purgedConfigNumber = l.clusterMap.Partitions[p.entry.partition].CopiedConfigNumber
-	}
-	return forwarded.CreatedAt <= m.Floor || forwarded.ConfigNumber != 0 && forwarded.ConfigNumber <= purgedConfigNumber
 }
 
 // lacksCreationTime reports whether request must wait for cluster time before it is forwarded (T3).

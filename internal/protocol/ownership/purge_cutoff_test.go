@@ -8,7 +8,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 func (c *testCluster) submitIncrementWithoutTimeout() *testRequest {
@@ -51,22 +50,6 @@ func TestRaceBatchOfFastClockFollowsPurge(t *testing.T) {
 		c.now = c.now.Add(max(0, time.Duration(c.stored[testKey].Deadline)*time.Millisecond-c.now.Cluster))
 		c.purge()
 
-		c.requireNoSecondRun(increment)
-	}
-}
-
-func TestRaceBatchOfFormat3FollowsPurge(t *testing.T) {
-	for _, retryFormat := range []uint32{3, wire.Version} {
-		c := newTestCluster(t)
-		c.setFormat(3)
-		c.acquire(nodeA)
-		increment := c.submitIncrementWithoutTimeout()
-		c.intercept(kindAnswer)
-		c.now = c.now.Add(DefaultConfig().BatchWindow)
-		c.execute(nodeA, record.Delete())
-		c.purge()
-
-		c.setFormat(retryFormat)
 		c.requireNoSecondRun(increment)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/record"
 )
 
@@ -20,8 +19,6 @@ type Request struct {
 	// RequestID, if not empty, makes a repeat of Operations on any node return
 	// the first results, for Config.RetryWindow (O14).
 	RequestID string
-	// FirstSeenAt, if not zero, is when this process first received RequestID for Key (O21).
-	FirstSeenAt clock.Instant
 	// Generation, if not 0, makes Acquire fail if the record has been acquired
 	// with a higher one.
 	Generation uint64

@@ -30,11 +30,11 @@ func (f fingerprint) matches(other fingerprint) bool {
 	return f.shape == other.shape && (areEqual || f.arguments&other.arguments&derivedArgumentsBit != 0)
 }
 
-// computeFingerprint returns the fingerprint that formatVersion stores. The shape of format 4
-// lacks flags and labels, so a step whose results depend on them matches only with equal arguments.
-func (l *Layer) computeFingerprint(operations []record.Operation, formatVersion uint32) (computed fingerprint) {
+// computeFingerprint returns the fingerprint that a request log stores. The shape of format 4 lacks
+// flags and labels, so a step whose results depend on them matches it only with equal arguments.
+func (l *Layer) computeFingerprint(operations []record.Operation, isFormat4 bool) (computed fingerprint) {
 	var operation record.Operation
-	isFormat4, isShapeComplete := formatVersion < record.LabelFormatVersion, true
+	isShapeComplete := true
 	l.scratch = l.scratch[:0]
 	for index := range operations {
 		if operation = operations[index].Normalize(); isFormat4 {
@@ -73,28 +73,13 @@ func appendResultFormat(buffer []byte, operation *record.Operation) []byte {
 	return wire.Append(buffer, new(format))
 }
 
-// removeLabels returns a copy of operations as a request with an id has them in format 4. An owner of
-// that format would take a label for an argument, and its front end would take a view for the whole record.
-func removeLabels(operations []record.Operation) []record.Operation {
+// matchesWithoutLabels reports whether first belongs to a run of operations whose owner or origin had format 4.
+func (l *Layer) matchesWithoutLabels(first fingerprint, operations []record.Operation) bool {
 	unlabeled := make([]record.Operation, len(operations))
 	for index, operation := range operations {
 		unlabeled[index] = operation.WithoutLabel()
 	}
-	return unlabeled
-}
-
-// wouldAbortAcquire runs the operations of an acquire, and discards their effects.
-func (l *Layer) wouldAbortAcquire(p *pipeline, operations []record.Operation) bool {
-	context, results := l.buildRecordContext(p), make([]record.Result, len(operations))
-	context.Held, context.HasSession, context.HasHandle, context.Work = true, true, true, new(record.WorkMeter)
-	record.Apply(p.latest.record, operations, context, results)
-	return hasFailure(results)
-}
-
-// matchesWithoutLabels reports whether first belongs to a run of operations whose owner or origin had format 4.
-func (l *Layer) matchesWithoutLabels(first fingerprint, operations []record.Operation) bool {
-	return first.matches(l.computeFingerprint(operations, record.LabelFormatVersion-1)) ||
-		first.matches(l.computeFingerprint(removeLabels(operations), l.clusterMap.GetFormatVersion()))
+	return first.matches(l.computeFingerprint(unlabeled, true)) || first.matches(l.computeFingerprint(unlabeled, false))
 }
 
 // applyOnce is applyOperations, unless the record has run requestID. It then fills
@@ -105,13 +90,9 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 	if requestID == "" {
 		return l.applyOperations(p, s)
 	}
-	labeled := s.operations
-	if l.clusterMap.GetFormatVersion() < record.LabelFormatVersion {
-		s.operations = removeLabels(s.operations)
-	}
 	e := p.entry
 	l.dropExpiredRequests(p)
-	current := loggedRequest{id: computeIDDigest(requestID), fingerprint: l.computeFingerprint(s.operations, l.clusterMap.GetFormatVersion())}
+	current := loggedRequest{id: computeIDDigest(requestID), fingerprint: l.computeFingerprint(s.operations, false)}
 	if first, following, found := e.requests.findRequest(current.id); found {
 		if !first.fingerprint.matches(current.fingerprint) && !l.matchesWithoutLabels(first.fingerprint, s.operations) {
 			return statusRequestIDReused, false
@@ -128,19 +109,16 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 		p.outsideChanges.inLatest = p.outsideChanges.inLatest || s.isAcquire // O18
 		return s.copyResults(results)
 	}
-	switch result = l.checkRequestAge(p, requestID, s.firstSeenAt); {
+	switch result = l.checkRequestAge(p, requestID, &s); {
 	case result != statusApplied:
 		return result, false
 	case s.token != 0 && e.requests.hasRefusal(current.id, s.token):
-		return e.requests.getRefusalStatus(current.id, &s), false
+		return statusFenced, false
 	case s.isFenced:
 		return l.refuseFencedRequest(p, current.id, s.token), false
 	}
 	if result = l.stopAbandonedUpdate(p, current.id, &s); result != statusApplied {
 		return result, false
-	}
-	if s.isAcquire && l.clusterMap.GetFormatVersion() < record.LabelFormatVersion && l.wouldAbortAcquire(p, labeled) {
-		s.operations = labeled // A view may be what fails, and every release can decode a failure.
 	}
 	s.hasRequestID = true
 	previous := p.latest.record

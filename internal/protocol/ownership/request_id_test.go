@@ -1,9 +1,8 @@
 package ownership
 
 import (
+	"cmp"
 	"crypto/sha256"
-	"errors"
-	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
@@ -20,6 +18,18 @@ import (
 
 func makeRequestWithID(id string, operations ...record.Operation) Request {
 	return Request{RequestID: id, Operations: operations}
+}
+
+// resolveRequestID returns the id for name, which has the time of its first use. An id, or no name, stays as it is.
+func (c *testCluster) resolveRequestID(name string) string {
+	if _, err := clientapi.ParseRequestIDTime(name); err == nil || name == "" {
+		return name
+	}
+	if c.requestIDs == nil {
+		c.requestIDs = map[string]string{}
+	}
+	c.requestIDs[name] = cmp.Or(c.requestIDs[name], clientapi.FormatTimedRequestID(time.UnixMilli(c.now.UnixMilli()), name))
+	return c.requestIDs[name]
 }
 
 func TestRefusalIsNotStoredUnderRequestID(t *testing.T) {
@@ -49,8 +59,8 @@ func TestRequestIDOfOtherOperationsIsRejected(t *testing.T) {
 
 func TestRequestIDOfFormat2NeitherSucceedsNorRunsAgain(t *testing.T) {
 	c := newTestCluster(t)
-	updateID, expiresAt := sha256.Sum256([]byte("update 1 updated")), c.now.UnixMilli()+30_000
-	metadata := recordMetadata{Requests: []format2Request{{ID: string(updateID[:]), ExpiresAt: expiresAt}, {ID: "applied", ExpiresAt: expiresAt}}}
+	updateID, expiresAt := sha256.Sum256([]byte("update 1 "+c.resolveRequestID("updated"))), c.now.UnixMilli()+30_000
+	metadata := recordMetadata{Requests: []format2Request{{ID: string(updateID[:]), ExpiresAt: expiresAt}, {ID: c.resolveRequestID("applied"), ExpiresAt: expiresAt}}}
 	for index := range metadata.Requests {
 		metadata.Requests[index].Outcome = string(wire.Append(nil, &outcome{Results: []record.Result{{Applied: true}}}))
 	}
@@ -69,17 +79,29 @@ func TestRaceRepeatOnOtherNodePrecedesFirstAttempt(t *testing.T) {
 	request.Token = handle.Token()
 	require.ErrorIs(t, c.call(nodeB, request).Err, clientapi.ErrFenced)
 
-	for range 3 {
-		c.runFor(2 * DefaultConfig().RetryWindow)
-		c.requireSuccess(c.call(nodeA, makeFencedRequest(handle, record.Set("0", 0))))
-		require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrFenced)
-	}
+	require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrFenced)
 
 	request.Token = c.acquire(nodeB).Token()
 	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, request)).Results[0].Number)
-	c.runFor(2 * DefaultConfig().RetryWindow)
-	c.execute(nodeB, record.Increment(1))
-	require.Empty(t, c.stored[testKey].Log.Data, "the refusal ends with its token")
+}
+
+func TestFencedRequestNeverRunsAfterItsRefusalIsDropped(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	request := c.makeTimedRequest(10 * time.Second)
+	request.Token = handle.Token()
+	require.ErrorIs(t, c.call(nodeB, request).Err, clientapi.ErrFenced)
+
+	for elapsed := time.Duration(0); elapsed < 3*time.Minute; elapsed += 5 * time.Second {
+		c.requireSuccess(c.call(nodeA, makeFencedRequest(handle, record.Set("0", 0))))
+		if c.stored[testKey].Log.Data != "" {
+			require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrFenced)
+		} else {
+			require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrRequestIDExpired)
+		}
+		c.runFor(5 * time.Second)
+	}
+	require.Empty(t, c.stored[testKey].Log.Data)
 }
 
 func TestRequestIDIsRetainedAgainAfterOutage(t *testing.T) {
@@ -119,7 +141,6 @@ func TestRepeatOfForgottenRequestIDHasUnknownOutcome(t *testing.T) {
 	for _, isPurged := range []bool{false, true} {
 		c := newTestCluster(t)
 		request := makeRequestWithID("id", record.Increment(1))
-		request.FirstSeenAt = c.now
 		c.requireSuccess(c.call(nodeA, request))
 		c.runFor(2 * DefaultConfig().RetryWindow)
 		c.execute(nodeA, record.Delete())
@@ -139,51 +160,11 @@ func TestLateRequestIDRunsIfRecordHasForgottenNoneAsRecent(t *testing.T) {
 	c := newTestCluster(t)
 	c.requireSuccess(c.call(nodeA, makeRequestWithID("earlier", record.Increment(1))))
 	c.runFor(DefaultConfig().RetryWindow / 2)
-	request := makeRequestWithID("id", record.Increment(1))
-	request.FirstSeenAt = c.now
+	request := makeRequestWithID(c.resolveRequestID("id"), record.Increment(1))
 	c.runFor(time.Hour)
 	c.execute(nodeA, record.Increment(1))
 
 	require.Equal(t, int64(3), c.requireSuccess(c.call(nodeB, request)).Results[0].Number)
-}
-
-// The first attempt ran through another node, 30 s before the repeat arrived.
-func TestPlainRequestIDIsNotAppliedAgainAfterAnyWait(t *testing.T) {
-	for wait := time.Duration(0); wait < 2*time.Minute; wait += 7 * time.Second {
-		for _, isPurged := range []bool{false, true} {
-			c := newTestCluster(t)
-			c.runFor(2 * time.Minute)
-			request := makeRequestWithID("id", record.Increment(1))
-			c.requireSuccess(c.call(nodeA, request))
-			c.runFor(30 * time.Second)
-			request.FirstSeenAt = c.now
-			c.runFor(wait)
-			c.execute(nodeA, record.Delete())
-			if c.expel(nodeA); isPurged && c.stored[testKey].Deadline <= c.now.UnixMilli() {
-				c.purge()
-			}
-
-			if repeat := c.call(nodeB, request); wait <= 30*time.Second {
-				require.Equal(t, int64(1), c.requireSuccess(repeat).Results[0].Number)
-			} else if repeat.Err != nil {
-				require.ErrorIs(t, repeat.Err, clientapi.ErrRequestIDExpired)
-			}
-			require.False(t, c.execute(nodeB, record.Get()).Found, "wait is %v", wait)
-		}
-	}
-}
-
-func TestPlainRequestIDOfBusyRecordRunsAfterWaitOf30Seconds(t *testing.T) {
-	c := newTestCluster(t)
-	request := makeRequestWithID("id", record.Increment(1))
-	for second := range 130 {
-		if second == 100 {
-			request.FirstSeenAt = c.now
-		}
-		c.requireSuccess(c.call(nodeA, makeRequestWithID(strconv.Itoa(second), record.Increment(1))))
-		c.runFor(time.Second)
-	}
-	c.requireSuccess(c.call(nodeB, request))
 }
 
 func (c *testCluster) makeTimedRequest(offset time.Duration) Request {
@@ -218,72 +199,6 @@ func TestTimedRequestIDWaitsUntilItsTimeIsNear(t *testing.T) {
 	require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrUnavailable)
 	c.runFor(50 * time.Second)
 	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, request)).Results[0].Number)
-}
-
-// trackingProcess completes requests without a layer.
-type trackingProcess struct {
-	Process
-	t      *testing.T
-	config Config
-	now    clock.Instant
-}
-
-func newTrackingProcess(t *testing.T) *trackingProcess {
-	p := &trackingProcess{t: t, config: DefaultConfig()}
-	p.config.MaxUnresolvedRequests = 100
-	return p
-}
-
-func (p *trackingProcess) runFor(duration time.Duration) {
-	for range duration / time.Second {
-		p.now = p.now.Add(time.Second)
-		p.AgeRequestIDs(p.now, &p.config)
-	}
-}
-
-func (p *trackingProcess) completeCall(id string, err error) *Request {
-	p.now = p.now.Add(time.Nanosecond)
-	request := &Request{RequestID: id, Err: err, Done: func(*Request) {}}
-	require.NoError(p.t, p.TrackRequestID(request, p.now, &p.config))
-	request.Done(request)
-	return request
-}
-
-func TestProcessTracksRequestIDWhileItIsRetriedAmongAnyNumberOfOthers(t *testing.T) {
-	p := newTrackingProcess(t)
-	first := p.completeCall("retried", clientapi.ErrOutcomeUnknown).FirstSeenAt
-	for round := range 10 {
-		for index := range 3 * p.config.MaxUnresolvedRequests {
-			id := fmt.Sprint(round, "-", index)
-			if failed := p.completeCall(id, clientapi.ErrUnavailable); errors.Is(failed.Err, clientapi.ErrUnavailable) {
-				require.Equal(t, failed.FirstSeenAt, p.completeCall(id, clientapi.ErrUnavailable).FirstSeenAt, "a retryable id is tracked")
-			} else {
-				require.ErrorIs(t, failed.Err, clientapi.ErrRequestIDExpired)
-			}
-		}
-		require.Equal(t, clientapi.NewUsage(p.config.MaxUnresolvedRequests, p.config.MaxUnresolvedRequests), p.GetRequestIDUsage(&p.config))
-		p.runFor(30 * time.Second)
-		require.Equal(t, first, p.completeCall("retried", clientapi.ErrUnavailable).FirstSeenAt)
-	}
-	require.Equal(t, first, p.completeCall("retried", nil).FirstSeenAt)
-	require.NotEqual(t, first, p.completeCall("retried", nil).FirstSeenAt)
-
-	p.runFor(2 * p.config.RetryWindow)
-	require.ErrorIs(t, p.completeCall("new", clientapi.ErrUnavailable).Err, clientapi.ErrUnavailable, "abandoned ids make room")
-}
-
-func TestRequestIDThatFollowsPauseDatesFromItsStart(t *testing.T) {
-	for name, pause := range map[string]clock.Instant{"pause": {Monotonic: time.Hour, Wall: time.Hour}, "suspend": {Wall: time.Hour}} {
-		p := newTrackingProcess(t)
-		p.runFor(time.Minute)
-		pausedAt := p.now
-		p.now.Monotonic, p.now.Wall = p.now.Monotonic+pause.Monotonic, p.now.Wall+pause.Wall
-		require.Equal(t, pausedAt, p.completeCall("buffered", nil).FirstSeenAt, name)
-
-		p.runFor(10 * time.Second)
-		later := p.completeCall("later", nil)
-		require.Equal(t, p.now, later.FirstSeenAt, name)
-	}
 }
 
 func TestRequestLogFindsExactlyItsUnexpiredEntries(t *testing.T) {

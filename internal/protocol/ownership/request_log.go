@@ -35,8 +35,6 @@ type requestLog struct {
 	// offsets maps each id to its entry's offset in the stream. It is nil for a short log.
 	offsets map[idDigest]uint32
 	undo    undoChain
-	// refusalBytes is the part of data that holds the refusals of tokens.
-	refusalBytes int
 }
 
 // minIndexedLogBytes is the length from which a map is faster than a search.
@@ -95,7 +93,6 @@ func openRequestLog(stored versioned.Log) *requestLog {
 	for rest := r.data; len(rest) > 0; {
 		logged, following := cutLoggedRequest(rest)
 		r.undo.countEntry(&logged, r.end-uint64(len(rest)))
-		r.countRefusal(&logged, len(rest)-len(following))
 		r.lastExpiry, rest = max(r.lastExpiry, logged.expiresAt), following
 	}
 	return r
@@ -189,7 +186,6 @@ func (r *requestLog) appendRequest(logged loggedRequest) {
 	r.data = binary.AppendUvarint(r.data, uint64(cmp.Or(logged.expiresAt, r.lastExpiry)))
 	r.data = append(binary.AppendUvarint(r.data, uint64(len(logged.outcome))), logged.outcome...)
 	r.end += uint64(len(r.data) - previousBytes)
-	r.countRefusal(&logged, len(r.data)-previousBytes)
 }
 
 // dropOldest removes the first entry if it has expired by now, in Unix milliseconds, and
@@ -203,7 +199,6 @@ func (r *requestLog) dropOldest(now int64, keptBytes uint64) (isDropped bool) {
 		return false
 	}
 	delete(r.offsets, oldest.id)
-	r.countRefusal(&oldest, len(rest)-len(r.data))
 	if r.data = rest; len(rest) == 0 {
 		r.data, r.offsets = nil, nil
 	}

@@ -4,14 +4,12 @@ import (
 	"cmp"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/clock"
 )
 
 // This file decides when a record forgets a request id (O20), and refuses a repeat that
-// arrives after that (O21, O22). All times are cluster times in Unix milliseconds.
+// arrives after that (O22). All times are cluster times in Unix milliseconds.
 
-// dropExpiredRequests trims the latest request log of p. It appends a refusal again for
-// as long as its token is live (O15).
+// dropExpiredRequests trims the latest request log of p.
 func (l *Layer) dropExpiredRequests(p *pipeline) {
 	requests := p.entry.requests
 	if requests.isEmpty() {
@@ -24,7 +22,7 @@ func (l *Layer) dropExpiredRequests(p *pipeline) {
 		retention := l.getRequestRetention(p.entry, oldest.expiresAt)
 		expiredBy := now
 		if l.precedesStepBack(oldest.expiresAt) {
-			// Dropping it makes the floor refuse timed ids (O22), so it stays while there is room, unless that does so already.
+			// Dropping it makes the floor refuse new ids (O22), so it stays while there is room, unless that does so already.
 			retention.requiredUntil, expiredBy = l.getOutageExpiry(p.entry), oldest.expiresAt
 			if l.precedesStepBack(p.getRequestFloor()) {
 				retention.preferredUntil = l.getRetentionEnd(retention.requiredUntil)
@@ -37,20 +35,14 @@ func (l *Layer) dropExpiredRequests(p *pipeline) {
 		if now < retention.requiredUntil || !requests.dropOldest(expiredBy, keptBytes) {
 			return
 		}
-		requests.droppedExpiry = max(requests.droppedExpiry, retention.requiredUntil, oldest.expiresAt)
-		if p.latest.mayAcceptToken(oldest.getRefusedToken()) {
-			l.logRefusal(p, oldest)
-		}
+		requests.droppedExpiry = max(requests.droppedExpiry, oldest.expiresAt, l.getFormat5Floor(retention))
 	}
 }
-
-// ownExpiryFormatVersion is the first format in which no recent entry has inherited the expiry of an earlier one.
-const ownExpiryFormatVersion = 5
 
 // precedesStepBack reports whether expiresAt is so far ahead that cluster time has since been
 // stepped back (T8). That step was an outage, from which the entry's retention counts.
 func (l *Layer) precedesStepBack(expiresAt int64) bool {
-	return l.now.IsSynchronized() && expiresAt > l.addMilliseconds(2*l.config.RetryWindow) && l.clusterMap.GetFormatVersion() >= ownExpiryFormatVersion
+	return l.now.IsSynchronized() && expiresAt > l.addMilliseconds(2*l.config.RetryWindow)
 }
 
 // hasLoggedRequest reports whether applyOnce would find requestID.
@@ -128,7 +120,7 @@ func (l *Layer) getPartitionOutageExpiry(e *entry) int64 {
 
 // storeRequestFloor adds the requests that were dropped to the write that omits them.
 func (l *Layer) storeRequestFloor(p *pipeline) {
-	if requests := p.entry.requests; requests != nil && requests.droppedExpiry != 0 && l.clusterMap.HasPurgeCutoffs() {
+	if requests := p.entry.requests; requests != nil && requests.droppedExpiry != 0 {
 		p.latest.getMetadata().RequestFloor, requests.droppedExpiry = uint64(p.getRequestFloor()), 0
 	}
 }
@@ -142,39 +134,21 @@ func (p *pipeline) getRequestFloor() int64 {
 	return floor
 }
 
-// getFirstSeenTime converts request.FirstSeenAt, or returns 0 if it is zero. A node that
-// was unsynchronized then counts back on its monotonic clock.
-func (l *Layer) getFirstSeenTime(request *Request) int64 {
-	first := request.FirstSeenAt
-	if first.IsSynchronized() || first == (clock.Instant{}) {
-		return first.UnixMilli()
-	}
-	return l.now.Add(first.Monotonic - l.now.Monotonic).UnixMilli()
-}
-
 // checkRequestAge returns statusApplied if requestID, which is not in the log, has certainly not run.
-func (l *Layer) checkRequestAge(p *pipeline, requestID string, firstSeenAt int64) status {
+// It trusts a floor even if that is in the future, because cluster time may have gone back (O22).
+func (l *Layer) checkRequestAge(p *pipeline, requestID string, s *step) status {
 	now, floor := l.now.UnixMilli(), p.getRequestFloor()
-	if p.latest.containsFormat2RequestID(requestID, now) {
+	if p.latest.containsFormat2RequestID(requestID, now) || s.token == format5RepeatOnlyToken {
 		return statusRequestIDExpired
 	}
-	if createdAt, _ := clientapi.ParseRequestIDTime(requestID); createdAt != 0 {
-		return l.checkTimedRequestAge(createdAt, floor)
+	createdAt, err := clientapi.ParseRequestIDTime(requestID)
+	if err != nil {
+		return l.checkFormat5RequestAge(s.firstSeenAt, floor)
 	}
-	// If an earlier attempt has run, its entry expired no sooner than earliestExpiry.
-	// After an operator's step (T8), a floor in the future must not refuse an id that has not waited.
-	if earliestExpiry := firstSeenAt + l.config.getRequestTimeMargin().Milliseconds(); firstSeenAt != 0 && earliestExpiry <= min(now, floor) {
-		return statusRequestIDExpired
-	}
-	return statusApplied
-}
-
-// checkTimedRequestAge trusts a floor even if that is in the future, because cluster time may have gone back (O22).
-func (l *Layer) checkTimedRequestAge(createdAt, floor int64) status {
 	const maxConfigNumber = 1 << 32
-	if !l.clusterMap.HasPurgeCutoffs() || 0 < floor && floor < maxConfigNumber {
-		// Format 3 stores a configuration number in place of the floor, so any entry that has expired may be lost.
-		floor = max(floor, l.now.UnixMilli())
+	if 0 < floor && floor < maxConfigNumber {
+		// Format 3 stored a configuration number in place of the floor, so any entry that has expired may be lost.
+		floor = now
 	}
 	switch earliestExpiry := createdAt + l.config.getRepeatPeriod().Milliseconds(); {
 	case earliestExpiry <= floor:

@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"errors"
 	"strconv"
 	"testing"
 	"time"
@@ -9,10 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 func TestOutageRenewsRequestIDsDespiteLackOfRoom(t *testing.T) {
@@ -60,31 +58,6 @@ func TestFullLogRefusesNewIDsUntilWindowAfterOutage(t *testing.T) {
 	require.EqualValues(t, acceptedCount+1, c.requireSuccess(c.call(nodeA, next)).Results[0].Number)
 }
 
-// O15
-func TestRefusalsFillHalfOfLogUntilTheirTokenEnds(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxRequestLogBytes = 1000 })
-	token := c.acquire(nodeA).Token()
-	callWithToken := func(node clustermap.Incarnation, id string) error {
-		request := makeRequestWithID(id, record.Increment(1))
-		request.Token = token
-		return c.call(node, request).Err
-	}
-	for index := 0; errors.Is(callWithToken(nodeB, strconv.Itoa(index)), clientapi.ErrFenced); index++ {
-		require.Less(t, index, 100)
-	}
-
-	c.runFor(3 * DefaultConfig().RetryWindow)
-	require.ErrorIs(t, callWithToken(nodeB, "late"), clientapi.ErrUnavailable)
-	require.ErrorIs(t, callWithToken(nodeA, "0"), clientapi.ErrFenced)
-	require.NoError(t, callWithToken(nodeA, "by handle"))
-	c.requireSuccess(c.call(nodeB, makeRequestWithID("by key", record.Increment(1))))
-
-	token = c.acquire(nodeA).Token()
-	c.execute(nodeA, record.Increment(1)) // Until a write, the replaced token could return (H21).
-	c.runFor(2 * DefaultConfig().RetryWindow)
-	require.ErrorIs(t, callWithToken(nodeB, "late"), clientapi.ErrFenced)
-}
-
 func TestTimedRequestIDIsNotAppliedAgainAfterTimeGoesBack(t *testing.T) {
 	for _, setback := range []time.Duration{100 * time.Second, 2 * time.Minute, time.Hour} {
 		for _, isPurged := range []bool{false, true} {
@@ -100,67 +73,37 @@ func TestTimedRequestIDIsNotAppliedAgainAfterTimeGoesBack(t *testing.T) {
 
 			require.ErrorIs(t, c.call(nodeB, request).Err, clientapi.ErrRequestIDExpired)
 			require.False(t, c.execute(nodeB, record.Get()).Found)
-			plain := makeRequestWithID("plain", record.Increment(1))
-			plain.FirstSeenAt = c.now
-			c.requireSuccess(c.call(nodeB, plain))
 		}
 	}
 }
 
-func TestTimedRequestIDOfFormat3IsNotAppliedAgain(t *testing.T) {
-	for _, repeatFormat := range []uint32{3, wire.Version} {
-		c := newTestCluster(t)
-		c.setFormat(3)
-		request := c.makeTimedRequest(0)
-		c.requireSuccess(c.call(nodeA, request))
-		c.runFor(2 * time.Minute)
-		c.execute(nodeA, record.Increment(1))
-		c.expel(nodeA)
-		c.setFormat(repeatFormat)
-
-		require.ErrorIs(t, c.call(nodeB, request).Err, clientapi.ErrRequestIDExpired)
-		c.requireSuccess(c.call(nodeB, c.makeTimedRequest(-29*time.Second)))
-	}
-}
-
-func TestLatePlainRequestIDIsNotAppliedAgain(t *testing.T) {
+func TestRequestIDThatFormat3MayHaveDroppedIsNotAppliedAgain(t *testing.T) {
+	const configNumber = 1
 	c := newTestCluster(t)
-	request := makeRequestWithID("id", record.Increment(1))
-	c.requireSuccess(c.call(nodeA, request))
-	c.runFor(2 * time.Minute)
-	c.execute(nodeA, record.Increment(1))
+	c.stored[testKey] = versioned.Copy{Metadata: string(wire.Append(nil, &recordMetadata{RequestFloor: configNumber}))}
 
-	request.FirstSeenAt = c.now
-	c.call(nodeB, request)
-
-	count := c.execute(nodeB, record.Get()).Value
-	knownissue.ExpectFailure(t, "K14", func(t knownissue.T) { require.Equal(t, "2", count) })
+	require.ErrorIs(t, c.call(nodeB, c.makeTimedRequest(-31*time.Second)).Err, clientapi.ErrRequestIDExpired)
+	c.requireSuccess(c.call(nodeB, c.makeTimedRequest(-29*time.Second)))
 }
 
 func TestRequestLogEmptiesAfterStepBack(t *testing.T) {
 	const step = 24 * time.Hour
-	for _, hasFutureFloor := range []bool{false, true} {
-		c := newTestCluster(t, func(config *Config) { config.MaxRequestLogBytes = 1000 })
-		c.acquire(nodeA)
-		if hasFutureFloor {
-			c.requireSuccess(c.call(nodeA, makeRequestWithID("dropped", record.Increment(0))))
-			c.runFor(2 * time.Minute)
-		}
-		timed := c.makeTimedRequest(0)
-		c.requireSuccess(c.call(nodeA, timed))
-		c.now.Cluster -= step
-		c.runFor(30 * time.Second)
-		c.execute(nodeA, record.Increment(0))
-		require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, timed)).Results[0].Number, "a step counts as an outage")
+	c := newTestCluster(t)
+	c.acquire(nodeA)
+	c.requireSuccess(c.call(nodeA, makeRequestWithID("dropped", record.Increment(0))))
+	c.runFor(2 * time.Minute)
+	request := c.makeTimedRequest(0)
+	c.requireSuccess(c.call(nodeA, request))
+	c.now.Cluster -= step
+	c.runFor(30 * time.Second)
+	c.execute(nodeA, record.Increment(0))
+	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, request)).Results[0].Number, "a step counts as an outage")
 
-		for index := range 100 {
-			request := makeRequestWithID(strconv.Itoa(index), record.Increment(1))
-			first := c.requireSuccess(c.call(nodeA, request)).Results[0].Number
-			c.runFor(10 * time.Second)
-			c.execute(nodeA, record.Increment(0))
-			require.Equal(t, first, c.requireSuccess(c.call(nodeA, request)).Results[0].Number)
-		}
-		c.now.Cluster += step - 1030*time.Second
-		require.ErrorIs(t, c.call(nodeA, timed).Err, clientapi.ErrRequestIDExpired)
-	}
+	c.runFor(2 * time.Minute)
+	c.execute(nodeA, record.Increment(0))
+
+	require.Empty(t, c.stored[testKey].Log.Data)
+	c.now.Cluster += step
+	require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrRequestIDExpired)
+	c.requireSuccess(c.call(nodeA, makeRequestWithID("new", record.Increment(1))))
 }

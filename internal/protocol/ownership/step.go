@@ -13,7 +13,7 @@ type step struct {
 	// isAcquire runs the operations as the record's holder, and applies all or none.
 	isAcquire    bool
 	hasRequestID bool
-	// token is the request's, or 0. firstSeenAt is the result of getFirstSeenTime at its origin.
+	// token is the request's, or 0. firstSeenAt is that of a call of format 5, or 0.
 	token       uint64
 	firstSeenAt int64
 }

@@ -55,7 +55,7 @@ func TestNoStoredBytesPanicOwner(t *testing.T) {
 		*part = string(damaged)
 		c.stored[testKey] = stored
 
-		for _, request := range []Request{logged, makeRequest(record.ReadQueue(0, 9), record.TrimQueue(1)), {Action: clientapi.Acquire}} {
+		for _, request := range []Request{logged, makeRequest(record.ReadQueue(record.Cursor{}, 9), record.TrimQueueThrough(record.EndCursor)), {Action: clientapi.Acquire}} {
 			c.submit(nodeB, request)
 			c.runUntilIdle()
 			c.tick(time.Second)

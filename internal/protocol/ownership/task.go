@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -108,11 +107,6 @@ func (l *Layer) validateRequest(request *Request) error {
 	}
 	if err := l.checkSizes(request); err != nil {
 		return err
-	}
-	for index := range request.Operations {
-		if required := request.Operations[index].GetMinFormatVersion(); required > l.clusterMap.GetFormatVersion() {
-			return fmt.Errorf("%w: the request needs format %d, which the cluster adopts once all nodes are upgraded", errors.ErrUnsupported, required)
-		}
 	}
 	switch {
 	case request.Action == clientapi.Release && request.Token == 0:

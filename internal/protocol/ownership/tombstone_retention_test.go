@@ -45,7 +45,7 @@ var (
 		"Copy.Metadata":                {reason: "see Metadata"},
 		"Copy.Log.End":                 derivedField,
 		"Copy.Log.Data": {store: func(l *Layer, p *pipeline) {
-			l.applyOnce(p, "id", step{operations: []record.Operation{record.Delete()}, results: make([]record.Result, 1)})
+			l.applyOnce(p, clientapi.FormatTimedRequestID(time.UnixMilli(l.now.UnixMilli()), "id"), step{operations: []record.Operation{record.Delete()}, results: make([]record.Result, 1)})
 		}},
 
 		"Record.contentType":     {reason: "a tombstone has no contents"},
@@ -195,7 +195,7 @@ func TestHeaderOfEmptySessionShowsIdleExpiry(t *testing.T) {
 
 func TestTombstoneOfQueueIsPurged(t *testing.T) {
 	c := newTestCluster(t)
-	c.requireSuccess(c.call(nodeA, makeRequestWithID("id", record.Enqueue("entry"), record.ReadQueue(0, 1))))
+	c.requireSuccess(c.call(nodeA, makeRequestWithID("id", record.Enqueue("entry"), record.ReadQueue(record.Cursor{}, 1))))
 	c.execute(nodeA, record.Delete())
 
 	require.True(t, c.purgeIfDue(time.Hour))

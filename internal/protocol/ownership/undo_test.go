@@ -51,7 +51,7 @@ func drawChange(random *rand.Rand) record.Operation {
 	}
 	changes := []record.Operation{
 		record.SetField(strconv.Itoa(random.IntN(4)), text), record.IncrementField("count", 1), record.GetType(),
-		record.Enqueue(text[:15]), record.TrimQueue(random.Uint64N(10)), record.SetExpiry(3000), record.SetIdleTimeout(2000),
+		record.Enqueue(text[:15]), record.TrimQueueThrough(record.EndCursor), record.SetExpiry(3000), record.SetIdleTimeout(2000),
 		record.AcquireLock(strconv.Itoa(random.IntN(8)), strings.Repeat("h", 200), 60_000),
 	}
 	return changes[random.IntN(len(changes))]

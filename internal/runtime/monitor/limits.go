@@ -35,7 +35,6 @@ func (s *Stats) ListLimits() []Limit {
 		{"record_memory_bytes", s.Ownership.Memory, "", ""},
 		{"home_queue_bytes", s.Ownership.HomeQueue, "refuses lookups", "look for a hot key or a slow node"},
 		{"waiting_updates", s.WaitingUpdates.Usage, fmt.Sprintf("refuses updates of %q", s.WaitingUpdates.Key), "use changes, which share commits, instead of Update"},
-		{"failed_request_ids", s.FailedRequestIDs, "forbids the retry of a failed write", "use timed request ids"},
 		{"owner_log_bytes", s.OwnerLogBytes, "writes to the voters directly", "look for slow voters and unavailable partitions"},
 		{"scans", s.Replication.Scans, "refuses scans", "run fewer scans at once"},
 		{"unsynced_bytes", clientapi.NewUsage(s.Storage.UnsyncedBytes, s.Storage.MaxUnsyncedBytes), "stores no copies", slowDiskRepair},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -35,7 +36,7 @@ func BenchmarkHotKey(b *testing.B) {
 					}
 					var sequence uint64
 					if sequence, err = writer.Enqueue(ctx, "key", entry); err == nil && sequence%holderInterval == 0 {
-						_, err = handle.TrimQueue(ctx, sequence)
+						_, err = handle.TrimQueueThrough(ctx, roamkv.QueueEnd())
 					}
 				}
 				return err

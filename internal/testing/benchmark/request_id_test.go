@@ -2,7 +2,6 @@ package benchmark
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -27,7 +26,7 @@ func BenchmarkRequestIDs(b *testing.B) {
 			for index := 0; b.Loop(); index++ {
 				var option roamkv.Option
 				if hasID {
-					option = roamkv.WithRequestID(strconv.Itoa(index))
+					option = roamkv.WithRequestID(cluster.Node(0).NewRequestID())
 				}
 				_, err = handle.Increment(b.Context(), "count", 1, option)
 				require.NoError(b, err)

@@ -14,7 +14,10 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/backup"
 	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
+	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/runtime/storage"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
@@ -93,18 +96,32 @@ func TestNodeRefusesUnsupportedFormats(t *testing.T) {
 	requireRecords(t, startCluster(t, configs)) // The refusals have left the data as it was.
 }
 
+// lastPlainIDFormat is the last format whose fixture has request ids without a time.
+const lastPlainIDFormat = 5
+
+// requirePlainRequestIDs repeats them below the public API, which accepts none.
+func requirePlainRequestIDs(t *testing.T, reader *roamkv.Node, format int) {
+	for key, first := range map[string]struct {
+		operation record.Operation
+		number    int64
+	}{"counter": {record.IncrementField("count", 7), 7}, "deleted": {record.Set("value", 0), 0}} {
+		repeat := ownership.Request{Key: key, RequestID: "request-1", Operations: []record.Operation{first.operation}}
+		if err := node.From(reader).Execute(t.Context(), &repeat); format == 2 {
+			// Its ids have no fingerprint, so a repeat looks like another write.
+			require.ErrorIs(t, err, roamkv.ErrRequestIDExpired)
+		} else {
+			require.NoError(t, err)
+			require.Equal(t, first.number, repeat.Results[0].Number, "the request id must prevent a second write")
+		}
+	}
+}
+
 // requireMetadata checks the request ids and generations, which a backup omits.
 func requireMetadata(t *testing.T, reader *roamkv.Node, format int) {
 	ctx := t.Context()
-	expectedCount, expectedErr := 7, error(nil)
-	if format == 2 {
-		// Its ids have no fingerprint, so a repeat looks like another write.
-		expectedCount, expectedErr = 0, roamkv.ErrRequestIDExpired
+	if format <= lastPlainIDFormat {
+		requirePlainRequestIDs(t, reader, format)
 	}
-	count, err := reader.Increment(ctx, "counter", "count", 7, roamkv.WithRequestID(requestID))
-	require.ErrorIs(t, err, expectedErr)
-	require.EqualValues(t, expectedCount, count, "the request id must prevent a second increment")
-	require.ErrorIs(t, reader.Set(ctx, "deleted", "value", roamkv.WithRequestID(requestID)), expectedErr)
 	deleted, err := reader.Get(ctx, "deleted")
 	require.NoError(t, err)
 	require.False(t, deleted.Exists(), "the tombstone's request id must prevent a second write")

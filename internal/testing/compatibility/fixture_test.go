@@ -32,7 +32,6 @@ var fixturePath = flag.String("write-fixture", "", "write a fixture to this path
 const (
 	backupFileName = "records.backup"
 	binaryValue    = "binary\x00\xff\r\nvalue"
-	requestID      = "request-1"
 	generation     = 5
 	century        = 100 * 365 * 24 * time.Hour
 	// patchCount increments of a record with paddingValue are stored as a chain.
@@ -104,11 +103,11 @@ func writeRecords(t *testing.T, writer, forwarder *roamkv.Node) {
 		requireNoError(writer.Increment(ctx, "patched", "count", 1))
 	}
 	requireNoError(writer.Acquire(ctx, "counter", roamkv.WithGeneration(generation)))
-	requireNoError(forwarder.Increment(ctx, "counter", "count", 7, roamkv.WithRequestID(requestID)))
+	requireNoError(forwarder.Increment(ctx, "counter", "count", 7, roamkv.WithRequestID(writer.NewRequestID())))
 
 	deleted, err := writer.Acquire(ctx, "deleted", roamkv.WithGeneration(generation))
 	require.NoError(t, err)
-	require.NoError(t, deleted.Set(ctx, "value", roamkv.WithRequestID(requestID)))
+	require.NoError(t, deleted.Set(ctx, "value", roamkv.WithRequestID(writer.NewRequestID())))
 	requireNoError(deleted.Delete(ctx))
 	require.NoError(t, deleted.Release(ctx))
 }

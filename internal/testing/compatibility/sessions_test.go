@@ -2,7 +2,6 @@ package compatibility
 
 import (
 	"context"
-	"maps"
 	"strconv"
 	"sync"
 	"testing"
@@ -21,7 +20,8 @@ func writeSessions(t *testing.T, writer *roamkv.Node) {
 	ctx := t.Context()
 	for key, trimmedSequence := range map[string]uint64{"queue": 1, "empty queue": 2} {
 		require.NoError(t, writer.Update(ctx, key, func(draft *roamkv.Draft) error {
-			draft.Apply(roamkv.Enqueue("first"), roamkv.Enqueue(binaryValue), roamkv.TrimQueue(trimmedSequence))
+			draft.Apply(roamkv.Enqueue("first"), roamkv.Enqueue(binaryValue))
+			draft.Apply(roamkv.TrimQueueThrough(testcluster.FindCursor(t, draft.Record, trimmedSequence)))
 			return nil
 		}))
 	}
@@ -44,7 +44,7 @@ func requireQueues(t *testing.T, reader *roamkv.Node) {
 		require.NoError(t, err)
 		stored, err := reader.Get(t.Context(), key)
 		require.NoError(t, err)
-		require.Equal(t, expected, maps.Collect(stored.QueueAfter(0)), key)
+		require.Equal(t, expected, testcluster.CollectQueue(stored), key)
 	}
 }
 

@@ -94,7 +94,9 @@ func requireUnfinishedState(t *testing.T, reader *roamkv.Node) {
 	}
 	require.False(t, getRecord("expired").Exists())
 
-	count, err := reader.Increment(ctx, "timed counter", "count", 7, roamkv.WithRequestID(getRecord("timed id").Value()))
+	timedID, err := roamkv.ParseRequestID(getRecord("timed id").Value())
+	require.NoError(t, err)
+	count, err := reader.Increment(ctx, "timed counter", "count", 7, roamkv.WithRequestID(timedID))
 	require.NoError(t, err)
 	require.EqualValues(t, 7, count, "the request id must prevent a second increment")
 

@@ -24,7 +24,7 @@ func TestApplyReturnsEachResultOnce(t *testing.T) {
 		roamkv.TakeLock("lock", "holder", time.Hour),
 	}
 	for index := range cluster.Len() {
-		results, err := cluster.Node(index).Apply(ctx, "key", changes, roamkv.WithRequestID("id"))
+		results, err := cluster.Node(index).Apply(ctx, "key", changes, testcluster.WithRequestID(t, "id"))
 		require.NoError(t, err)
 		lock, _ := getRecord(t, cluster.Node(0), "key").Lock("lock")
 		require.Equal(t, []roamkv.Result{
@@ -32,10 +32,10 @@ func TestApplyReturnsEachResultOnce(t *testing.T) {
 		}, results)
 	}
 	changes[1] = roamkv.Enqueue("other")
-	_, err := handle.Apply(ctx, changes, roamkv.WithRequestID("id"))
+	_, err := handle.Apply(ctx, changes, testcluster.WithRequestID(t, "id"))
 	require.ErrorIs(t, err, roamkv.ErrRequestIDReused)
 
-	removedCount, err := handle.TrimQueue(ctx, 1)
+	removedCount, err := handle.TrimQueueThrough(ctx, testcluster.FindCursor(t, getRecord(t, cluster.Node(0), "key"), 1))
 	require.NoError(t, err)
 	require.Equal(t, 1, removedCount)
 	sequence, err := cluster.Node(1).Enqueue(ctx, "key", "c")
@@ -43,20 +43,22 @@ func TestApplyReturnsEachResultOnce(t *testing.T) {
 	require.EqualValues(t, 3, sequence)
 
 	acquireHandle(t, cluster.Node(1), "key")
-	for _, late := range [][]roamkv.Change{nil, {roamkv.TrimQueue(3)}} {
+	for _, late := range [][]roamkv.Change{nil, {roamkv.TrimQueueThrough(roamkv.QueueEnd())}} {
 		_, err = handle.Apply(ctx, late)
 		require.ErrorIs(t, err, roamkv.ErrFenced)
 	}
 	record := getRecord(t, cluster.Node(2), "key")
-	require.Equal(t, map[uint64]string{2: "b", 3: "c"}, maps.Collect(record.QueueAfter(0)))
-	require.Equal(t, map[uint64]string{3: "c"}, maps.Collect(record.QueueAfter(2)))
+	require.Equal(t, map[uint64]string{2: "b", 3: "c"}, testcluster.CollectQueue(record))
+	entries, _, err := record.ReadQueue(testcluster.FindCursor(t, record, 2))
+	require.NoError(t, err)
+	require.Equal(t, map[roamkv.QueueCursor]string{testcluster.FindCursor(t, record, 3): "c"}, maps.Collect(entries))
 }
 
 func describeRecord(record roamkv.Record) string {
 	lock, _ := record.Lock("lock")
 	ttl := max(0, time.Until(record.ExpiresAt()).Round(time.Hour))
 	return fmt.Sprintln(record.Exists(), record.Value(), maps.Collect(record.Fields()),
-		maps.Collect(record.QueueAfter(0)), record.LastSequence(), lock.Holder, ttl)
+		testcluster.CollectQueue(record), record.LastSequence(), lock.Holder, ttl)
 }
 
 func TestChangesHaveSameEffectInEveryCall(t *testing.T) {
@@ -64,7 +66,7 @@ func TestChangesHaveSameEffectInEveryCall(t *testing.T) {
 	choices := []roamkv.Change{
 		{}, roamkv.Set("a"), roamkv.SetWithTTL("b", time.Hour), roamkv.CompareAndSwap("a", "c"), roamkv.Delete(), roamkv.Delete(),
 		roamkv.SetField("x", "text"), roamkv.SetFields(map[string]string{"x": "1"}), roamkv.DeleteField("x"),
-		roamkv.CompareAndSwapField("x", "1", "2"), roamkv.Increment("x", 1), roamkv.Enqueue("entry"), roamkv.TrimQueue(1),
+		roamkv.CompareAndSwapField("x", "1", "2"), roamkv.Increment("x", 1), roamkv.Enqueue("entry"), roamkv.TrimQueueThrough(roamkv.QueueEnd()),
 		roamkv.TakeLock("lock", "first", time.Hour), roamkv.TakeLock("lock", "second", time.Hour), roamkv.Unlock("lock", "stale"),
 		roamkv.Expire(2 * time.Hour), roamkv.Expire(0), roamkv.ExpireWhenIdle(3 * time.Hour), roamkv.Persist(),
 	}
@@ -74,10 +76,6 @@ func TestChangesHaveSameEffectInEveryCall(t *testing.T) {
 			_, err = handle.Apply(ctx, changes)
 		case "Node.Apply":
 			_, err = node.Apply(ctx, handle.Key(), changes)
-			if errors.Is(err, roamkv.ErrCursorRequired) { // An Update is the call by key that accepts sequence numbers.
-				require.Contains(t, changes, roamkv.TrimQueue(1), "only a plain sequence number needs a cursor")
-				err = node.Update(ctx, handle.Key(), func(draft *roamkv.Draft) error { draft.Apply(changes...); return nil })
-			}
 		case "Draft.Apply":
 			err = handle.Update(ctx, func(draft *roamkv.Draft) error { draft.Apply(changes...); return nil })
 		case "AcquireAndApply":
@@ -136,7 +134,7 @@ func TestRepeatedUpdateMayApplyOtherChanges(t *testing.T) {
 		func(draft *roamkv.Draft) error { draft.Apply(roamkv.Persist()); return nil },
 		func(*roamkv.Draft) error { return errors.New("already queued") },
 	} {
-		require.NoError(t, node.Update(t.Context(), "key", modify, roamkv.WithRequestID("id")))
+		require.NoError(t, node.Update(t.Context(), "key", modify, testcluster.WithRequestID(t, "id")))
 		require.Equal(t, 1, getRecord(t, node, "key").QueueLength())
 		require.NotZero(t, getRecord(t, node, "key").ExpiresAt())
 	}
@@ -148,7 +146,11 @@ func TestQueueReplicatesAsPatches(t *testing.T) {
 	handle, random, entry := acquireHandle(t, cluster.Node(0), "key"), rand.NewChaCha8([32]byte{}), make([]byte, entryBytes)
 	for index := range entryCount + writeCount {
 		_, _ = random.Read(entry)
-		_, err := handle.Apply(t.Context(), []roamkv.Change{roamkv.Enqueue(string(entry)), roamkv.TrimQueue(uint64(max(0, index-entryCount)))})
+		var trimmed roamkv.QueueCursor
+		if index > entryCount {
+			trimmed = testcluster.FindCursor(t, getRecord(t, cluster.Node(0), "key"), uint64(index-entryCount))
+		}
+		_, err := handle.Apply(t.Context(), []roamkv.Change{roamkv.Enqueue(string(entry)), roamkv.TrimQueueThrough(trimmed)})
 		require.NoError(t, err)
 	}
 	sentBytes := cluster.Internal(0).Monitor().ReadStats().Transport.BytesSent

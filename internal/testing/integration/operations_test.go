@@ -108,7 +108,8 @@ func testSizeLimits(t *testing.T, node *roamkv.Node, key string) {
 	require.NoError(t, node.Set(ctx, longestKey, "value"))
 	require.ErrorIs(t, node.Set(ctx, longestKey+"k", "value"), roamkv.ErrTooLarge)
 	require.ErrorIs(t, getError(node.Acquire(ctx, longestKey+"k")), roamkv.ErrTooLarge)
-	require.ErrorIs(t, node.Set(ctx, key, "value", roamkv.WithRequestID(strings.Repeat("i", 129))), roamkv.ErrTooLarge)
+	_, idErr := roamkv.ParseRequestID("once@1:" + strings.Repeat("i", 122))
+	require.ErrorIs(t, idErr, roamkv.ErrTooLarge)
 
 	largestValue := strings.Repeat("v", maxRecordBytes)
 	require.NoError(t, node.Set(ctx, key, largestValue))

@@ -196,7 +196,7 @@ func TestRequestIDAppliesWriteOnceAcrossMoveAndCrash(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
 	requireIncrement := func(index int, requestID string, expected int64) {
 		t.Helper()
-		count, err := cluster.Node(index).Increment(ctx, "key", "count", 1, roamkv.WithRequestID(requestID))
+		count, err := cluster.Node(index).Increment(ctx, "key", "count", 1, testcluster.WithRequestID(t, requestID))
 		require.NoError(t, err)
 		require.Equal(t, expected, count)
 	}

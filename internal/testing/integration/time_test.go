@@ -42,7 +42,7 @@ func TestRequestIDsOutlastStepOfClusterTime(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
 	requireFirstResult := func(node *roamkv.Node) {
-		count, err := node.Increment(ctx, "counter", "count", 1, roamkv.WithRequestID("first"))
+		count, err := node.Increment(ctx, "counter", "count", 1, testcluster.WithRequestID(t, "first"))
 		require.NoError(t, err)
 		require.EqualValues(t, 1, count)
 	}

@@ -73,7 +73,7 @@ func testUpdateWithRequestID(t *testing.T, node *roamkv.Node, key string) {
 				requireResult(t, int64(10))(node.Increment(ctx, key, "count", 10))
 			}
 			return incrementCount(draft)
-		}, roamkv.WithRequestID("id")))
+		}, testcluster.WithRequestID(t, "id")))
 		requireField(t, node, key, "count", "11")
 	}
 }
@@ -81,14 +81,14 @@ func testUpdateWithRequestID(t *testing.T, node *roamkv.Node, key string) {
 func TestUpdateThroughFencedHandle(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
 	handle := acquireHandle(t, cluster.Node(0), "key")
-	require.NoError(t, handle.Update(ctx, incrementCount, roamkv.WithRequestID("applied")))
+	require.NoError(t, handle.Update(ctx, incrementCount, testcluster.WithRequestID(t, "applied")))
 
 	require.ErrorIs(t, handle.Update(ctx, func(draft *roamkv.Draft) error {
 		acquireHandle(t, cluster.Node(1), "key")
 		return incrementCount(draft)
 	}), roamkv.ErrFenced)
-	require.NoError(t, handle.Update(ctx, incrementCount, roamkv.WithRequestID("applied")))
-	require.ErrorIs(t, handle.Update(ctx, incrementCount, roamkv.WithRequestID("new")), roamkv.ErrFenced)
+	require.NoError(t, handle.Update(ctx, incrementCount, testcluster.WithRequestID(t, "applied")))
+	require.ErrorIs(t, handle.Update(ctx, incrementCount, testcluster.WithRequestID(t, "new")), roamkv.ErrFenced)
 	requireField(t, cluster.Node(2), "key", "count", "1")
 }
 

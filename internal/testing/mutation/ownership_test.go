@@ -273,20 +273,8 @@ var ownershipMutations = []mutation{
 		skipStatement("protocol/ownership", "l.logRefusal(p, loggedRequest{id: marker})"),
 	},
 	{
-		"O15 a refusal expires before its token", "ownership.TestRaceRepeatOnOtherNodePrecedesFirstAttempt",
-		skipStatement("protocol/ownership", "l.logRefusal(p, oldest)"),
-	},
-	{
-		"O19 a reconfiguration makes a new batch doubtful", "ownership.TestRaceReconfigurationCommitsDuringFirstWrite",
-		replaceText("protocol/ownership", "l.getBatchConfigNumber(o.key)", "l.findPartition(o.key).ConfigNumber"),
-	},
-	{
 		"O19 a tombstone is purged before its floor", "ownership.TestRaceBatchOfFastClockFollowsPurge",
 		replaceText("protocol/ownership", "l.getFloorDeadline(m, p.entry.partition)", "0"),
-	},
-	{
-		"O19 a batch of format 3 is judged by the cutoff", "ownership.TestRaceBatchOfFormat3FollowsPurge",
-		forceFalse("protocol/ownership", "forwarded.ConfigNumber != 0"),
 	},
 	{
 		"O19 a purge exceeds the cutoff", "replication.TestPurgeStopsAtCutoff",
@@ -317,32 +305,28 @@ var ownershipMutations = []mutation{
 		forceTrue("protocol/membership", "now >= timeline.GetAvailableSince(change.ID)+delay.Milliseconds()"),
 	},
 	{
-		"O21 a forgotten request id runs again", "ownership.TestRepeatOfForgottenRequestIDHasUnknownOutcome",
+		"O22 a forgotten request id runs again", "ownership.TestRepeatOfForgottenRequestIDHasUnknownOutcome",
 		skipStatement("protocol/ownership", "l.storeRequestFloor(p)"),
 	},
 	{
-		"O21 a process forgets its failed request ids", "simulator.TestRequestIDOfIsolatedNodeIsNotAppliedAgain",
-		skipStatement("protocol/ownership", "u.recent[id] = firstSeenAt"),
+		"O22 the time of a request id is ignored", "ownership.TestTimedRequestIDIsNotAppliedAgainAtAnyTime simulator.TestRequestIDOfIsolatedNodeIsNotAppliedAgain",
+		forceFalse("protocol/ownership", "earliestExpiry <= floor"),
 	},
 	{
-		"O21 other failures displace a request id", "ownership.TestProcessTracksRequestIDWhileItIsRetriedAmongAnyNumberOfOthers",
-		forceTrue("protocol/ownership", "now.Monotonic >= u.rotatedAt+config.RetryWindow"),
+		"O22 the Redis protocol accepts an id without a time", "resp.TestPlainRequestIDIsRefused",
+		replaceText("frontend/resp", "clientapi.ParseRequestIDTime(argument); err != nil", "clientapi.ParseRequestIDTime(argument); err != nil && false"),
 	},
 	{
-		"O21 an untracked request id stays retryable", "ownership.TestProcessTracksRequestIDWhileItIsRetriedAmongAnyNumberOfOthers",
-		replaceText("protocol/ownership#addFailure", "return false", "return true"),
+		"O22 an id without a time runs", "ownership.TestPlainIDWithoutTimeNeverRuns",
+		replaceText("protocol/ownership", "firstSeenAt == 0 || earliestExpiry", "firstSeenAt != 0 && earliestExpiry"),
 	},
 	{
-		"O21 a request id dates from the end of a pause", "ownership.TestRequestIDThatFollowsPauseDatesFromItsStart",
-		skipStatement("protocol/ownership", "now = u.pausedAt"),
+		"O22 a forwarded plain id has no earlier attempt elsewhere", "ownership.TestForwardedPlainIDIsNotAppliedAgainAfterAnyWait",
+		replaceText("protocol/ownership", "earliestExpiry := firstSeenAt + ", "earliestExpiry := firstSeenAt + 6*"),
 	},
 	{
-		"O21 a plain id has no earlier attempt elsewhere", "ownership.TestPlainRequestIDIsNotAppliedAgainAfterAnyWait",
-		replaceText("protocol/ownership", "l.config.getRequestTimeMargin()", "l.config.getRepeatPeriod()"),
-	},
-	{
-		"O22 the time of a request id is ignored", "ownership.TestTimedRequestIDIsNotAppliedAgainAtAnyTime",
-		forceFalse("protocol/ownership#checkRequestAge", "createdAt != 0"),
+		"O22 a forwarded refusal of a plain number is final", "ownership.TestForwardedRefusalOfPlainNumberReturnsOnlyFirstResults",
+		forceFalse("protocol/ownership", "s.token == format5RepeatOnlyToken"),
 	},
 	{
 		"O22 a request id of the future runs", "ownership.TestTimedRequestIDWaitsUntilItsTimeIsNear",

@@ -32,15 +32,11 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q2 a deletion restarts the numbering", "record.TestQueueNumberingContinuesWhileTokenIsLive",
-		forceFalse("model/record", "c.HasSession"),
+		forceFalse("model/record#Apply", "context.HasSession"),
 	},
 	{
 		"Q2 a restore reuses sequence numbers", "record.TestQueueNumberingContinuesWhileTokenIsLive",
-		replaceText("model/record", "if !e.context.keepsQueueNumbering() {", "{"),
-	},
-	{
-		"Q2 format 3 stores a removed queue", "record.TestFormat3HasNoRemovedQueueAndNoNewFailure",
-		replaceText("model/record", " && c.FormatVersion >= queueFormatVersion", ""),
+		replaceText("model/record", "if !e.context.HasSession {", "{"),
 	},
 	{
 		"Q3 a cursor may exceed the queue", "record.TestRemovedQueueIsNoContentsAndEndsWithToken",
@@ -51,16 +47,12 @@ var queueMutations = []mutation{
 		forceFalse("model/record", "cursor != q.GetCursor(cursor.Sequence)"),
 	},
 	{
-		"Q3 a request without a token accepts a plain number", "resp.TestPlainNumberSkipsNoEntryOfRecreatedQueue",
-		forceTrue("runtime/node", "!operation.HasPlainSequence()"),
+		"Q3 a plain number counts as a cursor", "resp.TestSessionRefusesPlainNumbers",
+		forceFalse("model/record", "sequence != 0 && sequence < maxSequence"),
 	},
 	{
-		"Q3 a read without a token returns plain numbers", "resp.TestPlainNumberSkipsNoEntryOfRecreatedQueue",
-		forceFalse("frontend/resp", "read.prefersCursors"),
-	},
-	{
-		"Q3 format 3 stores a queue id", "record.TestQueueIDOutlastsDraftAndIsNotPortable",
-		forceFalse("model/record", "c.FormatVersion < queueFormatVersion"),
+		"Q3 a transaction commits without its trim", "resp.TestPlainNumberSkipsNoEntryOfRecreatedQueue",
+		forceFalse("frontend/resp", "errors.Is(err, record.ErrCursorRequired)"),
 	},
 	{
 		"Q4 one entry may fill its record", "record.TestOneEntryLeavesSpaceForFields",

@@ -7,31 +7,25 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
 // This file has the experiments in which a request id is repeated for longer than its record
-// remembers it (O20 to O22). The history shows whether the request ran twice.
+// remembers it (O20, O22). The history shows whether the request ran twice.
 
 var requestIDExperiments = []experimentKind{
 	{"retries of a cut-off caller", 3, 5, (*experiment).retryWhileCutOff},
-	{"retries among other failed ids", 3, 5, (*experiment).retryAmongFailures},
 	{"repeat that waits at another node", 4, 5, (*experiment).repeatElsewhere},
 	{"repeat after a restart of all nodes", 3, 5, (*experiment).repeatAfterOutage},
 	{"repeat at a node without the handle", 3, 4, (*experiment).repeatAfterRefusal},
 	{"repeat of a timed id after a step back", 3, 4, (*experiment).repeatAfterStepBack},
 }
 
-const (
-	repeatedKey = "repeated"
-	// maxUnresolvedCount is the number of failed ids that a process tracks in these experiments.
-	maxUnresolvedCount = 4
-)
+const repeatedKey = "repeated"
 
 func shortenRetryWindow(s *settings, _ *rand.Rand) {
 	ownership := &s.config.Ownership
-	s.hasTimedIDs, ownership.RetryWindow, ownership.MaxUnresolvedRequests = true, 2*s.leaseDuration, maxUnresolvedCount
+	s.forgetsRequestIDs, ownership.RetryWindow = true, 2*s.leaseDuration
 	ownership.BatchWindow = s.leaseDuration / 2
 }
 
@@ -76,48 +70,20 @@ func (e *experiment) holdLookups(n *node) (end func()) {
 	return func() { e.network.intercept = nil }
 }
 
-func (e *experiment) retryWhileCutOff() { e.retryWithoutAnswers(func(*process) {}, func(*process) {}) }
-
-// retryAmongFailures fills the caller's table of failed ids, before or after the first attempt.
-func (e *experiment) retryAmongFailures() {
-	var repeat func(p *process, index int)
-	repeat = func(p *process, index int) {
-		request := ownership.Request{Key: repeatedKey, RequestID: fmt.Sprint("other-", index), Operations: []record.Operation{record.GetType()}, Timeout: tickInterval}
-		p.submitUnchecked(request, func(err error) {
-			if err != nil && !errors.Is(err, clientapi.ErrRequestIDExpired) {
-				repeat(p, index)
-			}
-		})
-	}
-	failOthers := func(p *process) {
-		for index := range maxUnresolvedCount {
-			repeat(p, index)
-		}
-		e.runFor(3 * tickInterval)
-	}
-	if e.drawChance(0.5) {
-		e.retryWithoutAnswers(failOthers, func(*process) {})
-	} else {
-		e.retryWithoutAnswers(func(*process) {}, failOthers)
-	}
-}
-
-// retryWithoutAnswers lets the first attempt run, and no other until its id has expired.
-func (e *experiment) retryWithoutAnswers(precedeAttempts, followFirstFailure func(caller *process)) {
+// retryWhileCutOff lets the first attempt run, and no other until its id has expired.
+func (e *experiment) retryWhileCutOff() {
 	increment, owner, others := e.prepareRepeat()
 	caller := others[0]
 	e.stop()
 	endCut := e.network.addCut(&cut{sources: e.nodes, targets: []*node{caller}, kind: new(ownership.Answer).Kind()})
-	precedeAttempts(caller.process)
 	e.history.recordCall(increment)
 	isFinal := e.retryUntilFinal(caller.process, increment)
 	e.runFor(e.lease / 2)
 	resumeLookups := e.holdLookups(caller)
-	followFirstFailure(caller.process)
 	e.expireRequestIDs(owner, others[1])
 	resumeLookups()
 	endCut()
-	e.expectWithin(5*e.lease, "O21: a final answer", isFinal)
+	e.expectWithin(5*e.lease, "O22: a final answer", isFinal)
 }
 
 // repeatElsewhere repeats a request in time, at a node that is paused or cannot reach the record.
@@ -137,10 +103,10 @@ func (e *experiment) repeatElsewhere() {
 	isFinal := e.retryUntilFinal(caller.process, increment)
 	e.expireRequestIDs(owner, others[1])
 	resume()
-	e.expectWithin(10*e.lease, "O21: a final answer", isFinal)
+	e.expectWithin(10*e.lease, "O22: a final answer", isFinal)
 }
 
-// repeatAfterRefusal expects the refusal of an id to last as long as its token, and to apply to no other (O15).
+// repeatAfterRefusal expects the refusal of an id to be final for its token, and to apply to no other (O15).
 func (e *experiment) repeatAfterRefusal() {
 	nodes := e.shuffleNodes(func(*node) bool { return false })
 	holder, increment := nodes[0], &operation{key: repeatedKey, action: actionIncrement, hasID: true}
@@ -154,8 +120,10 @@ func (e *experiment) repeatAfterRefusal() {
 	increment.token = acquire()
 	e.history.recordCall(increment)
 	expectResult(nodes[1], clientapi.ErrFenced)
-	if e.drawChance(0.7) {
+	if e.drawChance(0.5) {
 		e.expireRequestIDs(holder, nil)
+		expectResult(holder, clientapi.ErrRequestIDExpired)
+		return
 	}
 	expectResult(holder, clientapi.ErrFenced)
 	increment.token = acquire()
@@ -188,7 +156,6 @@ func (e *experiment) repeatAfterOutage() {
 func (e *experiment) repeatAfterStepBack() {
 	increment, owner, others := e.prepareRepeat()
 	e.stop()
-	increment.idTime = time.Unix(0, int64(wallOrigin+e.now))
 	e.execute(others[0].process, increment)
 	e.expireRequestIDs(owner, others[1])
 	skew := -e.drawDuration(2*time.Second, 4*time.Second)

@@ -36,6 +36,9 @@ func (h *history) recordCall(o *operation) {
 	h.lastIndex++
 	o.id, o.callIndex, o.calledAt = h.lastID, h.lastIndex, h.cluster.now
 	o.isHash = h.isHash[o.key]
+	if o.idTime.IsZero() {
+		o.idTime = time.Unix(0, int64(wallOrigin+h.cluster.now))
+	}
 	h.hasUsedFormat3 = h.hasUsedFormat3 || slices.ContainsFunc(h.cluster.listProcesses(), func(p *process) bool {
 		return p.core.Map() != nil && p.core.Map().Settings.FormatVersion == 3
 	})

@@ -47,14 +47,14 @@ func (s specification) buildModel() porcupine.Model {
 func (s specification) step(state recordState, o *operation) []any {
 	var successors []any
 	for _, candidate := range s.listExpiries(state, o) {
-		// A trim beyond the queue changes nothing (Q3).
-		if o.action == actionTrimQueue && o.getTrimmedSequence() > candidate.queue.lastSequence {
+		// A trim beyond the queue, or with the cursor of another, changes nothing (Q3).
+		if isBeyond := o.getTrimmedSequence() > candidate.queue.lastSequence; o.action == actionTrimQueue && (isBeyond || o.mayTrimOtherQueue()) {
 			read := *o
 			read.action = actionRead
 			if _, isLegal := candidate.apply(&read); isLegal || o.outcome == outcomeUnknown {
 				successors = append(successors, candidate)
 			}
-			if !s.hasUsedFormat3 {
+			if isBeyond || o.outcome != outcomeUnknown {
 				continue
 			}
 		}

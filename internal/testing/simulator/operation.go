@@ -89,7 +89,7 @@ type operation struct {
 	// holderWidth pads the holder of a lock, which makes a record large enough for patches.
 	holderWidth int
 	hasID       bool
-	// idTime, if not zero, makes the id a timed one.
+	// idTime is the time of the id. It is that of the call unless a test sets another.
 	idTime      time.Time
 	confirmRead bool
 	turn        clientapi.Turn
@@ -99,6 +99,8 @@ type operation struct {
 	// expected is what a compare-and-swap, an update or an unlock last saw.
 	expected snapshot
 	revision versioned.Version
+	// expectedQueueStart is the queueStart that came with expected.
+	expectedQueueStart record.Cursor
 
 	// isScan marks a read that observes only the value.
 	isScan bool
@@ -121,6 +123,8 @@ type operation struct {
 
 // result is what a successful operation returned.
 type result struct {
+	// queueStart has the id of the observed queue.
+	queueStart record.Cursor
 	// observed is the state just before the operation, which it reads atomically.
 	observed    snapshot
 	revision    versioned.Version
@@ -190,9 +194,6 @@ func (o *operation) buildRequest() ownership.Request {
 }
 
 func (o *operation) getRequestID() string {
-	if o.idTime.IsZero() {
-		return formatInteger(o.id)
-	}
 	return clientapi.FormatTimedRequestID(o.idTime, formatInteger(o.id))
 }
 
@@ -248,7 +249,8 @@ func parseRecord(current record.Record) result {
 	if !isHash {
 		value = current.Value()
 	}
-	return result{observed: snapshot{parseInteger(value), parseInteger(lock.Holder), parseQueue(current.Queue())}, revision: current.Revision()}
+	return result{observed: snapshot{parseInteger(value), parseInteger(lock.Holder), parseQueue(current.Queue())}, revision: current.Revision(),
+		queueStart: current.Queue().GetCursor(0)}
 }
 
 func (o *operation) formatHolder(id int64) string { return fmt.Sprintf("%0*d", o.holderWidth, id) }

@@ -57,7 +57,7 @@ func (o *operation) buildHashWrite() []record.Operation {
 	case actionEnqueue:
 		return []record.Operation{set, record.Enqueue(fmt.Sprintf("%0*d", entryWidth, o.getValue()))}
 	case actionTrimQueue:
-		return []record.Operation{record.TrimQueue(o.getTrimmedSequence())}
+		return []record.Operation{record.TrimQueueThrough(o.getTrimmedCursor())}
 	default:
 		return nil
 	}
@@ -67,4 +67,16 @@ func (o *operation) buildHashWrite() []record.Operation {
 func (o *operation) getTrimmedSequence() uint64 {
 	last := o.expected.queue.lastSequence
 	return last - min(last, uint64(o.id%3))
+}
+
+// getTrimmedCursor returns the cursor of getTrimmedSequence in the queue that the client last saw.
+func (o *operation) getTrimmedCursor() record.Cursor {
+	cursor := o.expectedQueueStart
+	cursor.Sequence = o.getTrimmedSequence()
+	return cursor
+}
+
+// mayTrimOtherQueue reports whether the cursor of o, which is a trim, may have met another queue than its own (Q3).
+func (o *operation) mayTrimOtherQueue() bool {
+	return o.outcome == outcomeUnknown || o.result.queueStart != o.expectedQueueStart
 }

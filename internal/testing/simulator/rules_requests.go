@@ -36,8 +36,8 @@ func (r *requestRules) checkStep(s *step) {
 		r.checkSubmission(s, s.submitted.operation)
 	}
 	for _, lookup := range listSent[*ownership.Lookup](s) {
-		if batch := &lookup.Batch; len(batch.Calls) > 0 && (batch.CreatedAt == 0 || batch.ConfigNumber != 0) {
-			r.failRule("O19", "forwarded a batch of %q with the creation time %d and the number %d", lookup.Key, batch.CreatedAt, batch.ConfigNumber)
+		if batch := &lookup.Batch; len(batch.Calls) > 0 && batch.CreatedAt == 0 {
+			r.failRule("O19", "forwarded a batch of %q without a creation time", lookup.Key)
 		}
 	}
 	for _, completed := range s.completed {
@@ -80,11 +80,11 @@ func (r *requestRules) checkSubmission(s *step, o *operation) {
 	}
 }
 
-// checkIDTime asserts that no timed id runs while it is too far ahead (O22).
+// checkIDTime asserts that no request id runs while it is too far ahead (O22).
 func (r *requestRules) checkIDTime(completed *attempt) {
 	c, o := r.cluster, completed.operation
 	latest := wallOrigin + c.now + c.invariants.time.highestError + c.settings.config.Ownership.RetryWindow/4 + time.Millisecond
-	if o.hasID && !o.idTime.IsZero() && completed.err == nil && o.idTime.UnixNano() > int64(latest) {
+	if o.hasID && completed.err == nil && o.idTime.UnixNano() > int64(latest) {
 		r.failRule("O22", "ran %v, whose id is of %v", o, o.idTime)
 	}
 }

@@ -37,8 +37,8 @@ type settings struct {
 	maxSkew  time.Duration
 	// hasWrongClocks lets faults exceed maxSkew by hours.
 	hasWrongClocks bool
-	// hasTimedIDs lets records forget request ids within a run, and clients repeat them after that (O22).
-	hasTimedIDs bool
+	// forgetsRequestIDs lets records forget request ids within a run, and clients repeat them after that (O22).
+	forgetsRequestIDs bool
 	// immediateNoticeRate is the share of exits that a watcher reports at once. With 0, none is reported.
 	immediateNoticeRate float64
 
@@ -105,9 +105,9 @@ func drawSettings(random *rand.Rand) settings {
 	return s
 }
 
-// drawTimedIDs shortens the retry window, since a timed id applies once under any clocks (O22).
+// drawTimedIDs shortens the retry window, since a request id applies once under any clocks (O22).
 func (s *settings) drawTimedIDs(random *rand.Rand) {
-	if s.hasTimedIDs = random.IntN(3) == 0; s.hasTimedIDs {
+	if s.forgetsRequestIDs = random.IntN(3) == 0; s.forgetsRequestIDs {
 		s.config.Ownership.RetryWindow = 2 * s.leaseDuration
 	}
 }
@@ -143,7 +143,7 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 	ownership.EventRetryInterval, ownership.EventRetention = 2*lease, 3*maxWallError
 	ownership.GracePeriod, ownership.IdleDelay = 30*lease, replication.ExpiryInterval
 	ownership.MaxHintDelay = 10 * replication.ExpiryInterval
-	// The history treats plain request ids and generations as valid for the whole run.
+	// The history treats request ids and generations as valid for the whole run.
 	ownership.RetryWindow, ownership.GenerationRetention = 3*maxWallError, 3*maxWallError
 }
 

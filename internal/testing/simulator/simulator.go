@@ -21,7 +21,7 @@
 //	client    a burst of requests or scans, with windows of one slot and short deadlines
 //
 // The simulator does not run node, storage or transport, and it interleaves only
-// whole calls into a core. Plain request ids expire only in the experiments about them.
+// whole calls into a core. Request ids expire only in a third of the runs.
 package simulator
 
 import (

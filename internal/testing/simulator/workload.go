@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
@@ -31,6 +32,7 @@ type key struct {
 	// keepsHolder allows an acquire only while no handle exists, so that handles outlast expulsions.
 	keepsHolder bool
 
+	lastQueueStart               record.Cursor
 	lastSeen                     snapshot
 	generation                   uint64
 	ambiguousCount, pendingCount int
@@ -156,7 +158,7 @@ func (w *workload) drawProcess() *process {
 
 // startOperation runs on p. ownerRate is the share of the uses of a handle that go to the owner instead.
 func (w *workload) startOperation(p *process, k *key, ownerRate float64) {
-	o := &operation{key: k.name, action: action(drawWeighted(w.random, k.weights[:])), expected: k.lastSeen, holderWidth: k.holderWidth}
+	o := &operation{key: k.name, action: action(drawWeighted(w.random, k.weights[:])), expected: k.lastSeen, expectedQueueStart: k.lastQueueStart, holderWidth: k.holderWidth}
 	if o.action == actionAcquire && k.keepsHolder && slices.ContainsFunc(w.listProcesses(), func(other *process) bool { return other.holdsKey(k.name) }) {
 		o.action = actionRead
 	}
@@ -227,7 +229,7 @@ func (w *workload) startUpdate(p *process, k *key, write *operation) {
 // run calls o, retries it if it has a request id, and then runs then.
 func (w *workload) run(p *process, k *key, o *operation, then func()) {
 	o.hasID = o.action > actionRead && o.action < actionAcquire && w.drawChance(k.requestIDRate)
-	if w.settings.hasTimedIDs {
+	if w.settings.forgetsRequestIDs {
 		o.idTime = time.Unix(0, int64(wallOrigin+w.now+w.drawDuration(-w.settings.leaseDuration, w.settings.leaseDuration)))
 	}
 	o.isUnordered = w.drawChance(0.3)
@@ -241,7 +243,7 @@ func (w *workload) run(p *process, k *key, o *operation, then func()) {
 			k.ambiguousCount -= o.getAmbiguity()
 		}
 		if o.outcome == outcomeSucceeded && o.action < actionAcquire {
-			k.lastSeen = o.result.observed
+			k.lastSeen, k.lastQueueStart = o.result.observed, o.result.queueStart
 		}
 		if o.result.isApplied {
 			runOnce(&w.onWrite)
@@ -253,7 +255,7 @@ func (w *workload) run(p *process, k *key, o *operation, then func()) {
 		if o.hasID && o.outcome == outcomeSucceeded && w.drawChance(0.05) {
 			w.reuseRequestID(p, o)
 		}
-		if o.hasID && o.outcome == outcomeSucceeded && w.settings.hasTimedIDs && w.drawChance(0.3) {
+		if o.hasID && o.outcome == outcomeSucceeded && w.settings.forgetsRequestIDs && w.drawChance(0.3) {
 			w.schedule(w.drawDuration(0, 4*w.settings.config.Ownership.RetryWindow), func() { w.repeatLate(o) })
 		}
 		then()

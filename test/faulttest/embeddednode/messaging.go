@@ -3,19 +3,20 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"iter"
 	"os"
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
-// This file has the remote procedures for queues and events. The test of the upgrade
-// also adds it to the previous release's program, so it may use only that release's API.
+// This file has the remote procedures for queues and events.
 
 // Enqueue appends entry and counts it in one commit, with its value as the request id.
 func (s *Service) Enqueue(entry call.QueueEntry, reply *call.MessagingReply) error {
 	changes := []roamkv.Change{roamkv.Enqueue(entry.Value), roamkv.Increment(call.CountFieldName, 1)}
-	results, err := s.node.Apply(context.Background(), entry.Key, changes, roamkv.WithRequestID(entry.Value))
+	results, err := s.node.Apply(context.Background(), entry.Key, changes, call.BuildRequestIDOption(entry.Value))
 	if err == nil {
 		entry.Sequence = int64(results[0].Sequence)
 		reply.Entries, reply.Value = []call.QueueEntry{entry}, results[1].Sum
@@ -23,23 +24,33 @@ func (s *Service) Enqueue(entry call.QueueEntry, reply *call.MessagingReply) err
 	return setOutcome(reply, err)
 }
 
-// ReadQueue returns the entries after cursor.
-func (s *Service) ReadQueue(cursor call.QueueEntry, reply *call.MessagingReply) error {
-	record, err := s.node.Get(context.Background(), cursor.Key)
-	for sequence, value := range record.QueueAfter(uint64(cursor.Sequence)) {
-		reply.Entries = append(reply.Entries, call.QueueEntry{Key: cursor.Key, Value: value, Sequence: int64(sequence)})
+// ReadQueue returns the entries after position.
+func (s *Service) ReadQueue(position call.QueueEntry, reply *call.MessagingReply) error {
+	entries, err := s.listEntries(position.Key)
+	for cursor, value := range entries {
+		if sequence := int64(cursor.Sequence()); sequence > position.Sequence {
+			reply.Entries = append(reply.Entries, call.QueueEntry{Key: position.Key, Value: value, Sequence: sequence})
+		}
 	}
 	return setOutcome(reply, err)
 }
 
-// TrimQueue removes the entries up to cursor.
-func (s *Service) TrimQueue(cursor call.QueueEntry, reply *call.MessagingReply) error {
-	// By key, only a draft accepts a sequence number in every release.
-	err := s.node.Update(context.Background(), cursor.Key, func(draft *roamkv.Draft) error {
-		draft.Apply(roamkv.TrimQueue(uint64(cursor.Sequence)))
-		return nil
-	})
+// TrimQueue removes the entries up to position.
+func (s *Service) TrimQueue(position call.QueueEntry, reply *call.MessagingReply) error {
+	entries, err := s.listEntries(position.Key)
+	for cursor := range entries {
+		if int64(cursor.Sequence()) == position.Sequence {
+			_, err = s.node.TrimQueueThrough(context.Background(), position.Key, cursor)
+		}
+	}
 	return setOutcome(reply, err)
+}
+
+// listEntries returns no entries if it fails.
+func (s *Service) listEntries(key string) (iter.Seq2[roamkv.QueueCursor, string], error) {
+	record, getErr := s.node.Get(context.Background(), key)
+	entries, _, readErr := record.ReadQueue(roamkv.QueueCursor{})
+	return entries, errors.Join(getErr, readErr)
 }
 
 // AcquireWithWill returns a token that Execute accepts.

@@ -123,7 +123,7 @@ func isLost(handle *roamkv.Handle) bool {
 }
 
 func executeByKey(ctx context.Context, node *roamkv.Node, request call.Request, reply *call.Reply) (err error) {
-	key, id, value := request.Key, roamkv.WithRequestID(request.RequestID), formatValue(request.Value)
+	key, id, value := request.Key, call.BuildRequestIDOption(request.RequestID), formatValue(request.Value)
 	switch request.Action {
 	case call.Get:
 		*reply, err = parseRecord(node.Get(ctx, key))

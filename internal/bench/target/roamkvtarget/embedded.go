@@ -91,7 +91,11 @@ func (h *embeddedHandle) Increment(ctx context.Context) (int64, error) {
 }
 
 func (h *embeddedHandle) IncrementOnce(ctx context.Context, requestID string) (int64, error) {
-	return h.handle.Increment(ctx, countField, 1, roamkv.WithRequestID(requestID))
+	id, err := roamkv.ParseRequestID(requestID)
+	if err != nil {
+		return 0, err
+	}
+	return h.handle.Increment(ctx, countField, 1, roamkv.WithRequestID(id))
 }
 
 func (h *embeddedHandle) Lock(ctx context.Context, holder string, timeToLive time.Duration) (string, error) {
@@ -129,7 +133,11 @@ func (k *embeddedKey) Increment(ctx context.Context) (int64, error) {
 }
 
 func (k *embeddedKey) IncrementOnce(ctx context.Context, requestID string) (int64, error) {
-	return k.public.Increment(ctx, k.key, countField, 1, roamkv.WithRequestID(requestID))
+	id, err := roamkv.ParseRequestID(requestID)
+	if err != nil {
+		return 0, err
+	}
+	return k.public.Increment(ctx, k.key, countField, 1, roamkv.WithRequestID(id))
 }
 
 func (k *embeddedKey) Lock(ctx context.Context, holder string, timeToLive time.Duration) (string, error) {

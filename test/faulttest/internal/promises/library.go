@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv"
+	faultcall "github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
 const (
@@ -147,7 +148,7 @@ func (l *Library) acquireHandle(ctx context.Context, request Request) (token uin
 
 // enqueueValue avoids Apply where it can, so that ROAM.ENQUEUE can repeat its request id.
 func (l *Library) enqueueValue(ctx context.Context, handle *roamkv.Handle, request Request) (sequence uint64, err error) {
-	switch value, id := fmt.Sprint(request.Value), roamkv.WithRequestID(request.RequestID); {
+	switch value, id := fmt.Sprint(request.Value), faultcall.BuildRequestIDOption(request.RequestID); {
 	case request.MaxEntries != 0:
 		change := roamkv.EnqueueWithLimit(value, roamkv.QueueLimit{MaxEntries: request.MaxEntries, DropOldest: true})
 		results, err := l.node.Apply(ctx, request.Key, []roamkv.Change{change}, id)
@@ -170,7 +171,7 @@ func (l *Library) applyChange(ctx context.Context, handle *roamkv.Handle, reques
 		if err != nil {
 			return err
 		}
-		removedCount, err := l.node.TrimQueueThrough(ctx, request.Key, cursor, roamkv.WithRequestID(request.RequestID))
+		removedCount, err := l.node.TrimQueueThrough(ctx, request.Key, cursor, faultcall.BuildRequestIDOption(request.RequestID))
 		reply.Number = uint64(removedCount)
 		return err
 	case remove:
@@ -186,7 +187,7 @@ func (l *Library) applyChange(ctx context.Context, handle *roamkv.Handle, reques
 	}
 	var results []roamkv.Result
 	var err error
-	if changes, id := []roamkv.Change{change}, roamkv.WithRequestID(request.RequestID); handle == nil {
+	if changes, id := []roamkv.Change{change}, faultcall.BuildRequestIDOption(request.RequestID); handle == nil {
 		results, err = l.node.Apply(ctx, request.Key, changes, id)
 	} else {
 		results, err = handle.Apply(ctx, changes, id)
@@ -227,8 +228,12 @@ func scanRecords(ctx context.Context, node *roamkv.Node, prefix string) (records
 			return nil, err
 		}
 		record := Record{Key: found.Key}
-		for sequence, value := range found.Record.QueueAfter(0) {
-			record.Entries = append(record.Entries, Entry{sequence, parseNumber(value)})
+		entries, _, err := found.Record.ReadQueue(roamkv.QueueCursor{})
+		if err != nil {
+			return nil, err
+		}
+		for cursor, value := range entries {
+			record.Entries = append(record.Entries, Entry{cursor.Sequence(), parseNumber(value)})
 		}
 		records = append(records, record)
 	}

@@ -168,7 +168,7 @@ func (p *requestPool) pickRequest() (request sentRequest, isFound bool) {
 // writeAndRepeat appends a value, and may repeat or misuse its request id, also while the first attempt runs.
 func (r *Run) writeAndRepeat(process Process, key string, token uint64) {
 	request := Request{Action: enqueue, Key: key, Token: token, Value: r.newID()}
-	request.RequestID = pickOne("", fmt.Sprint("plain-", request.Value), r.newTimedID())
+	request.RequestID = pickOne("", r.newTimedID(), r.newTimedID())
 	first := request
 	if hasChance(15) {
 		first.Timeout = 1 + rand.N(maxShortTimeout)
@@ -182,7 +182,7 @@ func (r *Run) writeAndRepeat(process Process, key string, token uint64) {
 	for repeats := written.isRetryable() || hasChance(20); repeats && request.RequestID != "" && !r.isStopped.Load(); {
 		repeats = r.repeatWrite(sentRequest{request, process}).isRetryable()
 	}
-	if !strings.HasPrefix(request.RequestID, "once@") {
+	if request.RequestID == "" {
 		return
 	}
 	if hasChance(10) || written.isInDoubt() {

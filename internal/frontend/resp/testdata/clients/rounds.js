@@ -16,7 +16,7 @@ const sendCommand = (command) => (library === "ioredis" ? client.call(...command
 
 /** @type {(key: string) => Promise<void>} */
 async function runRound(key) {
-  const commands = [["ROAM.ACQUIRE", `${key}:device`], ["INCR", `${key}:plain`], ["ROAM.ONCE", "id", "INCR", `${key}:once`]];
+  const commands = [["ROAM.ACQUIRE", `${key}:device`], ["INCR", `${key}:plain`], ["ROAM.ONCE", `once@${Date.now()}:id`, "INCR", `${key}:once`]];
   const replies = await Promise.allSettled(commands.map(sendCommand));
   await client.watch(`${key}:watched`);
   if ((await client.multi().set(`${key}:watched`, "1").exec()) === null) {

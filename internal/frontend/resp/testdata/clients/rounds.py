@@ -14,7 +14,7 @@ def run_round(key: str) -> None:
     pipeline = client.pipeline(transaction=False)
     pipeline.execute_command("ROAM.ACQUIRE", f"{key}:device")
     pipeline.incr(f"{key}:plain")
-    pipeline.execute_command("ROAM.ONCE", "id", "INCR", f"{key}:once")
+    pipeline.execute_command("ROAM.ONCE", f"once@{time.time_ns() // 1_000_000}:id", "INCR", f"{key}:once")
     try:
         pipeline.execute()
     finally:
