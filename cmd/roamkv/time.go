@@ -18,7 +18,10 @@ func newStepTimeCommand() *cobra.Command {
 Expiry, locks and request ids run on cluster time, which by itself approaches the wall clocks by only
 3 s a minute. Check that the wall clocks are right first: a step forward shortens every deadline by as
 much, and deletes the records that it passes. A step back extends them, and records can then
-refuse timed request ids as expired for as long as the step was. Writes pause briefly.`,
+refuse timed request ids as expired for as long as the step was. Writes pause briefly.
+
+After a restart of all nodes, cluster time waits until most coordinators' clocks are synchronized.
+--apply ends that wait, and accepts the clocks as they are.`,
 		Args: cobra.NoArgs,
 	}
 	shouldApply := command.Flags().Bool("apply", false, "make the step instead of showing it")
@@ -26,6 +29,11 @@ refuse timed request ids as expired for as long as the step was. Writes pause br
 		switch step, err := client.StepTime(ctx, *shouldApply); {
 		case err != nil:
 			return err
+		case !step.StartTime.IsZero() && step.IsApplied:
+			return printMessage(command, step, "Started cluster time at %s.", step.StartTime.Format(time.RFC3339))
+		case !step.StartTime.IsZero():
+			return printMessage(command, step, "Cluster time would start at %s, %s from its last value. Pass --apply if that is right.",
+				step.StartTime.Format(time.RFC3339), formatOffset(step.Seconds))
 		case step.Seconds == 0:
 			return printMessage(command, step, "Cluster time agrees with the wall clocks.")
 		case step.IsApplied:

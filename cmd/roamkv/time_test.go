@@ -27,3 +27,25 @@ func TestStepTimeCommand(t *testing.T) {
 	require.Eventually(t, func() bool { return cluster.Internal(0).GetTimeStatus().WrongClockCount == 2 }, testcluster.Timeout, testcluster.PollInterval)
 	require.Contains(t, runTransfer(t, exitNegative, writer, "step-time", "--apply"), "correct the clocks first")
 }
+
+func TestStepTimeEndsWaitForTimeDaemons(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster.RestartAllWithClockOffsets(0, 0, 0)
+	cluster.StopAll()
+	for index := range cluster.Len() {
+		cluster.StartNodes(index)
+		cluster.Internal(index).SetWallClockSynchronized(false)
+	}
+	require.Eventually(t, func() bool { return cluster.Internal(0).GetTimeStatus().Wait.StartTime != 0 }, testcluster.Timeout, testcluster.PollInterval)
+	reader, writer := serveWithPasswords(t, cluster.Node(0))
+
+	const reason = "cluster time waits until a time daemon has synchronized the wall clocks of most coordinators"
+	require.Contains(t, cluster.Internal(0).Monitor().DescribeUnreadiness(), reason)
+	require.Contains(t, runTransfer(t, exitSuccess, reader, "status"), reason)
+	require.Contains(t, runTransfer(t, exitSuccess, writer, "step-time"), "would start at")
+	require.Contains(t, runTransfer(t, exitSuccess, writer, "step-time", "--apply"), "Started cluster time at")
+	cluster.WaitUntilSettled()
+	now, err := cluster.Node(1).ClusterTime(t.Context())
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now(), now, testcluster.Timeout)
+}

@@ -1,6 +1,10 @@
 # K255: cluster time goes back after a loss of the Raft quorum and a full restart with slow clocks
 
-State: open
+State: fixed
+
+**Fix** ([the start from synchronized clocks](../design/synchronized-start.md)). Clocks that are unsynchronized, or that precede the committed time, start nothing. Right clocks are above every time that was used, so members no longer store their estimates. `TestFullRestartWithoutMembersThatServedNeverSetsTimeBack` covers it.
+
+The rest of this entry describes 596ef666, whose rule did not ask the kernel about its clock.
 
 **Found** by a model, while it fixed K2. It takes three faults in a row: the coordinators cannot commit, then all nodes restart, and most coordinators' clocks are behind.
 Cluster time then started up to the length of the first fault below a time that was used. Deadlines pass late. None passes early, and no timed id applies twice (O22).

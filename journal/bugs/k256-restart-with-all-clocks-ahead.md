@@ -1,6 +1,10 @@
 # K256: a full restart without a right clock expires records and locks
 
-State: open
+State: fixed
+
+**Fix** ([the start from synchronized clocks](../design/synchronized-start.md)). A boot or a manual step leaves a clock unsynchronized, and the cluster waits for the time daemons. Without daemons, the same wrong time on all hosts remains an assumption. `TestFullRestartAwaitsTimeDaemons` covers it.
+
+The rest of this entry describes 596ef666, whose rule did not ask the kernel about its clock.
 
 **Found** by a model, as the rest of K3. It takes a restart of all nodes at which most clocks of the coordinators that return, and of the members, are ahead, and no such coordinator's clock is right.
 

@@ -1,6 +1,10 @@
 # K494. A full restart starts behind clocks that were corrected during the outage
 
-State: open
+State: fixed
+
+**Fix** ([the start from synchronized clocks](../design/synchronized-start.md)). No lead is subtracted. A clock that was wrong counts once a daemon has synchronized it, and otherwise the cluster waits. `TestFullRestartDistrustsClocksThatWereWrong` covers it.
+
+The rest of this entry describes 596ef666, whose rule did not ask the kernel about its clock.
 
 **Found by** a model, as a tester: all clocks were 20 s ahead, and right again after an outage of 25 s. Cluster time started 20 s behind, so a record outlasted its expiry and timed ids were refused. The fix of K256 caused it.
 

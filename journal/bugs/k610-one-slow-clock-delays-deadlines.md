@@ -1,6 +1,10 @@
 # K610. One clock that is behind at a full restart delays every deadline
 
-State: open
+State: fixed
+
+**Fix** ([the start from synchronized clocks](../design/synchronized-start.md)). A synchronized majority decides. Without time daemons the cluster waits, since the case still equals a majority that is ahead. `TestFullRestartIgnoresOneClockThatIsBehind` covers it.
+
+The rest of this entry describes 596ef666, whose rule did not ask the kernel about its clock.
 
 **Found by** a model, by comparing the manual with that of 54dce99. A minority of wrong clocks must move no deadline, and the manual had gained an exception. The fix of K3 caused it.
 

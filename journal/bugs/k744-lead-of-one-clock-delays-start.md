@@ -1,6 +1,10 @@
 # K744. A full restart subtracts a lead that only a minority of the coordinators showed
 
-State: open
+State: fixed
+
+**Fix** ([the start from synchronized clocks](../design/synchronized-start.md)). The commit describes each coordinator's clock by itself, and no lead is subtracted. `TestFullRestartIgnoresLeadOfUnconfirmedClock` covers it.
+
+The rest of this entry describes 596ef666, whose rule did not ask the kernel about its clock.
 
 **Found by** a model, in simulator seed 1000005750, which breaks T1. Of two coordinators, the leader's clock was 1.8 s ahead. It committed that lead before it had a reading of the other, and then both lost power. Cluster time started 1.6 s behind the slower clock.
 In the tests of `membership`, a lead of 60 s starts it 60 s late. It was not run on real processes.

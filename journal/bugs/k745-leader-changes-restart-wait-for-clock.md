@@ -1,6 +1,10 @@
 # K745. Each new leader restarts the wait for an absent coordinator's clock
 
-State: open
+State: fixed
+
+**Fix** ([the start from synchronized clocks](../design/synchronized-start.md)). The wait of 10 s for an absent clock is deleted. Without time daemons, clocks within 10 s agree, and the leader waits only two leases for further ones. `TestLeaderChangesDoNotExtendWaitForAbsentClock` covers it.
+
+The rest of this entry describes 596ef666, whose rule did not ask the kernel about its clock.
 
 **Found by** a model, in simulator seed 1000015480, which breaks P5. One of three coordinators was lost for good, and all nodes then lost power. The other two had clocks 1.4 s apart and slow disks.
 Each was demoted and gave up the leadership after 8.4 s and 6.3 s, so no node was ready 20 s after the last fault. Nothing is lost or wrong. It was not run on real processes.

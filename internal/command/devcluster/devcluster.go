@@ -161,6 +161,10 @@ func (c *Cluster) waitUntilHealthy(ctx context.Context, node Node) error {
 	for {
 		attempt, cancel := context.WithTimeout(ctx, statusTimeout)
 		status, err := client.GetStatus(attempt)
+		if err == nil && status.Clocks.WaitReason != "" {
+			// A laptop that is offline has no better clock. The next iteration repeats a step that fails.
+			_, _ = client.StepTime(attempt, true)
+		}
 		cancel()
 		isReady := status.Self.IsReady || status.Self.IsReadyForRestore
 		if err == nil && isReady && status.State.IsSettled() && len(status.Nodes) >= c.config.NodeCount {

@@ -10,7 +10,7 @@ import (
 )
 
 // withProbes serves the probes to anyone and for any Host header, since balancers send
-// no password and often no host. They therefore give no details.
+// no password and often no host. They therefore give only fixed texts.
 func (s *Server) withProbes(next http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
@@ -40,6 +40,9 @@ func (s *Server) probeLiveness(*http.Request) (statusCode int, text string) {
 
 func (s *Server) probeReadiness(*http.Request) (statusCode int, text string) {
 	if !s.monitor.IsReadyForClients() {
+		if wait := s.node.GetTimeStatus().Wait; wait.IsAcceptable() {
+			return http.StatusServiceUnavailable, "not ready: " + wait.Reason.String()
+		}
 		return http.StatusServiceUnavailable, "not ready"
 	}
 	return http.StatusOK, "ok"

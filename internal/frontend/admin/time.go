@@ -19,7 +19,7 @@ import (
 const timeStepTimeout = 10 * time.Second
 
 // maxHealthyClockOffset limits the offsets of most coordinators of a healthy cluster. No
-// request depends on a clock, but a full restart takes cluster time from their median (T6).
+// request depends on a clock, but a full restart would wait for them (T6).
 const maxHealthyClockOffset = 10 * time.Second
 
 // Clocks compares wall clocks with cluster time. An offset is positive if the wall
@@ -31,20 +31,30 @@ type Clocks struct {
 	MedianOffsetSeconds float64 `json:"median_offset_s"`
 	// WrongCount is the number of members whose offset exceeds 1 s.
 	WrongCount int `json:"wrong"`
+	// WaitReason is set while cluster time does not start until the clocks change or an operator accepts them.
+	WaitReason string `json:"wait_reason,omitempty"`
 }
 
 // TimeStep is a step of cluster time. It is 0 if none is needed.
 type TimeStep struct {
 	Seconds   float64 `json:"step_s"`
 	IsApplied bool    `json:"applied"`
+	// StartTime is set if cluster time waits to start after a full restart. Seconds is then relative to its last value.
+	StartTime time.Time `json:"start_time,omitzero"`
 }
 
 func (s *Status) describeClocks(source observedNode) {
 	status := source.GetTimeStatus()
+	if status.Wait.IsAcceptable() {
+		s.Clocks.WaitReason = status.Wait.Reason.String()
+	}
 	if status.ClusterTime.IsZero() {
 		return
 	}
-	s.Clocks = Clocks{status.ClusterTime.UTC(), status.Offset.Seconds(), status.MedianOffset.Seconds(), status.WrongClockCount}
+	s.Clocks = Clocks{
+		ClusterTime: status.ClusterTime.UTC(), OffsetSeconds: status.Offset.Seconds(),
+		MedianOffsetSeconds: status.MedianOffset.Seconds(), WrongCount: status.WrongClockCount,
+	}
 	for index := range s.Nodes {
 		member := &s.Nodes[index]
 		member.ClockOffsetSeconds = status.MemberOffsets[clustermap.Incarnation(member.Incarnation)].Seconds()
@@ -78,8 +88,12 @@ func (s *Server) stepTime(request *http.Request) (any, error) {
 	if errors.Is(err, monitor.ErrClocksDisagree) {
 		return nil, newError(CodeRefused, "%v; correct the clocks first", err)
 	}
+	result := TimeStep{Seconds: step.Seconds()}
+	if wait := s.node.GetTimeStatus().Wait; wait.IsAcceptable() {
+		result.StartTime = time.Unix(0, int64(wait.StartTime)).UTC()
+	}
 	if err != nil || step == 0 || !shouldApply {
-		return TimeStep{Seconds: step.Seconds()}, err
+		return result, err
 	}
 	s.config.Logger.Warn("an operator requested a step of cluster time", "step", step, "remote_address", request.RemoteAddr)
 	ctx, cancel := context.WithTimeout(request.Context(), timeStepTimeout+s.node.Map().Settings.GetParameters().LeaseDuration)
@@ -87,7 +101,8 @@ func (s *Server) stepTime(request *http.Request) (any, error) {
 	if err := s.controller.StepClusterTime(ctx, step); err != nil {
 		return nil, newError(CodeOutcomeUnknown, "step cluster time by %v: %v", step, err)
 	}
-	return TimeStep{step.Seconds(), true}, nil
+	result.IsApplied = true
+	return result, nil
 }
 
 // StepTime returns the step from cluster time to the median of the wall clocks, and

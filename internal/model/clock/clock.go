@@ -4,9 +4,14 @@ package clock
 
 import "time"
 
-// MaxJump is the largest change of the difference between a node's two clocks
-// that leaves it synchronized. A larger one may be a suspend (T3).
-const MaxJump = time.Second
+const (
+	// MaxJump is the largest change of the difference between a node's two clocks
+	// that leaves it synchronized (T3).
+	MaxJump = time.Second
+	// MaxUnreportedJump is the same for a jump forward that no reported suspend explains. It
+	// may be a suspend that a hypervisor hides, by which new deadlines would be early.
+	MaxUnreportedJump = 2 * minSuspend
+)
 
 // Instant is one reading of a node's two clocks, and of cluster time. Timeouts
 // use Monotonic, leases use Monotonic and Wall, and every deadline that is
@@ -59,11 +64,12 @@ func (i Instant) GetElapsedSince(earlier Instant) time.Duration {
 	return i.Monotonic - earlier.Monotonic + i.Suspended - earlier.Suspended
 }
 
-// HasJumpedSince reports whether the two clocks have moved apart by more than MaxJump since earlier (T3).
+// HasJumpedSince reports whether the two clocks have moved apart since earlier, by more than
+// MaxJump or MaxUnreportedJump (T3).
 func (i Instant) HasJumpedSince(earlier Instant) bool {
 	elapsed := i.Monotonic - earlier.Monotonic
 	jump := i.Wall - earlier.Wall - (i.Slew - earlier.Slew) - elapsed
-	return max(jump, -jump) > MaxJump
+	return max(jump, -jump) > MaxJump || jump-(i.Suspended-earlier.Suspended) > MaxUnreportedJump
 }
 
 // WithClusterTime returns i with the cluster time of reference, advanced by the

@@ -6,7 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/presence"
-	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 )
 
 // clusterTimeHost adds cluster time to the readings of a Host.
@@ -47,7 +47,7 @@ func (c *Core) HasRecentGrant() bool {
 func (c *Core) Now() clock.Instant { return c.host.Now() }
 
 // GetTimeStatus compares the members' wall clocks with cluster time.
-func (c *Core) GetTimeStatus() membership.TimeStatus {
+func (c *Core) GetTimeStatus() clustertime.Status {
 	c.control.mutex.Lock()
 	defer c.control.mutex.Unlock()
 	return c.control.layer.GetTimeStatus()

@@ -3,13 +3,13 @@ package membership
 import (
 	"fmt"
 	"math"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 )
 
 // commandKind selects the body of a command. Its values are stored.
@@ -19,16 +19,14 @@ const (
 	noCommand         commandKind = iota // Raft's empty entry, or a change of coordinators
 	checkpointCommand                    // no body (M6)
 	mapCommand                           // MapChange
-	timeCommand                          // Time, ClockLead and TimeCorrection (T6)
+	timeCommand                          // Commit (T6)
 )
 
 // command is the data of a normal Raft entry.
 type command struct {
-	Kind           commandKind
-	MapChange      mapChange
-	Time           time.Duration
-	ClockLead      time.Duration
-	TimeCorrection time.Duration
+	Kind      commandKind
+	MapChange mapChange
+	Commit    clustertime.Commit
 }
 
 func (o *command) Code(c *wire.Codec) {
@@ -37,10 +35,8 @@ func (o *command) Code(c *wire.Codec) {
 	case mapCommand:
 		o.MapChange.Code(c)
 	case timeCommand:
-		if wire.Int(c, &o.Time); c.Version() >= storedTimeFormatVersion {
-			wire.Int(c, &o.ClockLead)
-			wire.Int(c, &o.TimeCorrection)
-		}
+		wire.Int(c, &o.Commit.Time)
+		o.Commit.CodeClocks(c)
 	default:
 		c.Fail("command kind %d is unknown", o.Kind)
 	}

@@ -80,9 +80,8 @@ type Config struct {
 	IsRefused func(address string) bool
 	// HasExitWatcher is set if this node has an exit watcher, and so expects that of the others (M18).
 	HasExitWatcher bool
-	// ReadBootClock, if not nil, returns an id of the host's present boot, which is not 0, and the
-	// time since that boot. It counts suspends, and no step of the wall clock (T6).
-	ReadBootClock func() (bootID uint64, uptime time.Duration)
+	// IsWallClockSynchronized, if not nil, reports whether a time daemon has synchronized the wall clock (T6).
+	IsWallClockSynchronized func() bool
 	// FanOut is the size of the groups in which one member forwards a map
 	// change to the others. Clusters of up to two groups do not forward.
 	FanOut int

@@ -36,7 +36,7 @@ type contactMessage struct {
 	Asker, Witness clustermap.Incarnation
 	StartedAt      time.Duration
 	IsReply        bool
-	// Estimate and IsSynchronized are the witness's, as in a timeReport (T5).
+	// Estimate and IsSynchronized are the witness's, as in a clustertime.Report (T5).
 	Estimate       time.Duration
 	IsSynchronized bool
 }
@@ -115,7 +115,7 @@ func (l *Layer) handleContactMessage(fromAddress string, message *contactMessage
 		}
 	// A map that precedes the asker's join has not expelled it either.
 	case message.Witness == l.maps.self && (message.Asker > l.maps.current.LastIncarnation || l.maps.current.IsMember(message.Asker)):
-		reply, report := *message, l.buildTimeReport()
+		reply, report := *message, l.member.time.BuildReport(l.now)
 		reply.IsReply, reply.Estimate, reply.IsSynchronized = true, report.Estimate, report.IsSynchronized
 		l.host.Send(fromAddress, &reply)
 	}

@@ -34,7 +34,7 @@ func (s *replicatedState) updateFormerAddresses(change *mapChange) {
 	for index, incarnation := range change.Delta.Removed {
 		reason := change.Reasons[index]
 		if member := s.Map.FindMember(incarnation); member != nil && reason != clustermap.ReasonLeft && reason != clustermap.ReasonExited {
-			s.FormerAddresses = append(s.FormerAddresses, formerAddress{member.Address, s.CommittedTime})
+			s.FormerAddresses = append(s.FormerAddresses, formerAddress{member.Address, s.Committed.Time})
 		}
 	}
 	s.FormerAddresses = slices.DeleteFunc(s.FormerAddresses[max(0, len(s.FormerAddresses)-maxFormerAddresses):], func(former formerAddress) bool {
@@ -45,10 +45,10 @@ func (s *replicatedState) updateFormerAddresses(change *mapChange) {
 // expireFormerAddresses runs after CommittedTime has changed.
 func (s *replicatedState) expireFormerAddresses() {
 	for index := range s.FormerAddresses {
-		s.FormerAddresses[index].ExpelledAt = cmp.Or(s.FormerAddresses[index].ExpelledAt, s.CommittedTime)
+		s.FormerAddresses[index].ExpelledAt = cmp.Or(s.FormerAddresses[index].ExpelledAt, s.Committed.Time)
 	}
 	s.FormerAddresses = slices.DeleteFunc(s.FormerAddresses, func(former formerAddress) bool {
-		return s.CommittedTime-former.ExpelledAt > formerAddressLifetime
+		return s.Committed.Time-former.ExpelledAt > formerAddressLifetime
 	})
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 )
 
 func TestPausedNodeRejoinsAfterAllAddressesHaveChanged(t *testing.T) {
@@ -41,7 +43,7 @@ func TestFormerAddressesExpire(t *testing.T) {
 	state := mustDecodeState(c.findLeader().layer.coordinator.state.encodeSnapshot())
 	for _, elapsed := range []time.Duration{time.Minute, formerAddressLifetime} {
 		require.Len(t, state.FormerAddresses, 1)
-		_, err := state.applyEntry(&decodedEntry{command: command{Kind: timeCommand, Time: state.CommittedTime + elapsed}})
+		_, err := state.applyEntry(&decodedEntry{command: command{Kind: timeCommand, Commit: clustertime.Commit{Time: state.Committed.Time + elapsed}}})
 		require.NoError(t, err)
 	}
 	require.Empty(t, state.FormerAddresses)

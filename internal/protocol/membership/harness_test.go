@@ -78,7 +78,8 @@ type testNode struct {
 	wallError               time.Duration
 	// reportedSuspends is clock.Instant.Suspended.
 	reportedSuspends time.Duration
-	readBootClock    func() (uint64, time.Duration)
+	// isWallClockSynchronized is what the kernel says about wallError.
+	isWallClockSynchronized bool
 	// layer is nil while the node is down.
 	layer *Layer
 	// logWrite is in progress until syncedAt. syncLatency overrides the cluster's.
@@ -159,7 +160,7 @@ func (n *testNode) newConfig() Config {
 	config := DefaultConfig()
 	config.Name, config.Zone, config.Address, config.ClusterID, config.Seeds = n.name, n.zone, n.address, testClusterID, n.seeds
 	config.Random = rand.New(rand.NewPCG(n.cluster.random.Uint64(), 0))
-	config.ReadBootClock = n.readBootClock
+	config.IsWallClockSynchronized = func() bool { return n.isWallClockSynchronized }
 	if n.cluster.configure != nil {
 		n.cluster.configure(&config)
 	}

@@ -69,7 +69,7 @@ func (l *Layer) buildHealthReport() health.Report {
 func (d *leader) recordHealth(entry *lease, request *leaseRequest) {
 	d.leases.detector.RecordRenewal(request.Incarnation, health.Renewal{
 		Report:      request.Health,
-		HasNewGrant: entry.time.NewestGrant.precedes(request.Time.NewestGrant),
+		HasNewGrant: entry.time.NewestGrant.Precedes(request.Time.NewestGrant),
 		HasWatcher:  d.coordinator.heartbeats.hasWatcher(request.Incarnation, d.layer.now.Monotonic),
 		IsReceiving: request.IsReceiving,
 	}, d.getTableTime(), d.getLeaseDuration())

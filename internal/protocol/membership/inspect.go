@@ -17,7 +17,6 @@ type (
 	CoordinatorMessage = coordinatorMessage
 	ContactMessage     = contactMessage
 	ExitNotice         = exitNotice
-	GrantID            = grantID
 	Start              = start
 	StartVector        = startVector
 )

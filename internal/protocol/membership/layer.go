@@ -53,13 +53,9 @@ type Layer struct {
 	discovery discovery
 	maps      mapCache
 	member    member
-	// storedTime outlasts the incarnation and the process (T6).
-	storedTime storedTime
-	// bootOrigin does too. It has the cluster time at which the boot clock was 0.
-	bootOrigin bootTime
-	departure  departure
-	removals   []pendingRemoval
-	timeline   atomic.Pointer[presence.Timeline]
+	departure departure
+	removals  []pendingRemoval
+	timeline  atomic.Pointer[presence.Timeline]
 	// contact is nil until the first join (M20).
 	contact atomic.Pointer[contactDeadline]
 	// coordinator is nil unless this node has a Raft ID.
@@ -95,7 +91,6 @@ func New(config Config, host Host, writer LogWriter, storedEntries [][]byte) (*L
 	l.needsZoneCheck = config.HasDefaultZone && len(storedEntries) == 0
 	l.discovery = newDiscovery(&config, stored.registry, l.now.Monotonic)
 	l.timeline.Store(presence.NewTimeline(outageLeases * config.LeaseDuration))
-	l.storedTime, l.bootOrigin = stored.storedTime, stored.bootOrigin
 	l.resetMember()
 	if stored.identity.ID != 0 {
 		l.coordinator = newCoordinator(l, stored.identity, stored.raftLog)
@@ -119,7 +114,6 @@ func (l *Layer) Tick() {
 	}
 	l.tickDiscovery()
 	l.tickMember()
-	l.tickStoredTime()
 	l.tickContact()
 }
 

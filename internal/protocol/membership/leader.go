@@ -6,6 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
@@ -24,7 +25,7 @@ type leader struct {
 	joiners     map[string]*joiner
 	demotions   *demotionTable
 	removals    []operatorRemoval
-	time        timeSource
+	time        *clustertime.Source
 	settings    settingsPlan
 	witnesses   witnessState
 	// coordinatorHeardAt holds, in lease table time, when each coordinator last
@@ -55,7 +56,7 @@ func newLeader(c *coordinator) *leader {
 	if l.member.assessment.IsOverloaded {
 		d.leases.detector.RecordOverload(d.getTableTime(), d.getLeaseDuration()) // It has no reports yet (D4).
 	}
-	d.startTimePoll()
+	d.time = d.newTimeSource()
 	l.logger.Info("node is the leader", "term", c.log.Term)
 	l.learnLeader(d.getInfo())
 	l.noteLeaderContact()
@@ -98,7 +99,7 @@ func (d *leader) receive(fromAddress string, message wire.Message) {
 	case *removalRequest:
 		d.handleRemovalRequest(fromAddress, message)
 	case *timeStepRequest:
-		d.handleTimeStepRequest(message)
+		d.time.HandleStepRequest(message.Offset)
 	case *SettingsRequest:
 		d.handleSettingsRequest(message)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
@@ -52,7 +53,7 @@ type lease struct {
 	relinquished  bool
 	// hasFailedWithOthers is set with removalReason if many members were silent (D5).
 	hasFailedWithOthers bool
-	time                timeSample
+	time                clustertime.Sample
 	// epoch is that of the newest map that the member has reported.
 	epoch uint64
 }
@@ -139,7 +140,7 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 	entry.draining = entry.draining || request.Draining
 	entry.decommissioning = entry.decommissioning || request.Decommissioning
 	entry.epoch = max(entry.epoch, request.Epoch)
-	entry.time.update(request, grant.receivedAt)
+	entry.time.Update(request.Time, request.SentAt, grant.receivedAt)
 	d.inheritAvailability(request)
 	entry.awaitsFirstRenewal = false
 	d.logPlanner.RecordReport(request.Incarnation, &request.Logs)
@@ -169,7 +170,7 @@ func (d *leader) finishRound(context []byte) {
 	d.leases.confirmedTime, d.leases.confirmedAt = d.getTableTime(), d.layer.now.Monotonic
 	d.leases.maxUnconfirmedTime = d.getLeaseDuration() / renewalsPerLease
 	d.layer.noteLeaderContact()
-	d.advanceTime()
+	d.time.Advance(d.layer.expulsions.entries)
 	count := 0
 	for ; count < len(d.rounds.grants) && d.rounds.grants[count].round <= d.rounds.finished; count++ {
 		grant := &d.rounds.grants[count]
@@ -183,9 +184,9 @@ func (d *leader) finishRound(context []byte) {
 }
 
 func (d *leader) sendLeaseReply(grant *pendingGrant, duration time.Duration) {
-	var clusterTime timeGrant
+	var clusterTime clustertime.Grant
 	if duration > 0 {
-		clusterTime = d.buildTimeGrant(grant.receivedAt)
+		clusterTime = d.time.BuildGrant(grant.receivedAt)
 	}
 	d.layer.host.Send(grant.replyTo, &leaseReply{
 		Incarnation: grant.incarnation, SentAt: grant.sentAt, Duration: duration, Origin: grant.origin,

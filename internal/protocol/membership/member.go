@@ -8,6 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
@@ -60,7 +61,7 @@ type member struct {
 	// reportedAt is when the last renewal with reports was sent, and answeredAt the last that has a reply.
 	reportedAt, answeredAt time.Duration
 	logs                   clustermap.LogReport
-	time                   timeEstimate
+	time                   clustertime.Estimate
 }
 
 // sendTimeLog holds the send times of the latest renewals.
@@ -95,14 +96,16 @@ const leaveTimeoutLeases = 4
 // resetMember prepares a join as a new incarnation.
 func (l *Layer) resetMember() {
 	l.member = member{
-		process: l.member.process, health: l.member.health,
+		process: l.member.process, health: l.member.health, time: clustertime.NewEstimate(l.logger),
 		token: l.config.Random.Uint64(), leaseDuration: l.config.LeaseDuration, nextRequestAt: l.now.Monotonic,
 	}
 }
 
 func (l *Layer) tickMember() {
 	m := &l.member
-	l.detectClockJump()
+	if m.time.DetectJump(l.now) {
+		l.expediteRenewal()
+	}
 	if l.now.Monotonic < m.nextRequestAt || l.discovery.leader.Term == 0 {
 		return
 	}
@@ -241,7 +244,9 @@ func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
 	// The change is usually on its way already, so the fetch is a fallback.
 	l.scheduleMapFetch(fromAddress, reply.Epoch, l.config.retryInterval()/2)
 	reply.SentAt.Slew = m.sendTimes.findSlew(reply.SentAt.Monotonic, l.now)
-	l.adoptTime(reply)
+	if m.time.AdoptGrant(&reply.Time, l.now, reply.SentAt, reply.Duration) && l.coordinator != nil {
+		l.expediteRenewal() // The leader may await this wall clock (T6).
+	}
 	if reply.Duration > 0 {
 		m.grantedAt = l.now.Monotonic
 		l.recordContact(reply.SentAt)

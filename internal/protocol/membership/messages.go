@@ -7,6 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
@@ -215,7 +216,7 @@ type leaseRequest struct {
 	Reports []syncReport
 	Logs    clustermap.LogReport
 	Health  health.Report
-	Time    timeReport
+	Time    clustertime.Report
 	// AvailableSince is as in leaseReply, as far as the member knows from the map of Epoch (N6).
 	AvailableSince int64
 	Epoch          uint64
@@ -253,7 +254,7 @@ type leaseReply struct {
 	Epoch         uint64
 	RegistryIndex uint64
 	Assessment    health.Assessment
-	Time          timeGrant
+	Time          clustertime.Grant
 	// AvailableSince is the end of the last outage of any partition in Unix milliseconds, or 0 if unknown (N6).
 	AvailableSince int64
 }
@@ -369,7 +370,7 @@ type coordinatorMessage struct {
 	Resigning bool
 	// IsRunning says that the sender runs Raft, so its log is not from an old disk (M6).
 	IsRunning bool
-	// WallTime is the sender's wall clock (T6).
+	// WallTime is the sender's wall clock, which no release reads.
 	WallTime    time.Duration
 	Starts      startVector
 	PayloadKind payloadKind

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 )
 
 // logRecord is one entry of the Log. A record supersedes earlier ones of its kind,
@@ -29,10 +30,10 @@ func (r *logRecord) Code(c *wire.Codec) {
 		r.Body = new(identity)
 	case r.Kind == raftLogRecord || r.Kind == raftUpdateRecord:
 		r.Body = new(raftLog)
-	case r.Kind == storedTimeRecord && c.Version() >= storedTimeFormatVersion:
-		r.Body = new(storedTime)
-	case r.Kind == bootOriginRecord && c.Version() >= storedTimeFormatVersion:
-		r.Body = new(bootTime)
+	case r.Kind == storedTimeRecord:
+		r.Body = new(clustertime.Format5EstimateRecord)
+	case r.Kind == bootOriginRecord:
+		r.Body = new(clustertime.Format5BootRecord)
 	default:
 		c.Fail("kind %d is unknown", r.Kind)
 		return
@@ -47,8 +48,8 @@ const (
 	identityRecord                         // an identity
 	raftLogRecord                          // a complete raftLog
 	raftUpdateRecord                       // a raftLog with only the hard state and new entries
-	storedTimeRecord                       // a storedTime
-	bootOriginRecord                       // a bootTime
+	storedTimeRecord                       // written only in format 5, and ignored
+	bootOriginRecord                       // likewise
 )
 
 // identity is what a coordinator stores besides its Raft log.
@@ -64,11 +65,9 @@ func (i *identity) Code(c *wire.Codec) {
 
 // storedState is the result of reading the Log.
 type storedState struct {
-	registry   registry
-	identity   identity
-	raftLog    raftLog
-	storedTime storedTime
-	bootOrigin bootTime
+	registry registry
+	identity identity
+	raftLog  raftLog
 }
 
 func encodeRecord(version uint32, kind recordKind, body wire.Codable) []byte {
@@ -101,10 +100,6 @@ func (s *storedState) loadRecord(encoded []byte, maxVersion uint32) error {
 		s.registry = *body
 	case *identity:
 		s.identity = *body
-	case *storedTime:
-		s.storedTime = *body
-	case *bootTime:
-		s.bootOrigin = *body
 	case *raftLog:
 		if record.Kind == raftUpdateRecord {
 			return s.raftLog.applyUpdate(body)
@@ -116,13 +111,6 @@ func (s *storedState) loadRecord(encoded []byte, maxVersion uint32) error {
 
 func (l *Layer) encodeAllRecords() [][]byte {
 	records := [][]byte{l.encodeRecord(registryRecord, &l.discovery.registry)}
-	timeRecordVersion := max(l.maps.current.GetFormatVersion(), storedTimeFormatVersion)
-	if l.storedTime != (storedTime{}) {
-		records = append(records, encodeRecord(timeRecordVersion, storedTimeRecord, &l.storedTime))
-	}
-	if l.bootOrigin != (bootTime{}) {
-		records = append(records, encodeRecord(timeRecordVersion, bootOriginRecord, &l.bootOrigin))
-	}
 	if c := l.coordinator; c != nil {
 		records = append(records, l.encodeRecord(identityRecord, &c.identity), l.encodeRecord(raftLogRecord, &c.log))
 	}

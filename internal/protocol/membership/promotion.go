@@ -75,11 +75,11 @@ func (d *leader) isUnfitToLead(entry clustermap.Coordinator) bool {
 func (d *leader) transferLeadership() bool {
 	l, c := d.layer, d.coordinator
 	isUnfit := d.isUnfitToLead(clustermap.Coordinator{ID: c.identity.ID, Name: l.config.Name})
-	if !isUnfit && d.time.jumpCount == 0 || l.now.Monotonic < d.nextTransferAt {
+	if !isUnfit && !d.time.HasJumped() || l.now.Monotonic < d.nextTransferAt {
 		return false
 	}
 	successor := findFunc(c.state.Coordinators.Current, func(entry clustermap.Coordinator) bool {
-		return entry.IsRaftVoter && (isUnfit || d.hasSteadierClock(entry)) && !d.isUnfitToLead(entry) && !d.isSuspect(entry) && c.hasMatched(entry.ID, c.applied)
+		return entry.IsRaftVoter && (isUnfit || d.time.HasSteadierClock(entry.Name)) && !d.isUnfitToLead(entry) && !d.isSuspect(entry) && c.hasMatched(entry.ID, c.applied)
 	})
 	if successor == nil {
 		return false
@@ -98,7 +98,7 @@ func (d *leader) proposeCoordinatorChange() {
 		d.proposeCheckpoint()
 		return
 	}
-	if l.now.Monotonic < d.nextReviewAt || d.mayAwaitAbsentClock() {
+	if l.now.Monotonic < d.nextReviewAt {
 		return
 	}
 	change := d.planCoordinatorChange()

@@ -77,12 +77,12 @@ func (d *leader) addSettingsChange(planned *clustermap.Delta, absentNodes []clus
 		d.layer.ReportRemoval(name)
 	}
 	next.AbsentZones = placement.PlanAbsentZones(current, delta, removedNames, absentNodes)
-	if d.settings.isRestoreComplete && next.AwaitedBackup != "" && d.time.current.IsSynchronized() {
-		next.AwaitedBackup, next.RestoredAt = "", d.time.current.UnixMilli()
+	if d.settings.isRestoreComplete && next.AwaitedBackup != "" && d.time.GetCurrent().IsSynchronized() {
+		next.AwaitedBackup, next.RestoredAt = "", d.time.GetCurrent().UnixMilli()
 	}
 	// After a step back, the former value would postpone every new idle timeout.
-	if d.time.current.IsSynchronized() {
-		next.RestoredAt = min(next.RestoredAt, d.time.current.UnixMilli())
+	if d.time.GetCurrent().IsSynchronized() {
+		next.RestoredAt = min(next.RestoredAt, d.time.GetCurrent().UnixMilli())
 	}
 	d.expireFormerLeases(&next)
 	d.updatePeakMemberCount(&next, planned)

@@ -7,6 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 )
 
 // maxLeaseScale limits the growth of leases with the cluster's size.
@@ -25,12 +26,8 @@ type replicatedState struct {
 	LeaseScalingSize int
 	PeakMemberCount  int
 
-	// CommittedTime is a recent cluster time, or 0 (T6).
-	CommittedTime time.Duration
-	// ClockLead is how far the median of the Raft voters' wall clocks was ahead of CommittedTime, or 0.
-	ClockLead time.Duration
-	// TimeCorrection is the sum of the slews and the operators' steps up to CommittedTime, in the formats that store it.
-	TimeCorrection time.Duration
+	// Committed has a recent cluster time (T6).
+	Committed clustertime.Commit
 	// FormerAddresses is oldest first. It decides nothing, so it may differ between
 	// coordinators before the format that stores it.
 	FormerAddresses []formerAddress
@@ -62,13 +59,12 @@ func (s *replicatedState) Code(c *wire.Codec) {
 	}
 	wire.Int(c, &s.LeaseScalingSize)
 	wire.Int(c, &s.PeakMemberCount)
-	if c.Version() >= timeFormatVersion {
-		wire.Int(c, &s.CommittedTime)
+	if c.Version() >= 3 {
+		wire.Int(c, &s.Committed.Time)
 	}
 	if c.Version() >= 5 {
 		wire.Slice(c, &s.FormerAddresses, wire.Struct)
-		wire.Int(c, &s.ClockLead)
-		wire.Int(c, &s.TimeCorrection)
+		s.Committed.CodeClocks(c)
 		s.Exits.Code(c)
 	}
 	if s.LeaseScalingSize <= 0 {
@@ -100,7 +96,7 @@ type entryEffects struct {
 func (s *replicatedState) applyEntry(entry *decodedEntry) (effects entryEffects, err error) {
 	effects.hasChangedCoordinators = s.Coordinators.applyEntry(entry)
 	if entry.Kind == timeCommand {
-		s.CommittedTime, s.ClockLead, s.TimeCorrection = entry.Time, entry.ClockLead, entry.TimeCorrection
+		s.Committed = entry.Commit
 		s.expireFormerAddresses()
 	}
 	// A change that was decided on another epoch does nothing (M1).

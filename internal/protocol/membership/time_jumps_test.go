@@ -24,7 +24,7 @@ func TestLeaderWhoseClockKeepsJumpingHandsOver(t *testing.T) {
 
 	successor := c.findLeader()
 	require.True(t, successor != nil && successor != leader)
-	require.True(t, successor.layer.coordinator.leader.time.current.IsSynchronized())
+	require.True(t, successor.layer.coordinator.leader.time.GetCurrent().IsSynchronized())
 	require.Less(t, successor.getTimeError().Abs(), timeTolerance)
 	require.Equal(t, incarnations, c.listIncarnations())
 }
@@ -50,4 +50,16 @@ func TestLeaderStaysAfterSeparateJumps(t *testing.T) {
 	}
 
 	require.Equal(t, term, leader.layer.coordinator.log.Term)
+}
+
+// T3, T4: a hypervisor hides the suspend from the kernel, and it ends before the lease does.
+func TestShortSuspendMovesNoDeadline(t *testing.T) {
+	for _, duration := range []time.Duration{30 * time.Millisecond, 200 * time.Millisecond} {
+		c := startSynchronizedCluster(t, 6)
+		for _, node := range []*testNode{c.listPlainMembers()[0], c.findLeader()} {
+			node.suspend(duration)
+			c.run(duration)
+			c.runWithTimeError(time.Second, 0, timeTolerance)
+		}
+	}
 }

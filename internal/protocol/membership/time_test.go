@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 )
 
 // timeTolerance covers the latency of the test network.
@@ -174,7 +175,7 @@ func TestRaceGrantWaitsForPausedNode(t *testing.T) {
 		// It would discard the estimate on learning of its expulsion.
 		c.isolate(joiner)
 		c.run(4 * time.Second)
-		require.NotZero(t, joiner.layer.member.time.newestGrant)
+		require.NotZero(t, joiner.layer.buildTimeReport().NewestGrant)
 		require.False(t, joiner.isSynchronized())
 	})
 }
@@ -300,7 +301,6 @@ func TestFullRestartWaitsForClocksThatAgree(t *testing.T) {
 	followers := c.listFollowers()
 	followers[0].wallError = -time.Hour
 	followers[1].pause(300 * time.Millisecond)
-	c.findLeader().layer.coordinator.leader.time.pollStartedAt += 5 * stepInterval
 	c.runWithTimeError(5*time.Second, 0, timeTolerance)
 }
 
@@ -315,6 +315,8 @@ func TestFullRestartNeverStartsBeforeCommittedTime(t *testing.T) {
 	c.crashAll()
 	setWallErrors(c.nodes, -wallOrigin)
 	c.startAll()
+	c.waitUntil("cluster time waits", func() bool { return c.nodes[0].layer.GetTimeStatus().Wait.Reason == clustertime.AwaitsCorrection })
+	c.acceptWallClocks()
 	c.runWithTimeError(5*time.Second, -time.Second, time.Second)
 }
 
@@ -398,10 +400,10 @@ func TestRaceLeaderFailsDuringStep(t *testing.T) {
 	c := startSynchronizedCluster(t, 6)
 	c.restartWithTimeError(time.Hour)
 	leader, requester := c.findLeader(), c.listPlainMembers()[0]
-	step := TimeStep{Offset: requester.layer.GetTimeStatus().MedianOffset}
+	step := clustertime.Step{Offset: requester.layer.GetTimeStatus().MedianOffset}
 	requestUntil := func(description string, condition func() bool) {
 		c.waitUntil(description, func() bool {
-			if offset, isKnown := step.GetRemainingOffset(requester.readClusterTime()); isKnown {
+			if offset, isKnown := step.GetRemainingOffset(requester.readClusterTime(), requester.layer.GetTimeStatus().Wait); isKnown {
 				requester.layer.RequestTimeStep(offset)
 			}
 			return condition()
@@ -423,7 +425,7 @@ func (c *cluster) startTimeStep() {
 }
 
 func (c *cluster) isTimeStepPending() bool {
-	return c.findLeader().layer.coordinator.leader.time.pendingStep != 0
+	return c.findLeader().layer.coordinator.leader.time.IsStepPending()
 }
 
 // With right wall clocks, slow messages must not move a deadline.

@@ -48,6 +48,7 @@ func (r *Readiness) canServe() bool {
 // DescribeUnreadiness says what a node that is not ready waits for.
 func (r *Readiness) DescribeUnreadiness() string {
 	view, status := r.liveness.GetClusterView(), r.source.Core.Status()
+	timeWait := r.source.Core.GetTimeStatus().Wait
 	switch current := view.Map; {
 	case status.FatalError != nil:
 		return status.FatalError.Error()
@@ -69,6 +70,8 @@ func (r *Readiness) DescribeUnreadiness() string {
 		return r.describeFailedJoin()
 	case len(current.Members) < int(current.Settings.InitialNodeCount) && current.Partitions[0].ConfigNumber == 0:
 		return fmt.Sprintf("%d of the first %d nodes have joined", len(current.Members), current.Settings.InitialNodeCount)
+	case timeWait.IsAcceptable():
+		return timeWait.Reason.String() + "; " + timeWaitRepair
 	case !r.liveness.reachesMajority(view):
 		return "it reaches neither a leader nor a majority of the members"
 	case len(view.Health.Waiting) > 0:
@@ -78,7 +81,7 @@ func (r *Readiness) DescribeUnreadiness() string {
 	case view.Health.IsPlaced && view.isMostlyUnavailable():
 		return "most partitions have no write quorum"
 	case !r.source.Core.Now().IsSynchronized():
-		return "it waits for cluster time from the leader"
+		return timeWait.Reason.String()
 	default:
 		return "it waits for a lease, for the placement of partitions, or for the partitions that it stored before its restart to be copied"
 	}

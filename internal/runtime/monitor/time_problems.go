@@ -5,15 +5,21 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 )
 
 // ErrClocksDisagree refuses a step of cluster time.
-var ErrClocksDisagree = errors.New("no majority of the nodes' wall clocks agrees to within " + membership.MaxClockOffset.String())
+var ErrClocksDisagree = errors.New("no majority of the nodes' wall clocks agrees to within " + clustertime.MaxClockOffset.String())
+
+// timeWaitRepair ends a wait for the start of cluster time (T6).
+const timeWaitRepair = "check the coordinators' clocks and their NTP, or accept the clocks as they are with 'roamkv step-time'"
 
 func (r *Reporter) listTimeProblems() (problems []Problem) {
 	const resolution, clockRepair = 100 * time.Millisecond, "run NTP, as with 'timedatectl set-ntp true'"
 	status, current := r.source.Core.GetTimeStatus(), r.source.Core.Map()
+	if status.Wait.IsAcceptable() {
+		return []Problem{{IsCritical: true, Cause: status.Wait.Reason.String(), Repair: timeWaitRepair}}
+	}
 	if status.WrongClockCount == 0 || current == nil {
 		return nil
 	}
@@ -21,7 +27,7 @@ func (r *Reporter) listTimeProblems() (problems []Problem) {
 	var expectedOffset time.Duration
 	if !status.HasAgreement {
 		problems = append(problems, Problem{Cause: ErrClocksDisagree.Error() + ", so nothing corrects the drift of cluster time", Repair: clockRepair})
-	} else if status.MedianOffset.Abs() > membership.MaxClockOffset {
+	} else if status.MedianOffset.Abs() > clustertime.MaxClockOffset {
 		expectedOffset = status.MedianOffset
 		problems = append(problems, Problem{
 			Cause:  fmt.Sprintf("most wall clocks are %s cluster time, which approaches them by 3 s a minute", describeOffset(expectedOffset.Round(resolution))),
@@ -36,7 +42,7 @@ func (r *Reporter) listTimeProblems() (problems []Problem) {
 	}
 	for _, member := range current.Members {
 		offset, isListed := status.MemberOffsets[member.Incarnation]
-		if isListed && min(offset.Abs(), (offset-expectedOffset).Abs()) > membership.MaxClockOffset {
+		if isListed && min(offset.Abs(), (offset-expectedOffset).Abs()) > clustertime.MaxClockOffset {
 			cause := fmt.Sprintf("the wall clock of node %q is %s cluster time", member.Name, describeOffset(offset.Round(resolution)))
 			problems = append(problems, Problem{Cause: cause, Repair: clockRepair, Nodes: []string{member.Name}})
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/support/nonblocking"
+	"github.com/roamkv/roamkv/internal/support/timesync"
 )
 
 // systemClock implements clock.Clock with the operating system's clocks.
@@ -18,9 +19,12 @@ type systemClock struct {
 	suspendCounter *clock.SuspendCounter
 	// wallOffset is an injected error, in nanoseconds.
 	wallOffset *atomic.Int64
+	// injectedSynchronization, unless it holds nil, replaces the answer of the kernel.
+	injectedSynchronization *atomic.Pointer[bool]
 }
 
 func newSystemClock() systemClock {
+	timesync.IsSynchronized() // The first call may fork, which must not delay a renewal.
 	rawOrigin := readRawClock()
 	filter := &clock.SlewFilter{ReadRaw: func() time.Duration { return readRawClock() - rawOrigin }}
 	origin := time.Now()
@@ -28,7 +32,14 @@ func newSystemClock() systemClock {
 		ReadMonotonic: func() time.Duration { return time.Since(origin) },
 		ReadBootTime:  func() time.Duration { return readBootTime(origin) },
 	}
-	return systemClock{origin, filter, counter, new(atomic.Int64)}
+	return systemClock{origin, filter, counter, new(atomic.Int64), new(atomic.Pointer[bool])}
+}
+
+func (c systemClock) isWallClockSynchronized() bool {
+	if injected := c.injectedSynchronization.Load(); injected != nil {
+		return *injected
+	}
+	return timesync.IsSynchronized()
 }
 
 func readRawClock() time.Duration { return readClock(unix.CLOCK_MONOTONIC_RAW) }

@@ -55,7 +55,7 @@ func (c Config) buildCoreConfig(clusterID, address string) (config core.Config, 
 	membership.Name, membership.Zone, membership.Address = c.Name, c.Zone, address
 	membership.ClusterID, membership.Seeds = clusterID, c.Join
 	membership.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	membership.Logger, membership.ReadBootClock = c.Logger, openBootClock()
+	membership.Logger = c.Logger
 	if c.Zone == "" {
 		if membership.Zone, err = os.Hostname(); err != nil {
 			return config, fmt.Errorf("config: Zone is empty, and the host name is unknown: %w", err)

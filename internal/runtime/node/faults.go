@@ -20,5 +20,10 @@ func (n *Node) SetSyncHook(hook func() error) { n.syncHook.Store(&hook) }
 // SetWallClockOffset adds offset to this node's readings of the wall clock.
 func (n *Node) SetWallClockOffset(offset time.Duration) { n.clock.wallOffset.Store(int64(offset)) }
 
+// SetWallClockSynchronized replaces the kernel's answer to whether a time daemon has synchronized the wall clock.
+func (n *Node) SetWallClockSynchronized(isSynchronized bool) {
+	n.clock.injectedSynchronization.Store(&isSynchronized)
+}
+
 // SetMinLogMemberCount turns on owner logs from count members, while this node is the leader.
 func (n *Node) SetMinLogMemberCount(count int) { n.core.SetMinLogMemberCount(count) }

@@ -2,7 +2,7 @@ package node
 
 import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
@@ -25,7 +25,7 @@ type (
 	// Health summarizes a map for operators.
 	Health = placement.Health
 	// TimeStatus compares the wall clocks with cluster time.
-	TimeStatus = membership.TimeStatus
+	TimeStatus = clustertime.Status
 )
 
 // CheckSafeToStop returns an error if stopping the named nodes at once could stall a partition of m.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
@@ -41,17 +41,19 @@ func (n *Node) WaitForClusterTime(ctx context.Context) (time.Time, error) {
 }
 
 // GetTimeStatus compares the members' wall clocks with cluster time.
-func (n *Node) GetTimeStatus() membership.TimeStatus { return n.core.GetTimeStatus() }
+func (n *Node) GetTimeStatus() clustertime.Status { return n.core.GetTimeStatus() }
 
 // PlanTimeStep returns the step from cluster time to the median of the wall clocks,
-// or 0 if the two agree.
+// or 0 if the two agree. While the start of cluster time waits (T6), the step is from the committed time.
 func (n *Node) PlanTimeStep() (time.Duration, error) {
 	switch status := n.core.GetTimeStatus(); {
+	case status.Wait.IsAcceptable():
+		return status.Wait.GetStep(), nil
 	case status.ClusterTime.IsZero() || !n.core.HasLease():
 		return 0, WrapUnavailable(errors.New("this node has no recent cluster time"))
 	case !status.HasAgreement:
 		return 0, monitor.ErrClocksDisagree
-	case status.MedianOffset.Abs() <= membership.MaxClockOffset:
+	case status.MedianOffset.Abs() <= clustertime.MaxClockOffset:
 		return 0, nil
 	default:
 		return status.MedianOffset, nil
@@ -61,12 +63,14 @@ func (n *Node) PlanTimeStep() (time.Duration, error) {
 // StepClusterTime applies the result of PlanTimeStep, and returns once this node has
 // the new time (T8).
 func (n *Node) StepClusterTime(ctx context.Context, step time.Duration) error {
-	approved := membership.TimeStep{Offset: step}
+	approved := clustertime.Step{Offset: step}
+	_, hadTime := n.GetClusterTime()
 	return n.waitUntil(ctx, func() bool {
-		if remaining, err := n.PlanTimeStep(); err == nil && remaining == 0 {
+		now := n.core.Now()
+		if remaining, err := n.PlanTimeStep(); now.IsSynchronized() && (!hadTime || err == nil && remaining == 0) {
 			return true
 		}
-		if offset, isKnown := approved.GetRemainingOffset(n.core.Now()); isKnown {
+		if offset, isKnown := approved.GetRemainingOffset(now, n.core.GetTimeStatus().Wait); isKnown {
 			n.core.RequestTimeStep(offset)
 			n.flushOutput()
 		}

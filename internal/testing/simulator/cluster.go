@@ -49,8 +49,10 @@ type cluster struct {
 	// firstDisk is the disk of the first node as of the creation of the cluster.
 	firstDisk    *disk
 	addressCount int
-	counters     map[string]uint64
-	trace        io.Writer
+	// acceptsClocks is set if an operator ends each wait for the wall clocks (T6).
+	acceptsClocks bool
+	counters      map[string]uint64
+	trace         io.Writer
 }
 
 func newCluster(seed uint64, trace io.Writer) *cluster {
@@ -143,6 +145,7 @@ func (c *cluster) buildConfig(n *node) core.Config {
 	identity.Random = rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64()))
 	identity.Seeds = c.listSeeds()
 	identity.HasDefaultZone = c.settings.zoneCount <= fullCopyCount
+	identity.IsWallClockSynchronized = func() bool { return c.isWallClockSynchronized(n) }
 	config.Logger = c.newLogger(n)
 	identity.Logger = config.Logger
 	return config

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -125,39 +126,40 @@ func (e *experiment) suspendAllNodes() {
 }
 
 // restartWithWrongClocks expects that one wrong coordinator moves cluster time by nothing,
-// and that a majority sets it neither back nor forward (T6).
+// and that a wrong majority delays its start until a time daemon or an operator acts (T6).
 func (e *experiment) restartWithWrongClocks() {
 	// The start is this far above the committed time, and the leader waits until that has passed.
 	const startMargin = 1250 * time.Millisecond
 	timeout := 6*e.lease + startMargin
 	e.expellable, e.demotable = e.nodes, e.nodes
+	e.runFor(startMargin) // The first commit can precede the other coordinators' readings.
 	for _, n := range e.nodes {
 		e.stopNode(n, true)
 	}
 	nodes, usedTime := e.shuffleNodes(func(*node) bool { return false }), e.invariants.time.highestTime
-	if e.drawChance(0.25) {
-		e.setSkews(-time.Hour, nodes...)
-		e.startNodes()
-		e.expectThroughout(timeout, "T6: a start above every time that was used", func() bool {
-			return !slices.ContainsFunc(e.listProcesses(), func(p *process) bool {
-				now := p.core.Now()
-				return now.IsSynchronized() && now.Cluster < usedTime
-			})
-		})
-		e.expectTimeError(e.lease, "T6: a start near the committed time", -time.Minute, 0)
-		return
-	}
-	e.setSkews(drawOne(e.random, -time.Hour, time.Hour), nodes[0])
-	if nodes[0].clock.wallSkew > 0 && e.drawChance(0.5) {
-		e.setSkews(time.Hour, nodes[1])
-		e.startNodes()
-		e.expectTimeError(timeout, "T6: no step to most clocks while one refutes it", 0, e.lease+time.Second/10)
-		return
-	}
-	if e.drawChance(0.5) {
+	skew, wrongCount := drawOne(e.random, -time.Hour, time.Hour), drawOne(e.random, 1, 1, 2, 3)
+	e.setSkews(skew, nodes[:wrongCount]...)
+	if wrongCount == 1 && e.drawChance(0.5) {
 		// The node with the wrong clock may then be the only member for a while (T1).
 		e.schedule(6*e.lease, e.network.addCut(&cut{sources: nodes[1:], targets: nodes, kind: new(membership.JoinRequest).Kind()}))
 	}
-	e.startNodes()
-	e.expectTimeError(timeout, "T6: a start at the correct clocks", 0, 0)
+	if e.startNodes(); wrongCount == 1 {
+		e.expectTimeError(timeout, "T6: a start at the correct clocks", 0, 0)
+		return
+	}
+	hasTimeBefore := func(limit time.Duration) bool {
+		return slices.ContainsFunc(e.listProcesses(), func(p *process) bool {
+			now := p.core.Now()
+			return now.IsSynchronized() && now.Cluster < limit
+		})
+	}
+	e.expectThroughout(timeout, "T6: no start from unsynchronized clocks", func() bool { return !hasTimeBefore(math.MaxInt64) })
+	if e.acceptsClocks = skew < 0 && e.drawChance(0.5); e.acceptsClocks {
+		e.invariants.time.allowedLag = timeout
+		e.expectThroughout(timeout, "T6: a start above every time that was used", func() bool { return !hasTimeBefore(usedTime) })
+		e.expectTimeError(e.lease, "T6: a start near the committed time", -time.Minute, 0)
+		return
+	}
+	e.setSkews(0, nodes...)
+	e.expectTimeError(timeout, "T6: a start at the corrected clocks", 0, 0)
 }

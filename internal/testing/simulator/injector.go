@@ -37,6 +37,7 @@ type injector struct {
 }
 
 func newInjector(clients *workload) *injector {
+	clients.acceptsClocks = clients.settings.hasWrongClocks || clients.settings.maxDrift != 0
 	c := clients.cluster
 	j := &injector{
 		cluster:        c,

@@ -221,6 +221,7 @@ func (p *process) startTicks() {
 		p.isControlTickPending = false
 		p.core.TickMembership()
 		p.sendHeartbeat()
+		p.acceptClocks()
 		if !p.cluster.settings.isLarge() {
 			p.step.tickStatus = new(p.core.Status())
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 )
 
@@ -16,7 +17,7 @@ type memberTimeRules struct {
 	*process
 	// member is the incarnation of the last renewal, to which the other fields belong.
 	member      clustermap.Incarnation
-	newestGrant membership.GrantID
+	newestGrant clustertime.GrantID
 	// grantedAt is the arrival of the last grant that gave the time.
 	grantedAt              clock.Instant
 	hasEstimate, hasJumped bool
@@ -27,7 +28,8 @@ type memberTimeRules struct {
 func newMemberTimeRules(p *process) *memberTimeRules { return &memberTimeRules{process: p} }
 
 func hasJumped(earlier, later clock.Instant) bool {
-	return (later.Wall - earlier.Wall - (later.Slew - earlier.Slew) - (later.Monotonic - earlier.Monotonic)).Abs() > clock.MaxJump
+	jump := later.Wall - earlier.Wall - (later.Slew - earlier.Slew) - (later.Monotonic - earlier.Monotonic)
+	return jump > clock.MaxUnreportedJump || jump < -clock.MaxJump
 }
 
 func (r *memberTimeRules) checkStep(s *step) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 )
 
 const (
@@ -163,5 +164,22 @@ func (j *injector) slewClocks(target *node) {
 func (j *injector) stepClusterTime(n *node) {
 	if p := n.process; !j.settings.hasWrongClocks {
 		p.runStep(func() { p.core.RequestTimeStep(p.core.GetTimeStatus().MedianOffset) })
+	}
+}
+
+// isWallClockSynchronized acts as the kernel of n. The runs with the widest skew have no time daemons.
+func (c *cluster) isWallClockSynchronized(n *node) bool {
+	wallError := n.clock.Now().Wall - wallOrigin - c.now
+	return c.settings.maxSkew < time.Second && wallError.Abs() <= clustertime.MaxClockOffset/2
+}
+
+// acceptClocks acts as an operator who ends a wait for the wall clocks in every other second (T6, T8).
+func (p *process) acceptClocks() {
+	if !p.cluster.acceptsClocks || p.cluster.now/time.Second%2 == 0 || p.core.Now().IsSynchronized() {
+		return
+	}
+	if wait := p.core.GetTimeStatus().Wait; wait.IsAcceptable() {
+		p.cluster.counters["accepted clocks"]++
+		p.core.RequestTimeStep(wait.GetStep())
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// RestartAllWithClockOffsets restarts every node, with one wall clock offset for each.
+// RestartAllWithClockOffsets restarts every node, with one wall clock offset for each, which their time daemons claim to be right.
 func (c *Cluster) RestartAllWithClockOffsets(offsets ...time.Duration) {
 	c.t.Helper()
 	c.StopAll()
@@ -15,6 +15,7 @@ func (c *Cluster) RestartAllWithClockOffsets(offsets ...time.Duration) {
 	for index, offset := range offsets {
 		c.StartNodes(index)
 		c.Internal(index).SetWallClockOffset(offset)
+		c.Internal(index).SetWallClockSynchronized(true)
 	}
 	c.WaitUntilSettled()
 }

@@ -1,4 +1,4 @@
-package membership
+package clustertime
 
 import (
 	"cmp"
@@ -18,16 +18,16 @@ const (
 )
 
 // surveyClocks compares the members' wall clocks with cluster time.
-func (d *leader) surveyClocks() {
-	t, members := &d.time, d.getMap().Members
-	var survey clockSurvey
+func (s *Source) surveyClocks() {
+	members := s.leader.GetMap().Members
+	var survey Survey
 	offsets := make([]time.Duration, 0, len(members))
 	for _, member := range members {
-		sample := &d.leases.members[member.Incarnation].time
+		sample := s.leader.GetSample(member.Incarnation)
 		if !sample.exists() {
 			continue
 		}
-		offset := t.measureOffset(sample)
+		offset := s.measureOffset(sample)
 		offsets = append(offsets, offset)
 		if offset.Abs() >= minOutlierOffset {
 			survey.Outliers = append(survey.Outliers, memberOffset{member.Incarnation, offset})
@@ -36,32 +36,38 @@ func (d *leader) surveyClocks() {
 	if len(offsets) > 0 {
 		survey.MedianOffset = findLowerMedian(offsets)
 		// The first members after a restart are no majority by themselves.
-		clockCount := max(len(members), len(d.coordinator.state.Coordinators.Current))
-		survey.HasAgreement = 2*countAgreeing(offsets, survey.MedianOffset) > clockCount
+		clockCount := max(len(members), len(s.leader.GetCoordinators()))
+		survey.HasAgreement = 2*countAgreeing(offsets, survey.MedianOffset, MaxClockOffset) > clockCount
 		// The upper median keeps one slow clock of two from causing refusals.
 		survey.IsAhead = offsets[len(offsets)/2] < -maxTimeLead
-		survey.WrongCount = len(offsets) - countAgreeing(offsets, 0)
+		survey.WrongCount = len(offsets) - countAgreeing(offsets, 0, MaxClockOffset)
 	}
 	slices.SortStableFunc(survey.Outliers, func(a, b memberOffset) int { return cmp.Compare(b.Offset.Abs(), a.Offset.Abs()) })
 	survey.Outliers = survey.Outliers[:min(len(survey.Outliers), maxOutlierCount)]
-	t.survey, t.surveyedAt = survey, t.current.Monotonic
+	s.survey, s.surveyedAt = survey, s.current.Monotonic
 }
 
 // measureOffset prefers the member's own estimate, which was read together with
 // its wall clock, so that the renewal's delay does not count as an offset.
-func (t *timeSource) measureOffset(sample *timeSample) time.Duration {
+func (s *Source) measureOffset(sample *Sample) time.Duration {
 	if sample.IsSynchronized {
 		return sample.sentAt.Wall - sample.Estimate
 	}
-	return sample.sentAt.Wall - (t.current.Cluster - (t.current.Monotonic - sample.receivedAt))
+	return sample.sentAt.Wall - (s.current.Cluster - (s.current.Monotonic - sample.receivedAt))
 }
 
-// countAgreeing returns the number of values within MaxClockOffset of center.
-func countAgreeing(values []time.Duration, center time.Duration) (count int) {
+// countAgreeing returns the number of values within tolerance of center.
+func countAgreeing(values []time.Duration, center, tolerance time.Duration) (count int) {
 	for _, value := range values {
-		if (value - center).Abs() <= MaxClockOffset {
+		if (value - center).Abs() <= tolerance {
 			count++
 		}
 	}
 	return count
+}
+
+// findLowerMedian sorts values, which must not be empty.
+func findLowerMedian(values []time.Duration) time.Duration {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
 }

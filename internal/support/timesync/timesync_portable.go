@@ -1,0 +1,5 @@
+//go:build !linux || roamkv_portable
+
+package timesync
+
+func querySynchronization() bool { return false }
