@@ -19,7 +19,7 @@ var (
 	// ErrOutcomeUnknown means that the operation may have been applied. The
 	// node resolves such doubts by itself until the timeout, so this is rare.
 	// Retry with the same [WithRequestID]. A read does not settle it, because the
-	// operation may still be applied afterwards. After an acquire, the node withdraws its token.
+	// operation may still be applied afterwards. An acquire may have fenced the previous handle.
 	ErrOutcomeUnknown = clientapi.ErrOutcomeUnknown
 
 	// ErrRequestIDExpired is an ErrOutcomeUnknown that no retry can resolve, because

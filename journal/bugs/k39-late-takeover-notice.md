@@ -1,6 +1,6 @@
 # K39: a takeover is reported up to 10 s late
 
-State: open
+State: fixed
 
 - **Found by:** models that reviewed the project, in its journal or manual.
 - **Symptom:** a takeover succeeds, and its node crashes before both its report and its first write. The old handle cannot write, but ends up to 10 s later.
@@ -17,3 +17,8 @@ This half is fixed. It [showed](../design/isolation.md#large-clusters) at a load
 - **Cause:** a reply that arrived after its round of 1 s was discarded. So with slower replies, a node that heard most members counted all as silent.
 - **Fix:** a reply counts when it arrives. A node that is cut off gets none, so it says so as early as before. The run of 130 nodes was not repeated.
 - **Test:** `TestLateRepliesOfMostMembersEndIsolation`.
+
+## Fix of the rest
+
+A committed acquire is now [final](../design/final-acquires.md), so nothing waits for a withdrawal. The old handle resumes as soon as the new holder's process is absent, for any reason, and is refused at once.
+`TestTakeoverIsReportedAtOnceAfterDepartureOfNewHolder` and `TestRaceReporterCrashesAfterItsCommit`, which no longer writes before the crash, replace the tests above.

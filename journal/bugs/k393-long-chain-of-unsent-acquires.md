@@ -1,6 +1,6 @@
 # K393: seven acquires of one key whose replies are all unsent lose the fenced holder's event
 
-State: open
+State: fixed
 
 **Found** by a model, as the rest of K280.
 
@@ -17,3 +17,6 @@ The eighth acquire drops the chain. By the code, so does a write under the seven
 Any bounded record has this choice: it must delay the next acquire, or forget a token whose reply may yet be sent or dropped.
 
 **Test.** `TestLongChainOfUndeliveredTokensKeepsEventOfHolder`, expected to fail.
+
+**Fix.** The argument assumes that the event must be that of the last token that is sent. But a token that is replaced before its reply is sent never works, so the session that has ended is the holder's.
+Such a token [passes on](../design/final-acquires.md) what it has inherited, and the record stores one event for a chain of any length. The test now passes with chains of 2 to 100, on two nodes, with and without events of their own.

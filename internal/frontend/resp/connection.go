@@ -309,7 +309,7 @@ func (c *connection) closeStream() {
 	defer c.socket.Close()
 	err := c.socket.waitUntilSent()
 	c.mutex.Lock()
-	c.withdrawUnsentTokens()
+	c.discardUnsentTokens()
 	c.mutex.Unlock()
 	if err != nil {
 		return

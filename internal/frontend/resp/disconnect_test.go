@@ -33,7 +33,7 @@ func waitForConnectionCount(t *testing.T, server *Server, expected int) {
 	require.Eventually(t, func() bool { return server.Stats().OpenConnections == expected }, testcluster.Timeout, testcluster.PollInterval)
 }
 
-func TestAcquireWithUnsentReplyIsWithdrawn(t *testing.T) {
+func TestAcquireWithUnsentReplyIsDiscarded(t *testing.T) {
 	largeReplies := strings.Repeat("GET large,", 20)
 	for name, precedingCommands := range map[string]string{"behind a slower command": "ROAM.DEPARTURES 0 0,", "behind unread replies": largeReplies} {
 		t.Run(name, func(t *testing.T) {
@@ -222,7 +222,7 @@ func TestResetAndUnreadRepliesDoNotExtendAuthenticationTimeout(t *testing.T) {
 	authenticated.requireReply("PING", statusReply("PONG"))
 }
 
-func TestWithdrawnContinuationCanBeRetried(t *testing.T) {
+func TestDiscardedContinuationCanBeRetried(t *testing.T) {
 	_, servers := startThreeNodes(t)
 	abandoned, retry := connectClient(t, servers[0]), connectClient(t, servers[1])
 	continuation := "ROAM.ACQUIRE key IFTOKEN " + retry.callForString("ROAM.ACQUIRE key") + " ATTEMPT client "

@@ -24,7 +24,7 @@ type recordStore interface {
 	Submit(request *node.Request)
 	Cancel(request *node.Request)
 	Detach(key string, token uint64) (hadHandle bool)
-	WithdrawHandle(key string, token uint64)
+	DiscardHandle(key string, token uint64)
 	Flush()
 	GetTimeout() time.Duration
 	ReadMonotonicTime() time.Duration

@@ -7,9 +7,9 @@ import (
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
-// This file ends the handles whose tokens no client has received (H23). Its methods require the mutex.
+// This file ends the handles whose tokens no client has received (H21). Its methods require the mutex.
 
-var errHandleWithdrawn = fmt.Errorf("%w: the client closed its connection before the reply, so the new token was withdrawn", clientapi.ErrOutcomeUnknown)
+var errHandleDiscarded = fmt.Errorf("%w: the client closed its connection before the reply, so the new handle has ended", clientapi.ErrOutcomeUnknown)
 
 // unsentToken is a handle whose reply may not have reached the kernel.
 type unsentToken struct {
@@ -22,31 +22,34 @@ type unsentToken struct {
 func (c *connection) respondWithToken(done *call) {
 	handle := done.request.Handle
 	if c.isBroken || c.socket.isDisconnected() {
-		c.withdrawHandle(handle)
-		c.output.writeError(errHandleWithdrawn)
+		c.discardHandle(handle)
+		c.output.writeError(errHandleDiscarded)
 		return
 	}
 	done.respond(c, done)
 	c.unsentTokens = append(c.unsentTokens, unsentToken{handle, c.socket.acceptedBytes.Load() + int64(len(c.output.buffer))})
 }
 
-func (c *connection) withdrawHandle(handle *node.Handle) {
+func (c *connection) discardHandle(handle *node.Handle) {
 	c.needsNodeFlush = true
-	c.server.node.WithdrawHandle(handle.Key(), handle.Token())
+	c.server.node.DiscardHandle(handle.Key(), handle.Token())
 }
 
 func (c *connection) dropSentTokens() {
 	for len(c.unsentTokens) > 0 && c.unsentTokens[0].endOffset <= c.socket.sentBytes.Load() {
-		c.unsentTokens[0].handle.MarkDelivered()
+		if handle := c.unsentTokens[0].handle; handle.MarkDelivered() {
+			c.server.node.Submit(&node.Request{Key: handle.Key(), Token: handle.Token(), Unordered: true, Done: func(*node.Request) {}})
+			c.server.node.Flush()
+		}
 		c.unsentTokens[0], c.unsentTokens = unsentToken{}, c.unsentTokens[1:]
 	}
 }
 
-// withdrawUnsentTokens follows the socket's last write.
-func (c *connection) withdrawUnsentTokens() {
+// discardUnsentTokens follows the socket's last write.
+func (c *connection) discardUnsentTokens() {
 	c.dropSentTokens()
 	for _, unsent := range c.unsentTokens {
-		c.withdrawHandle(unsent.handle)
+		c.discardHandle(unsent.handle)
 	}
 	if len(c.unsentTokens) > 0 {
 		c.unsentTokens = nil

@@ -5,10 +5,6 @@ package record
 type IdleSuspension struct {
 	// Timeout is in milliseconds, or 0 for none.
 	Timeout int64
-	// HasEarlierTimeout is set if a token that may be restored keeps a timeout too (H21).
-	HasEarlierTimeout bool
-	// IsDiscarded is set once an operation has set or removed the timeout on purpose.
-	IsDiscarded bool
 }
 
 func (s *IdleSuspension) getValue() IdleSuspension {
@@ -25,10 +21,10 @@ func (s *IdleSuspension) setValue(value IdleSuspension) {
 }
 
 func (s *IdleSuspension) hasTimeout() bool {
-	return s != nil && (s.Timeout != 0 || s.HasEarlierTimeout)
+	return s != nil && s.Timeout != 0
 }
 
-func (s *IdleSuspension) discard() { s.setValue(IdleSuspension{IsDiscarded: true}) }
+func (s *IdleSuspension) discard() { s.setValue(IdleSuspension{}) }
 
 // suspendIdleTimeout moves the idle timeout from the record to its token.
 func (e *editor) suspendIdleTimeout() {

@@ -36,9 +36,6 @@ const (
 	refusedForRepeat
 )
 
-// repeatRefusalFormatVersion is the first format whose origins know refusedForRepeat.
-const repeatRefusalFormatVersion = 5
-
 func (r *refusal) Code(c *wire.Codec) {
 	wire.Uint(c, &r.Cause)
 	wire.Uint(c, &r.Reason)
@@ -98,11 +95,8 @@ func (l *Layer) checkTransfer(e *entry, message *transfer) refusal {
 	}
 	committed := newState(new(e.getCommitted()))
 	refused := committed.checkAcquire(message.Condition, message.Generation)
-	if refused.Cause != notRefused && e.handle == nil && committed.mayAcceptLater(message.Condition, message.Generation) {
-		return refusal{} // The next owner decides (H22).
-	}
-	if refused.Cause == refusedForRepeat && l.clusterMap.GetFormatVersion() < repeatRefusalFormatVersion {
-		return refusal{} // The next owner decides, since it may not know this cause.
+	if committed.getMetadata().isRevocable {
+		return refusal{} // The next owner decides, since the refusal might not be final (H21).
 	}
 	if refused.Cause == refusedForToken && committed.getToken().Token < message.Condition.Token && !l.disproveToken(e, message.Condition.Token) {
 		return refusal{Cause: refusedWithoutLease}
@@ -133,10 +127,7 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 	request := t.request
 	p.acquirer = nil
 	if refused := p.latest.checkAcquire(request.Condition, request.Generation); refused.Cause != notRefused {
-		return l.refuseAcquire(p, request, refused)
-	}
-	if l.mustAwaitWithdrawals(p, request) {
-		return errProvisionalToken
+		return refused.makeError(request)
 	}
 	token := tokenState{Token: p.entry.sequence, Options: request.Options}
 	if request.resumed != nil {
@@ -146,24 +137,16 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 		token.Retried = request.Condition
 	}
 
-	result, isChanged := l.applyChangesOfAcquire(p, request)
-	if result != statusApplied || hasFailure(request.Results) {
+	if result := l.applyChangesOfAcquire(p, request); result != statusApplied || hasFailure(request.Results) {
 		return l.convertStatus(result, request)
 	}
 	t.inDoubt = true
 	if request.resumed == nil {
-		t.newToken = token.Token
-	}
-	if request.resumed != nil {
-		p.confirmDeliveredToken(request.resumed.Handle)
-	} else if request.Condition.Token == p.latest.getToken().Token {
-		p.latest.confirmToken()
-	}
-	if request.resumed == nil && l.clusterMap.GetFormatVersion() >= processFormatVersion {
-		p.saveToken()
-	}
-	if isChanged {
-		p.latest.finalizeReplacements()
+		previous := p.latest.getToken()
+		if request.Condition.Token == previous.Token {
+			previous.confirmDelivery()
+		}
+		t.newToken, token.Inherited = token.Token, previous.getSuccessorEvents(p.isTokenUndelivered)
 	}
 	metadata := p.latest.getMetadata()
 	metadata.Generation = max(metadata.Generation, request.Generation)
@@ -186,6 +169,7 @@ func (l *Layer) finishAcquire(e *entry, request *Request) {
 		*request.Handle = Handle{key: e.key, token: e.sequence, onLost: request.OnLost, onChange: request.OnChange}
 		request.Handle.awaitsFirstWrite = isReadOnly(request.Operations)
 		request.Handle.isUndelivered.Store(request.AwaitsDelivery)
+		request.Handle.hasArmedInheritance = e.inheritance == armedInheritance
 		l.attachHandle(e, request.Handle)
 	case l.unverified.isPending(resumed):
 		l.unverified.remove(resumed)

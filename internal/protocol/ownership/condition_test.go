@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
@@ -193,4 +194,48 @@ func TestRaceOldTokenMeetsRestoredRecord(t *testing.T) {
 
 	require.ErrorIs(t, c.call(nodeB, makeConditionalAcquire(handle)).Err, clientapi.ErrFenced)
 	require.NotZero(t, c.stored[testKey].Deadline)
+}
+
+func TestResentAttemptHasUnknownOutcome(t *testing.T) {
+	for _, receiver := range []clustermap.Incarnation{nodeB, nodeC} {
+		c := newEventCluster(t)
+		c.expel(nodeA)
+		first := c.requireSuccess(c.call(nodeB, makeAttempt(c.handle, "client", 1))).Handle
+
+		require.ErrorIs(t, c.call(receiver, makeAttempt(c.handle, "client", 1)).Err, clientapi.ErrOutcomeUnknown)
+
+		c.runFor(time.Second)
+		c.requireSuccess(c.call(nodeB, makeFencedRequest(first, record.Get())))
+		c.requireSuccess(c.call(receiver, makeAttempt(c.handle, "client", 2)))
+	}
+}
+
+func TestStaleAcquireIsFencedAfterAbortedAcquireHasMovedRecord(t *testing.T) {
+	c := newTestCluster(t)
+	c.execute(nodeA, record.Set("text", 0))
+	replaced := c.acquire(nodeA)
+	holder := c.acquire(nodeB)
+	failing := record.Increment(1)
+	failing.Flags |= record.MustSucceed
+	aborted := c.submit(nodeC, makeAcquire(0, failing))
+	c.runUntilIdleExcept(KindTokenReport)
+	require.True(t, aborted.isDone)
+	require.Nil(t, aborted.Handle)
+
+	stale := c.submit(nodeA, makeConditionalAcquire(replaced))
+	c.runUntilIdleExcept(KindTokenReport)
+	c.runFor(time.Second)
+
+	require.ErrorIs(t, stale.Err, clientapi.ErrFenced)
+	c.requireSuccess(c.call(nodeB, makeFencedRequest(holder, record.Get())))
+}
+
+func TestRaceConditionMeetsReturnedTokenBeforeItsResume(t *testing.T) {
+	c := newTestCluster(t)
+	replaced, current := c.acquire(nodeA), c.acquire(nodeB)
+	c.tick(0)
+	c.rejoin(nodeB)
+
+	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(replaced)).Err, clientapi.ErrFenced)
+	require.False(t, isLost(current))
 }

@@ -14,31 +14,25 @@ import (
 // detachment asks a record's owner to detach one token, and no other.
 type detachment struct {
 	Token uint64
-	// IsUnreturned is set if the acquire of Token has failed, so that no caller has the token.
-	IsUnreturned bool
-	// IsUndelivered is set if the acquire has succeeded, but its reply has not reached the client (H23).
+	// IsDiscarded is set if no client will receive Token (H21).
+	IsDiscarded bool
+	// IsUndelivered is set if the handle has ended before its reply was sent, so that a discard may follow.
 	IsUndelivered bool
-	// KeepsReplaced is set if the handle has ended before that reply was sent, so that a withdrawal may follow.
-	KeepsReplaced bool
 }
 
 // makeDetachment returns the detachment for a handle that ends without a write.
 func makeDetachment(h *Handle) detachment {
-	return detachment{Token: h.token, KeepsReplaced: h.isUndelivered.Load()}
+	return detachment{Token: h.token, IsUndelivered: h.isUndelivered.Load()}
 }
 
-// Code implements wire.Codable. In format 3 the call is empty, which detaches any token without a handle.
 func (d *detachment) Code(c *wire.Codec) {
-	if c.Version() < 4 {
+	if wire.Uint(c, &d.Token); d.Token == 0 {
 		return
 	}
-	if wire.Uint(c, &d.Token); d.Token != 0 {
-		wire.Bool(c, &d.IsUnreturned)
+	if wire.Bool(c, &d.IsDiscarded); c.Version() < finalFormatVersion {
+		d.codeUnsentReply(c)
 	}
-	if d.Token != 0 && c.Version() >= 5 {
-		wire.Bool(c, &d.IsUndelivered)
-		wire.Bool(c, &d.KeepsReplaced)
-	}
+	wire.Bool(c, &d.IsUndelivered)
 }
 
 type queuedDetachment struct {
@@ -47,15 +41,7 @@ type queuedDetachment struct {
 }
 
 func (p *Process) queueDetachment(key string, d detachment) {
-	queued := queuedDetachment{strings.Clone(key), d}
-	p.detachQueue = append(p.detachQueue, queued)
-	if !d.IsUnreturned {
-		return
-	}
-	if p.unreturned == nil {
-		p.unreturned = map[queuedDetachment]bool{}
-	}
-	p.unreturned[queued] = true
+	p.detachQueue = append(p.detachQueue, queuedDetachment{strings.Clone(key), d})
 }
 
 // deferredDetachments are those of one partition that have failed, or that met its outage.
@@ -124,16 +110,9 @@ func (l *Layer) startDeferredDetachment(deferred *deferredDetachments) {
 
 // addDetachmentTask returns the task of next, which queues next again unless it takes effect.
 func (l *Layer) addDetachmentTask(next queuedDetachment, done func(isAnswered bool)) *task {
-	format := l.clusterMap.GetFormatVersion()
 	return l.addInternalTask(&Request{Key: next.key, detached: next.detachment}, func(err error) {
-		switch {
-		case err != nil:
+		if err != nil {
 			l.deferDetachment(next)
-		case format != l.clusterMap.GetFormatVersion():
-			// An owner that has the next format may have ignored an empty call.
-			l.process.queueDetachment(next.key, next.detachment)
-		default:
-			delete(l.process.unreturned, next)
 		}
 		done(err == nil)
 	})

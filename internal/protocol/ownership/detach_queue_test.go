@@ -10,7 +10,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 func TestDetachmentIsRepeatedUntilAnswered(t *testing.T) {
@@ -71,25 +70,6 @@ func TestRaceDetachmentOfFailedAcquireMeetsOlderToken(t *testing.T) {
 	require.EqualValues(t, 1, c.nodes[returned].Stats().Loads, "the detachment has not run")
 	require.True(t, isAttached(c.stored[testKey].Holder))
 	c.requireSuccess(c.call(returned, makeFencedRequest(handle)))
-}
-
-func TestRaceFormatRisesDuringDetachment(t *testing.T) {
-	c := newTestCluster(t)
-	handle := c.acquire(nodeA)
-	c.nodes[nodeB].Cancel(&c.submit(nodeB, Request{Action: clientapi.Acquire}).Request)
-	c.intercept(KindTokenReport)
-	c.setFormat(processFormatVersion - 1)
-	c.nodes[nodeA].Detach(testKey, handle.Token())
-	forwarded, message := c.intercept(kindLookup), new(lookup)
-	require.NoError(t, wire.Decode(forwarded.encoded, message))
-	message.Batch.Calls[0].Detached = detachment{} // Format 3 omits it.
-	forwarded.encoded = wire.Append(nil, message)
-
-	c.setFormat(processFormatVersion)
-	c.deliver(forwarded)
-	c.runUntilIdle()
-
-	require.False(t, isAttached(c.stored[testKey].Holder))
 }
 
 func TestFailedDetachmentsLeaveWindowToHints(t *testing.T) {

@@ -67,8 +67,6 @@ type drain struct {
 	// tokens are those of the handles that have ended. The node's absence will detach
 	// them (H16), so they enter the detach queue only if it is slow to leave.
 	tokens []queuedDetachment
-	// tokenIndexes has the index in tokens of each key that is not in the detach queue yet.
-	tokenIndexes map[string]int
 }
 
 // Drain refuses new acquires, ends the handles evenly over period so that their
@@ -82,7 +80,7 @@ func (l *Layer) Drain(period time.Duration) {
 		l.process.drain = &drainSchedule{startedAt: l.now.Monotonic, period: period, handleCount: l.stats.Handles + len(l.unverified.all)}
 	}
 	period = l.process.drain.getRemainingTime(l.now.Monotonic)
-	l.drain = &drain{drainSchedule: l.process.drain, overdueAt: l.now.Monotonic + period + l.config.RequestTimeout, tokenIndexes: map[string]int{}}
+	l.drain = &drain{drainSchedule: l.process.drain, overdueAt: l.now.Monotonic + period + l.config.RequestTimeout}
 	l.drain.isAbrupt = time.Duration(l.stats.Handles)*l.config.HandoverCost > max(period, minDrainTime)
 	l.drainUnverifiedHandles(l.drain.countKeptHandles(l.now.Monotonic))
 }
@@ -97,16 +95,7 @@ func (l *Layer) drainUnverifiedHandles(keptCount int) {
 
 func (d *drain) addToken(h *Handle) {
 	d.recordEndedHandle(h)
-	d.tokenIndexes[h.key] = len(d.tokens)
 	d.tokens = append(d.tokens, queuedDetachment{h.key, makeDetachment(h)})
-}
-
-// detachDrainedToken queues the token of key before the node leaves, because its owner awaits that decision (H22).
-func (l *Layer) detachDrainedToken(key string) {
-	if index, found := l.drain.tokenIndexes[key]; found {
-		delete(l.drain.tokenIndexes, key)
-		l.process.detachQueue = append(l.process.detachQueue, l.drain.tokens[index])
-	}
 }
 
 func (l *Layer) drainUnverifiedHandle(h *unverifiedHandle) {
@@ -152,7 +141,6 @@ func (l *Layer) tickDrain() {
 	}
 	if l.isDrainOverdue() {
 		l.process.detachQueue, l.drain.tokens = append(l.process.detachQueue, l.drain.tokens...), nil
-		clear(l.drain.tokenIndexes)
 	}
 	remaining, keptCount := l.drain.getRemainingTime(l.now.Monotonic), l.drain.countKeptHandles(l.now.Monotonic)
 	l.drainUnverifiedHandles(keptCount)

@@ -25,11 +25,11 @@ type entry struct {
 	partition clustermap.PartitionID
 	// hasEvents avoids decoding the metadata of a held record (H11).
 	hasEvents bool
-	// hasReplacedTokens is set from an acquire until the first write after its token's delivery removes them (H21).
-	hasReplacedTokens bool
-	key               string
-	sequence          uint64
-	pipeline          *pipeline
+	// inheritance avoids that too (H22).
+	inheritance inheritance
+	key         string
+	sequence    uint64
+	pipeline    *pipeline
 	// version, deadline, holder and metadata are the rest of the committed copy.
 	// They are zero until a load has been written back.
 	version  versioned.Version

@@ -62,11 +62,12 @@ func (s *state) getNextEventTime() int64 {
 		// The header does not show the grace deadline then.
 		includeDeadline(min(events.List[0].ExpiresAt, cmp.Or(token.GraceDeadline, next)))
 	}
-	if token.Options.ReportsLoss {
+	armed := token.getArmedEvents()
+	if armed.LossToken != 0 {
 		includeDeadline(token.GraceDeadline)
 		includeDeadline(s.record.IdleExpiresAt())
 	}
-	if token.Options.ReportsExpiry {
+	if armed.ExpiryToken != 0 {
 		includeDeadline(s.record.ExpiresAt())
 	}
 	return next

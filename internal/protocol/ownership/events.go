@@ -63,17 +63,18 @@ func (e *pendingEvent) Code(c *wire.Codec) {
 
 // reportHolderLoss stores an event in the write that ends the token, if its acquire asked for one.
 func (l *Layer) reportHolderLoss(p *pipeline) {
-	if token := p.latest.getToken(); token.Options.ReportsLoss {
-		l.addEvent(p, clientapi.EventID{Kind: clientapi.HolderLost, Token: token.getHolderToken()}, token.Options.LossData)
+	if armed := p.latest.getToken().getArmedEvents(); armed.LossToken != 0 {
+		l.addEvent(p, clientapi.EventID{Kind: clientapi.HolderLost, Token: armed.LossToken}, armed.LossData)
 	}
 }
 
 // reportExpiry does the same in the write that deletes the contents. A token reports
 // one expiry, so that a late acknowledgement cannot remove the event of another.
 func (l *Layer) reportExpiry(p *pipeline) {
-	if token := p.latest.getToken(); token.Options.ReportsExpiry {
-		token.Options.ReportsExpiry = false
-		l.addEvent(p, clientapi.EventID{Kind: clientapi.RecordExpired, Token: token.getExpiryToken()}, "")
+	token := p.latest.getToken()
+	if expiryToken := token.getArmedEvents().ExpiryToken; expiryToken != 0 {
+		token.Options.ReportsExpiry, token.Inherited.ExpiryToken = false, 0
+		l.addEvent(p, clientapi.EventID{Kind: clientapi.RecordExpired, Token: expiryToken}, "")
 	}
 }
 

@@ -1,8 +1,6 @@
 package ownership
 
 import (
-	"errors"
-
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 )
@@ -10,6 +8,9 @@ import (
 // This file runs jobs on the latest state of a record.
 
 func (l *Layer) executeJob(e *entry, j job) {
+	if j.isAcquire() && j.task.request.IsCancelled != nil && j.task.request.IsCancelled() {
+		l.failTask(j.task, "the request was cancelled")
+	}
 	if j.isAbandoned() {
 		return
 	}
@@ -22,9 +23,7 @@ func (l *Layer) executeJob(e *entry, j job) {
 			return
 		}
 	case j.task != nil:
-		if j.err = l.executeTask(p, j.task); errors.Is(j.err, errProvisionalToken) && l.postponeAcquire(p, j.task) {
-			return
-		}
+		j.err = l.executeTask(p, j.task)
 	}
 	l.awaitCommit(e, j)
 	if j.isAcquire() && j.task == p.acquirer && j.task.request.resumed != nil {

@@ -26,7 +26,7 @@ func (l *Layer) encodeAttachment(s *state, process clustermap.Incarnation) uint6
 		limit = min(limit, l.config.IdleDelay.Milliseconds()+idleTimeout)
 	}
 	holder := versioned.EncodeHolderProcess(uint64(process), max(limit, 1))
-	if options := s.getToken().Options; options.ReportsLoss || options.ReportsExpiry {
+	if s.getToken().getArmedEvents() != (requestedEvents{}) {
 		holder |= versioned.HolderPreloadBit
 	}
 	return holder

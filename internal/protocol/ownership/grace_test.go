@@ -95,29 +95,14 @@ func TestIdleTimeoutThatIsSetDuringAbsenceStartsThen(t *testing.T) {
 }
 
 func TestGracePeriodCountsFromAbsence(t *testing.T) {
-	for _, format := range []uint32{processFormatVersion - 1, processFormatVersion} {
-		for _, period := range []time.Duration{3 * time.Second, gracePeriod + 10*time.Second} {
-			c := newEventCluster(t)
-			c.setFormat(format)
-			c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true, GracePeriod: period})
-			c.expel(nodeA)
-			c.runFor(2 * time.Second)
+	for _, period := range []time.Duration{3 * time.Second, gracePeriod + 10*time.Second} {
+		c := newEventCluster(t)
+		c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true, GracePeriod: period})
+		c.expel(nodeA)
+		c.runFor(2 * time.Second)
 
-			c.requireLossAfter(period - 2*time.Second)
-		}
+		c.requireLossAfter(period - 2*time.Second)
 	}
-}
-
-func TestFormat3StoresNeitherLimitNorReplacedToken(t *testing.T) {
-	c := newTestCluster(t)
-	c.setFormat(processFormatVersion - 1)
-	c.acquire(nodeA)
-	require.EqualValues(t, nodeA, c.stored[testKey].Holder)
-	require.Empty(t, decodeMetadata(c.stored[testKey].Metadata).Replaced)
-
-	c.failAcquire(nodeB, makeAcquire(0))
-	c.nodes[nodeB].unblockQuorum()
-	require.Zero(t, c.getStoredToken().InheritedToken)
 }
 
 func TestOutageRestartsGracePeriod(t *testing.T) {

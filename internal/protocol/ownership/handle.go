@@ -22,7 +22,9 @@ type Handle struct {
 	lossReason atomic.Uint32
 	// awaitsFirstWrite is set from an acquire without changes until a write has run (B2). The layer's lock guards it.
 	awaitsFirstWrite bool
-	// acquiredAt is in Unix seconds, so that the handle fits 64 bytes.
+	// hasArmedInheritance is set if the acquire has left armed an event of an earlier token (H22).
+	hasArmedInheritance bool
+	// acquiredAt is in Unix seconds.
 	acquiredAt uint32
 	// isUndelivered is set from an acquire with Request.AwaitsDelivery until MarkDelivered.
 	isUndelivered atomic.Bool
@@ -45,8 +47,12 @@ func (h *Handle) Key() string { return h.key }
 // Token returns the fencing token.
 func (h *Handle) Token() uint64 { return h.token }
 
-// MarkDelivered declares that Layer.WithdrawHandle will not be called for h (H23).
-func (h *Handle) MarkDelivered() { h.isUndelivered.Store(false) }
+// MarkDelivered declares that Layer.DiscardHandle will not be called for h. If it returns true,
+// the caller must submit a request through h, which then writes that to the record (H22).
+func (h *Handle) MarkDelivered() (needsRequest bool) {
+	h.isUndelivered.Store(false)
+	return h.hasArmedInheritance
+}
 
 // Lost returns a channel that is closed when the handle ends.
 func (h *Handle) Lost() <-chan struct{} {

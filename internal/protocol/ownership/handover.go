@@ -86,6 +86,7 @@ func (l *Layer) giveUpRecord(e *entry) {
 		return
 	}
 	message, committed, isIdle := e.pipeline.transfer, e.getCommitted(), e.pipeline.isIdle()
+	isUndelivered := e.handle != nil && e.handle.isUndelivered.Load()
 	l.removeEntry(e)
 	switch {
 	case message == nil:
@@ -95,11 +96,9 @@ func (l *Layer) giveUpRecord(e *entry) {
 		l.answerTransfer(message, transferReleased)
 	case isIdle:
 		l.stats.MovesOut++
-		// Only a handle proves a delivery. The withdrawal of one that has ended may still be queued (H23).
-		unverified := l.unverified.byKey[e.key]
 		l.host.Send(message.Attempt.Origin, &handover{
 			Key: e.key, Attempt: message.Attempt.addHop(), Sequence: message.NewSequence,
-			Copy: committed, RecentMoves: e.countMove(message.Purpose), IsUndelivered: unverified == nil || unverified.isUndelivered.Load(),
+			Copy: committed, RecentMoves: e.countMove(message.Purpose), IsUndelivered: isUndelivered,
 		})
 		l.answerTransfer(message, transferHandedOver)
 	default:

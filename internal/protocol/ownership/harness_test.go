@@ -353,6 +353,18 @@ func (c *testCluster) call(id clustermap.Incarnation, request Request) *testRequ
 	return r
 }
 
+// callWithTicks is call for a request that completes only as time passes.
+func (c *testCluster) callWithTicks(id clustermap.Incarnation, request Request) *testRequest {
+	c.t.Helper()
+	timeout := c.nodes[id].config.GetTimeout(&request)
+	r, deadline := c.submit(id, request), c.now.Add(timeout)
+	for c.runUntilIdle(); !r.isDone; {
+		require.True(c.t, c.now.Before(deadline), "the request has not completed within its timeout of %v", timeout)
+		c.runFor(10 * time.Millisecond)
+	}
+	return r
+}
+
 func (c *testCluster) requireSuccess(r *testRequest) *testRequest {
 	c.t.Helper()
 	require.True(c.t, r.isDone, "the request has not completed")

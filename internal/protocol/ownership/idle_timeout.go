@@ -1,10 +1,6 @@
 package ownership
 
-import (
-	"slices"
-
-	"github.com/roamkv/roamkv/internal/model/record"
-)
+import "github.com/roamkv/roamkv/internal/model/record"
 
 // This file keeps a session's idle timeout while its record must not have it (Q1).
 //
@@ -13,7 +9,7 @@ import (
 
 // canSuspendIdleTimeout reports whether the latest token is live and has no handle here.
 func (l *Layer) canSuspendIdleTimeout(p *pipeline) bool {
-	return !p.hasHolder() && l.clusterMap.GetFormatVersion() >= processFormatVersion && p.latest.hasSession()
+	return !p.hasHolder() && p.latest.hasSession()
 }
 
 // suspendIdleTimeout runs before next replaces the latest record.
@@ -28,9 +24,7 @@ func (l *Layer) getIdleSuspension(p *pipeline) *record.IdleSuspension {
 	if !l.canSuspendIdleTimeout(p) {
 		return nil
 	}
-	m := p.latest.getMetadata()
-	hasTimeout := func(r replacedToken) bool { return r.State.SuspendedIdleTimeout != 0 }
-	return &record.IdleSuspension{Timeout: m.Token.SuspendedIdleTimeout, HasEarlierTimeout: slices.ContainsFunc(m.Replaced, hasTimeout)}
+	return &record.IdleSuspension{Timeout: p.latest.getToken().SuspendedIdleTimeout}
 }
 
 // setIdleSuspension stores what the step that produced the record of s has made of a result of getIdleSuspension.
@@ -38,19 +32,16 @@ func (s *state) setIdleSuspension(suspension *record.IdleSuspension) {
 	if suspension == nil {
 		return
 	}
-	m := s.getMetadata()
-	if m.Token.SuspendedIdleTimeout = suspension.Timeout; s.record.IdleTimeout() != 0 {
-		m.Token.SuspendedIdleTimeout = 0
-	}
-	for index := 0; suspension.IsDiscarded && index < len(m.Replaced); index++ {
-		m.Replaced[index].State.SuspendedIdleTimeout = 0
+	token := s.getToken()
+	if token.SuspendedIdleTimeout = suspension.Timeout; s.record.IdleTimeout() != 0 {
+		token.SuspendedIdleTimeout = 0
 	}
 }
 
 // applyChangesOfAcquire is applyOnce for an acquire. A session that continues gets its
 // timeout back, and a new one inherits none from a record without contents. A repeat
 // continues the session of its first run, whose changes it does not apply again.
-func (l *Layer) applyChangesOfAcquire(p *pipeline, request *Request) (result status, isWritten bool) {
+func (l *Layer) applyChangesOfAcquire(p *pipeline, request *Request) status {
 	previous, suspendedTimeout := p.latest.record, p.latest.getToken().SuspendedIdleTimeout
 	prepared := previous
 	if request.Condition.Token == 0 && !l.hasLoggedRequest(p, request.RequestID) {
@@ -63,20 +54,12 @@ func (l *Layer) applyChangesOfAcquire(p *pipeline, request *Request) (result sta
 		l.setRecord(p, prepared)
 	}
 	s := step{operations: request.Operations, results: request.Results, isAcquire: true}
-	if result, isWritten = l.applyOnce(p, request.RequestID, s); hasChanged && (result != statusApplied || hasFailure(s.results)) {
+	result, _ := l.applyOnce(p, request.RequestID, s)
+	if hasChanged && (result != statusApplied || hasFailure(s.results)) {
 		l.setRecord(p, previous)
 		p.latest.getToken().SuspendedIdleTimeout = suspendedTimeout
 	}
-	return result, isWritten
-}
-
-// stopIdleTimeout runs when a token is restored. If that is attached, the idle timeout ran only
-// for the withdrawn one. It must not delete the contents under the handle, even if it has just passed.
-func (l *Layer) stopIdleTimeout(p *pipeline) {
-	current := p.latest.record
-	if _, limit := decodeAttachment(p.latest.holder); limit != 0 && current.IdleExpiresAt() != 0 {
-		l.setRecord(p, current.WithIdleTimeout(current.IdleTimeout()))
-	}
+	return result
 }
 
 // postponeIdleTimeout starts a restored record's idle timeout at the end of the restore,
@@ -89,18 +72,5 @@ func (l *Layer) postponeIdleTimeout(p *pipeline) {
 		l.setRecord(p, current.WithIdleStart(l.now.UnixMilli()))
 	case settings.RestoredAt != 0 && expiresAt-current.IdleTimeout() < settings.RestoredAt:
 		l.setRecord(p, current.WithIdleStart(settings.RestoredAt))
-	}
-}
-
-// revertIdleTimeout follows a withdrawal, and undoes what applyChangesOfAcquire did to the timeout.
-func (l *Layer) revertIdleTimeout(p *pipeline) {
-	switch token, current := p.latest.getToken(), p.latest.record; {
-	case token.SuspendedIdleTimeout == 0:
-	case current.Exists():
-		l.setRecord(p, current.WithIdleTimeout(0))
-	default:
-		l.setRecord(p, current.WithIdleTimeout(token.SuspendedIdleTimeout))
-		token.SuspendedIdleTimeout = 0
-		l.applyExpiry(p)
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 )
@@ -83,7 +82,7 @@ func TestIdleTimeoutOutlastsContentsOnlyForItsSession(t *testing.T) {
 		"around a new session":    {noStep, beginSession, noStep, 0},
 		"before a new session":    {(*idleCluster).detachHandle, noStep, beginSession, 0},
 		"before a late release":   {(*idleCluster).detachHandle, noStep, (*idleCluster).releaseHandle, 0},
-		"before a failed acquire": {(*idleCluster).detachHandle, noStep, (*idleCluster).failContinuation, 0},
+		"before a failed acquire": {(*idleCluster).detachHandle, noStep, (*idleCluster).failContinuation, testIdleTimeout},
 		"before a failed change":  {(*idleCluster).detachHandle, noStep, (*idleCluster).failChangeOfContinuation, 0},
 	} {
 		for removalName, removal := range contentRemovals {
@@ -135,24 +134,6 @@ func TestSuspendedIdleTimeoutCanBeRemovedOrReplaced(t *testing.T) {
 
 		c.resumeHandle()
 		require.Equal(t, test.expected, c.getIdleTimeout(), name)
-	}
-}
-
-func TestFailedAcquireLeavesHandleAndIdleTimeoutOfEmptyRecord(t *testing.T) {
-	for _, isDeletedFirst := range []bool{false, true} {
-		c := newIdleCluster(t)
-		if isDeletedFirst {
-			c.executeByKey(record.Delete())
-		}
-		c.failAcquire(nodeB, makeAcquire(0))
-		c.expel(nodeB)
-		c.executeByKey(record.Delete())
-		c.rejoin(nodeB)
-		c.runFor(time.Second)
-
-		c.resumeHandle()
-		require.Equal(t, clientapi.NotLost, c.handle.LossReason())
-		require.Equal(t, testIdleTimeout, c.getIdleTimeout())
 	}
 }
 

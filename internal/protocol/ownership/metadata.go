@@ -24,8 +24,8 @@ type recordMetadata struct {
 	Batches []completedBatch
 	Token   tokenState
 	Events  pendingEvents
-	// Replaced has the predecessors of Token while that is provisional, oldest first (H21).
-	Replaced []replacedToken
+	// isRevocable is set if the decoded copy had a replaced token that its writer could have restored.
+	isRevocable bool
 }
 
 func (m *recordMetadata) Code(c *wire.Codec) {
@@ -40,11 +40,15 @@ func (m *recordMetadata) Code(c *wire.Codec) {
 		m.Events.Code(c)
 	}
 	// Format 3 ends here.
-	hasExpiryTokens := m.Token.ExpiryToken != 0 || slices.ContainsFunc(m.Replaced, func(r replacedToken) bool { return r.State.ExpiryToken != 0 })
+	var chain []replacedToken
+	if !c.Decoding() {
+		chain = encodeInherited(m.Token.Inherited)
+	}
+	hasExpiryTokens := m.Token.ExpiryToken != 0 || len(chain) > 0 && chain[0].State.ExpiryToken != 0
 	needsFormat5 := m.Events.hasDueTimes() || hasExpiryTokens
-	if c.Decoding() && c.HasInput() || len(m.Replaced) > 0 || m.Token.isWithdrawn() || m.Token.SuspendedIdleTimeout != 0 || needsFormat5 {
+	if c.Decoding() && c.HasInput() || len(chain) > 0 || m.Token.isDiscarded() || m.Token.SuspendedIdleTimeout != 0 || needsFormat5 {
 		m.Token.codeFormat4(c)
-		wire.Slice(c, &m.Replaced, wire.Struct)
+		wire.Slice(c, &chain, wire.Struct)
 	}
 	// Format 4 ends here.
 	if c.Decoding() && c.HasInput() || needsFormat5 {
@@ -52,9 +56,12 @@ func (m *recordMetadata) Code(c *wire.Codec) {
 	}
 	if c.Decoding() && c.HasInput() || hasExpiryTokens {
 		wire.Uint(c, &m.Token.ExpiryToken)
-		for index := range m.Replaced {
-			wire.Uint(c, &m.Replaced[index].State.ExpiryToken)
+		for index := range chain {
+			wire.Uint(c, &chain[index].State.ExpiryToken)
 		}
+	}
+	if c.Decoding() {
+		m.Token.Inherited, m.isRevocable = decodeInherited(chain)
 	}
 }
 

@@ -17,8 +17,6 @@ type Process struct {
 	// of its values that have none in progress.
 	deferredByPartition map[clustermap.PartitionID]*deferredDetachments
 	readyDeferred       []*deferredDetachments
-	// unreturned has those of failed acquires until their calls commit (H21).
-	unreturned map[queuedDetachment]bool
 	// lastLeaseAt precedes the start of the latest absence. It is monotonic, like expiresAt.
 	lastLeaseAt time.Duration
 	// expiresAt is when the handles end unless the process has rejoined (H17).
@@ -51,10 +49,10 @@ func (p *Process) EndUnverified(key string, token uint64, reason clientapi.LossR
 	return h != nil
 }
 
-// WithdrawHandle is Layer.WithdrawHandle for a handle that is not current.
-func (p *Process) WithdrawHandle(key string, token uint64) {
+// DiscardHandle is Layer.DiscardHandle for a handle that is not current.
+func (p *Process) DiscardHandle(key string, token uint64) {
 	p.unverified.End(key, token, clientapi.Released)
-	p.queueDetachment(key, detachment{Token: token, IsUndelivered: true})
+	p.queueDetachment(key, detachment{Token: token, IsDiscarded: true})
 }
 
 // EndAllUnverified is EndUnverified for every handle.

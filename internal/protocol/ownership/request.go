@@ -29,10 +29,10 @@ type Request struct {
 	HandleBuffer *Handle
 	// Options are stored with the token of an Acquire.
 	Options clientapi.TokenOptions
-	// AwaitsDelivery keeps the token of an Acquire provisional until Handle.MarkDelivered (H23).
+	// AwaitsDelivery promises a call of Handle.MarkDelivered or Layer.DiscardHandle for the result of an Acquire (H22).
 	AwaitsDelivery bool
-	// IsCancelled, if not nil, is called like Done once the token of an Acquire has committed.
-	// If it returns true, the request ends as by Cancel, and gets no handle (H23).
+	// IsCancelled, if not nil, is called like Done just before an Acquire runs.
+	// If it returns true, the request ends as by Cancel (H23).
 	IsCancelled func() bool
 	// IsAbandoned makes a Release count as the loss of the holder (H11).
 	IsAbandoned bool

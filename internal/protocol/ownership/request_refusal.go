@@ -24,10 +24,9 @@ func (r *requestLog) hasRefusal(id idDigest, token uint64) bool {
 	return found
 }
 
-// mayAcceptToken reports whether token is live, or could be again after a withdrawal (H22).
+// mayAcceptToken reports whether token is live.
 func (s *state) mayAcceptToken(token uint64) bool {
-	condition := clientapi.Condition{Token: token}
-	return token != 0 && (s.checkAcquire(condition, 0).Cause == notRefused || s.mayAcceptLater(condition, 0))
+	return token != 0 && s.checkAcquire(clientapi.Condition{Token: token}, 0).Cause == notRefused
 }
 
 // refuseFencedRequest logs the refusal of id, if token is live.

@@ -53,11 +53,10 @@ func (s *resumeSweep) expeditePaced() {
 	s.paced = nil
 }
 
-// expediteAfterExits resumes the handles that await the report of a process that has ended (H20).
-// One that may only be paused is left the time to withdraw its token (H22).
-func (s *resumeSweep) expediteAfterExits(timeline *presence.Timeline) {
+// expediteAfterDepartures resumes the handles that await the report of a process that is absent (H20).
+func (s *resumeSweep) expediteAfterDepartures(timeline *presence.Timeline) {
 	for _, next := range s.unreported {
-		if h := next.handle; h.recordLeftAt == next.recordLeftAt && s.handles.isPending(h) && timeline.HasExited(h.successor) {
+		if h := next.handle; h.recordLeftAt == next.recordLeftAt && s.handles.isPending(h) && h.successor != 0 && timeline.IsAbsent(h.successor) {
 			s.expedite(h)
 		}
 	}

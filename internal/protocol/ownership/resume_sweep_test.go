@@ -7,23 +7,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 func TestSweepIsPacedUnlessTokensMayBeDetached(t *testing.T) {
 	const handleCount, tickCount = 50, 10
 	for name, test := range map[string]struct {
-		format                  uint32
 		absence                 time.Duration
 		expectedUnverifiedCount int
 	}{
-		"short absence":          {processFormatVersion, time.Second, handleCount - tickCount},
-		"absence of the limit":   {processFormatVersion, gracePeriod, 0},
-		"tokens without a limit": {processFormatVersion - 1, time.Second, 0},
+		"short absence":        {time.Second, handleCount - tickCount},
+		"absence of the limit": {gracePeriod, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t)
-			c.setFormat(test.format)
 			c.acquireKeys(handleCount)
 			c.tick(time.Millisecond)
 			c.expel(nodeB)
@@ -40,7 +36,6 @@ func TestSweepIsPacedUnlessTokensMayBeDetached(t *testing.T) {
 func TestRaceReporterCrashesAfterItsCommit(t *testing.T) {
 	for _, isTakeover := range []bool{false, true} {
 		c, handle, noticeCount := changeRecordDuringAbsence(t, isTakeover)
-		c.execute(nodeB, record.Increment(1)) // Until a write, the new token could still be withdrawn (H22).
 		c.expel(nodeB)
 		c.rejoin(nodeA)
 

@@ -19,9 +19,7 @@ func (c *testCluster) rejoin(id clustermap.Incarnation) clustermap.Incarnation {
 	previous, next := c.nodes[id], clustermap.Incarnation(len(c.nodes)+1)
 	unapplied := previous.Close()
 	member := clustermap.Member{Incarnation: next, JoinEpoch: c.clusterMap.Epoch + 1}
-	if c.clusterMap.GetFormatVersion() >= processFormatVersion {
-		member.Process = previous.clusterMap.FindMember(id).GetProcess()
-	}
+	member.Process = previous.clusterMap.FindMember(id).GetProcess()
 	c.changeMap(clustermap.Delta{Members: []clustermap.Member{member}})
 	c.startIncarnation(next, previous.config, previous.process)
 	for _, request := range unapplied {

@@ -57,9 +57,7 @@ func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 	s, requests := &p.latest, p.entry.requests
 	l.dropExpiredRequests(p)
 	l.storeRequestFloor(p)
-	if e := p.entry; e.hasReplacedTokens && e.handle != nil {
-		p.confirmDeliveredToken(e.handle)
-	}
+	p.dropInheritance(storedInheritance)
 	s.updateHolderDeadline()
 	l.updateHolderEventsBit(s)
 	// Metadata this short is not worth decoding to look for expired batches.

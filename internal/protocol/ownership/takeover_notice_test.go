@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 // takeOverWithoutReport returns the handle of nodeA, which has not learned of the takeover by nodeB.
@@ -20,9 +18,8 @@ func takeOverWithoutReport(t *testing.T) (*testCluster, *Handle) {
 	return c, handle
 }
 
-func TestTakeoverIsReportedAtOnceAfterExitOfNewHolder(t *testing.T) {
+func TestTakeoverIsReportedAtOnceAfterDepartureOfNewHolder(t *testing.T) {
 	c, handle := takeOverWithoutReport(t)
-	c.timeline = c.timeline.WithRemoval(nodeB, clustermap.ReasonExited)
 	c.expel(nodeB)
 
 	c.runFor(100 * time.Millisecond)
@@ -30,15 +27,14 @@ func TestTakeoverIsReportedAtOnceAfterExitOfNewHolder(t *testing.T) {
 	require.True(t, isLost(handle))
 }
 
-// H22: the new holder may be paused, and may withdraw its token.
-func TestExitOfAnotherNodeEndsNoWaitForSilentNewHolder(t *testing.T) {
+func TestDepartureOfAnotherNodeEndsNoWaitForReport(t *testing.T) {
 	c, handle := takeOverWithoutReport(t)
-	c.expel(nodeB)
-	c.timeline = c.timeline.WithRemoval(nodeC, clustermap.ReasonExited)
 	c.expel(nodeC)
 
 	c.runFor(DefaultConfig().DeferredTransferTimeout - time.Second)
 
 	require.False(t, isLost(handle))
 	require.Empty(t, c.nodes[nodeA].ListOwned())
+	c.runFor(2 * time.Second)
+	require.True(t, isLost(handle), "the report is lost, so the handle must resume")
 }

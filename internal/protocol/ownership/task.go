@@ -29,8 +29,6 @@ type task struct {
 	newToken uint64
 	// isSkipped is set while an overload lets later requests go first (B2, B3).
 	isSkipped bool
-	// postponedCount counts the attempts of an acquire that have met a provisional token (H22).
-	postponedCount uint8
 	// locate is the outstanding lookup of a Locate, or nil.
 	locate *locateAttempt
 }
@@ -247,7 +245,7 @@ func (l *Layer) failTask(t *task, reason string) {
 		t.hasEndedHandle = true
 	}
 	if t.newToken != 0 {
-		l.process.queueDetachment(t.request.Key, detachment{Token: t.newToken, IsUnreturned: true})
+		l.discardFailedToken(t.request.Key, t.newToken)
 	}
 	if t.inDoubt || t.hasEndedHandle {
 		class = clientapi.ErrOutcomeUnknown

@@ -17,12 +17,6 @@ import (
 //	               release |        H6       | release, grace deadline, idle expiry
 //	                       +----> ended <----+
 
-// processFormatVersion is the first format with limits (H14) and provisional tokens (H21).
-const processFormatVersion = 4
-
-// expiryTokenFormatVersion is the first format with tokenState.ExpiryToken.
-const expiryTokenFormatVersion = 5
-
 // tokenState is the stored state of the last token. The process to which it
 // is attached is in the copy's header, where voters can see it.
 type tokenState struct {
@@ -35,11 +29,12 @@ type tokenState struct {
 	// Retried is the condition of the acquire that created Token, if that may be retried (H5).
 	Retried clientapi.Condition
 	Options clientapi.TokenOptions
-	// InheritedToken is 0 unless Token was withdrawn too late to be removed. It is then the
-	// one whose Options it has taken over, or else Token (H22).
-	InheritedToken uint64
-	// ExpiryToken, if not 0, is the earlier token from which Token has taken over ReportsExpiry (H22).
+	// LossToken is 0 unless Token was discarded. It is then the one whose loss event it has taken over, or else Token (H21).
+	LossToken uint64
+	// ExpiryToken, if not 0, is the earlier token from which Token has taken over ReportsExpiry.
 	ExpiryToken uint64
+	// Inherited has the events of earlier tokens until Token is known to be delivered or discarded (H22).
+	Inherited requestedEvents
 	// SuspendedIdleTimeout, in milliseconds, applies again once the token has a handle (Q1).
 	SuspendedIdleTimeout int64
 }
@@ -54,20 +49,12 @@ func (s *tokenState) Code(c *wire.Codec) {
 
 // codeFormat4 codes the fields that Code omits.
 func (s *tokenState) codeFormat4(c *wire.Codec) {
-	wire.Uint(c, &s.InheritedToken)
+	wire.Uint(c, &s.LossToken)
 	wire.Int(c, &s.SuspendedIdleTimeout)
 }
 
 // isLive reports whether the token is attached or detached.
 func (s *tokenState) isLive() bool { return s.Token != 0 && s.EndReason == clientapi.NotLost }
-
-func (s *tokenState) isWithdrawn() bool { return s.InheritedToken != 0 }
-
-// getHolderToken returns the token that the session's last holder had.
-func (s *tokenState) getHolderToken() uint64 { return cmp.Or(s.InheritedToken, s.Token) }
-
-// getExpiryToken returns the token that has asked for the event of an expiry.
-func (s *tokenState) getExpiryToken() uint64 { return cmp.Or(s.ExpiryToken, s.Token) }
 
 // checkCondition returns NotLost if condition holds, and otherwise why its token
 // is no longer valid (H3, H5).
@@ -99,10 +86,8 @@ func (p *pipeline) mustDetach() bool {
 
 // attachToken makes token the latest, and attaches it to this process (H14).
 func (l *Layer) attachToken(p *pipeline, token tokenState) {
-	*p.latest.getToken(), p.latest.holder = token, uint64(l.self)
-	if l.clusterMap.GetFormatVersion() >= processFormatVersion {
-		p.latest.holder = l.encodeAttachment(&p.latest, l.clusterMap.FindMember(l.self).GetProcess())
-	}
+	*p.latest.getToken(), p.entry.inheritance = token, token.getInheritance()
+	p.latest.holder = l.encodeAttachment(&p.latest, l.clusterMap.FindMember(l.self).GetProcess())
 	l.updateHolder(p)
 }
 
@@ -145,20 +130,20 @@ func (l *Layer) endToken(p *pipeline, reason clientapi.LossReason) {
 	if reason != clientapi.Released {
 		l.reportHolderLoss(p)
 	}
-	p.latest.confirmToken()
 	l.setRecord(p, p.latest.record.TrimIdleTimeout())
-	l.setToken(p, tokenState{
-		Token: token.Token, EndReason: reason,
-		Options: clientapi.TokenOptions{ReportsExpiry: token.Options.ReportsExpiry}, ExpiryToken: token.ExpiryToken,
-	})
+	ended := tokenState{Token: token.Token, EndReason: reason}
+	ended.setExpiryToken(token.getArmedEvents().ExpiryToken)
+	l.setToken(p, ended)
 }
 
 // applyExpiry makes what has expired a change like any other. It also starts or
 // cancels the idle expiry, as the token's state requires.
 func (l *Layer) applyExpiry(p *pipeline) {
-	if l.mustWithdraw(p) {
-		l.detachToken(p, detachment{Token: p.latest.getToken().Token, IsUnreturned: true})
+	if token := p.failedToken; token != 0 {
+		p.failedToken = 0
+		l.detachToken(p, detachment{Token: token, IsDiscarded: true})
 	}
+	l.disarmInheritance(p)
 	if p.latest.holder != 0 && !p.hasHolder() {
 		l.expireToken(p)
 		l.updateEvents(p)
@@ -176,7 +161,6 @@ func (l *Layer) applyExpiry(p *pipeline) {
 		p.outsideChanges.inLatest = true
 	}
 	if previous.Exists() && !next.Exists() {
-		p.latest.noteExpiry()
 		l.reportExpiry(p)
 	}
 	l.resetEventTimer(p)
@@ -185,7 +169,6 @@ func (l *Layer) applyExpiry(p *pipeline) {
 // releaseToken ends token, and reports whether it was the record's live one (H10).
 func (l *Layer) releaseToken(p *pipeline, token uint64, isAbandoned bool) bool {
 	if last := p.latest.getToken(); !last.isLive() || last.Token != token {
-		l.releaseReplacedToken(p, token, isAbandoned)
 		return false
 	}
 	if isAbandoned {

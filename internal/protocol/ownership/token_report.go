@@ -16,7 +16,7 @@ import (
 type tokenReport struct {
 	Key      string
 	Sequence uint64
-	// Token is 0 in format 3, and while an earlier token may be restored (H22).
+	// Token is 0 if the sender is of format 5, and may still restore an earlier token.
 	Token     uint64
 	EndReason clientapi.LossReason
 }
@@ -26,18 +26,12 @@ func (*tokenReport) Kind() wire.Kind { return KindTokenReport }
 func (m *tokenReport) Code(c *wire.Codec) {
 	wire.String(c, &m.Key)
 	wire.Uint(c, &m.Sequence)
-	if c.Version() >= 4 {
-		wire.Uint(c, &m.Token)
-		wire.Uint(c, &m.EndReason)
-	}
+	wire.Uint(c, &m.Token)
+	wire.Uint(c, &m.EndReason)
 }
 
 func newTokenReport(e *entry) *tokenReport {
-	metadata := decodeMetadata(e.metadata)
-	token := metadata.Token
-	if e.handle == nil && slices.ContainsFunc(metadata.Replaced, func(r replacedToken) bool { return !r.IsFinal }) {
-		token = tokenState{}
-	}
+	token := &decodeMetadata(e.metadata).Token
 	return &tokenReport{Key: e.key, Sequence: e.sequence, Token: token.Token, EndReason: token.EndReason}
 }
 
@@ -72,19 +66,6 @@ func (r *tokenReporter) reportToken(p *pipeline) {
 	if !r.sendReport(e, process) {
 		backlog := r.getBacklog(process)
 		backlog.reports = append(backlog.reports, newTokenReport(e))
-	}
-}
-
-// reportCommit is reportToken after a commit. If that has restored the token of another
-// process (H21), it tells that one too.
-func (r *tokenReporter) reportCommit(p *pipeline, previousHolder uint64) {
-	process, _ := decodeAttachment(p.entry.holder)
-	previous, _ := decodeAttachment(previousHolder)
-	isRestored := p.entry.handle == nil && process != previous && process != p.unreportedProcess
-	r.reportToken(p)
-	if isRestored {
-		p.unreportedProcess = process
-		r.reportToken(p)
 	}
 }
 
@@ -144,9 +125,6 @@ func (r *tokenReporter) advanceBacklog(b *reportBacklog) (isFinished bool) {
 func (l *Layer) handleTokenReport(message *tokenReport) {
 	switch h := l.unverified.byKey[message.Key]; {
 	case h == nil:
-		if isProvisional := message.Token == 0 && l.clusterMap.GetFormatVersion() >= processFormatVersion; isProvisional && l.drain != nil {
-			l.detachDrainedToken(message.Key)
-		}
 	case message.Token > h.token:
 		l.unverified.End(h.key, h.token, clientapi.TakenOver)
 	case message.Token == h.token && message.EndReason != clientapi.NotLost:

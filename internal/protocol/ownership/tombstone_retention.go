@@ -17,7 +17,7 @@ import (
 // TestEveryStoredFieldHasRetention lists what each field needs.
 func (l *Layer) getTombstoneDeadline(p *pipeline) int64 {
 	s, m := &p.latest, p.latest.getMetadata()
-	if m.Token.Options.ReportsExpiry {
+	if m.Token.getArmedEvents().ExpiryToken != 0 {
 		return presence.Never // The next contents may expire at any time (N3).
 	}
 	deadline := max(

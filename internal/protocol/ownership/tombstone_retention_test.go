@@ -76,11 +76,15 @@ var (
 		"Metadata.Token.Options.GracePeriod":   withLiveToken,
 		"Metadata.Token.Options.ReportsLoss":   withLiveToken,
 		"Metadata.Token.Options.LossData":      withLiveToken,
-		"Metadata.Token.Options.ReportsExpiry": storeMetadata(func(m *recordMetadata, _ int64) { m.Token.Options.ReportsExpiry = true }),
+		"Metadata.Token.Options.ReportsExpiry": storeMetadata(func(m *recordMetadata, _ int64) { m.Token.Token, m.Token.Options.ReportsExpiry = 1, true }),
 		"Metadata.Token.ExpiryToken":           {reason: "it matters only with Token.Options.ReportsExpiry"},
-		"Metadata.Token.InheritedToken":        withLiveToken,
+		"Metadata.Token.LossToken":             withLiveToken,
 		"Metadata.Token.SuspendedIdleTimeout":  withLiveToken,
-		"Metadata.Replaced":                    withLiveToken,
+		"Metadata.Token.Inherited.LossToken":   withLiveToken,
+		"Metadata.Token.Inherited.LossData":    withLiveToken,
+		"Metadata.Token.Inherited.GracePeriod": withLiveToken,
+		"Metadata.Token.Inherited.ExpiryToken": withLiveToken,
+		"Metadata.isRevocable":                 {reason: "it is not stored"},
 		"Metadata.Events.DueAt":                {reason: "it matters only with Events.List, like the DueAt of each element"},
 		"Metadata.Events.List": {store: func(l *Layer, p *pipeline) {
 			l.addEvent(p, clientapi.EventID{Kind: clientapi.HolderLost, Token: 1}, "")

@@ -35,9 +35,9 @@ func (n *Node) Cancel(request *ownership.Request) { n.postCommand(command{reques
 // Like Submit, it needs a Flush.
 func (n *Node) Detach(key string, token uint64) (hadHandle bool) { return n.core.Detach(key, token) }
 
-// WithdrawHandle ends the handle of an acquire whose reply has not reached its client (H23).
+// DiscardHandle ends the handle of an acquire whose reply will not reach its client (H21).
 // Like Submit, it needs a Flush.
-func (n *Node) WithdrawHandle(key string, token uint64) { n.core.WithdrawHandle(key, token) }
+func (n *Node) DiscardHandle(key string, token uint64) { n.core.DiscardHandle(key, token) }
 
 // completion lets a goroutine wait for a request without allocating.
 type completion struct {

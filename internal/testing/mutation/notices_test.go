@@ -24,7 +24,7 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N3 a release cancels the expiry event", "ownership.TestExpiryEventOutlastsRelease",
-		forceFalse("protocol/ownership#endToken", "token.Options.ReportsExpiry"),
+		skipStatement("protocol/ownership#endToken", "ended.setExpiryToken(token.getArmedEvents().ExpiryToken)"),
 	},
 	{
 		"N3 an acknowledgement ignores the kind", "ownership.TestEventsOfOneTokenAreAcknowledgedSeparately",

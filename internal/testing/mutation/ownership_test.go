@@ -354,7 +354,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O23 a purge removes the request for an expiry event", "ownership.TestRequestForExpiryEventOutlastsDeletion",
-		forceFalse("protocol/ownership#getTombstoneDeadline", "m.Token.Options.ReportsExpiry"),
+		forceFalse("protocol/ownership#getTombstoneDeadline", "m.Token.getArmedEvents().ExpiryToken != 0"),
 	},
 	{
 		"O16 a repeat may decode a result in another way", "ownership.TestDerivedArgumentsDoNotCoverResultFormat",

@@ -19,10 +19,6 @@ var queueMutations = []mutation{
 		skipStatement("protocol/ownership", "l.suspendIdleTimeout(p, next)"),
 	},
 	{
-		"Q1 a withdrawn acquire restores an idle timeout", "ownership.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
-		skipStatement("protocol/ownership", "l.revertIdleTimeout(p)"),
-	},
-	{
 		"Q1 a removed idle timeout returns with the handle", "ownership.TestSuspendedIdleTimeoutCanBeRemovedOrReplaced",
 		skipStatement("protocol/ownership", "p.latest.setIdleSuspension(context.Suspension)"),
 	},

@@ -59,10 +59,6 @@ var resumeMutations = []mutation{
 		forceTrue("protocol/ownership", "!l.isResuming(l.findServingEntry(request.Key), request.Token)"),
 	},
 	{
-		"H18 an empty call spans a change of format", "ownership.TestRaceFormatRisesDuringDetachment",
-		forceFalse("protocol/ownership", "format != l.clusterMap.GetFormatVersion()"),
-	},
-	{
 		"H18 the token of an unverified handle is not queued", "ownership.TestRaceTokenLosesItsHandleAroundExpulsion",
 		skipStatement("protocol/ownership", "p.queueDetachment(key, makeDetachment(h.Handle))"),
 	},
@@ -135,7 +131,7 @@ var resumeMutations = []mutation{
 		forceFalse("protocol/ownership#awaitResume", "h.recordLeftAt != 0"),
 	},
 	{
-		"H20 an idle handle awaits its report for ever", "ownership.TestRaceAcquirerCrashesAfterHandover",
+		"H20 an idle handle awaits its report for ever", "ownership.TestDepartureOfAnotherNodeEndsNoWaitForReport",
 		skipStatement("protocol/ownership", "s.expedite(next.handle)"),
 	},
 	{

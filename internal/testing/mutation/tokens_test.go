@@ -1,6 +1,6 @@
 package mutation
 
-// tokenMutations remove rules H14 to H16, H21 to H23 and N6, and that of M9 for a planned outage.
+// tokenMutations remove rules H14 to H16, H23 and N6, and that of M9 for a planned outage.
 var tokenMutations = []mutation{
 	{
 		"H14 a token is attached to an incarnation", "ownership.TestTokenOfRejoinedProcessStaysAttached",
@@ -9,10 +9,6 @@ var tokenMutations = []mutation{
 	{
 		"H14 the limit ignores a new idle timeout", "ownership.TestIdleTimeoutCountsFromAbsenceWithOrWithoutReads",
 		skipStatement("protocol/ownership", "p.latest.holder = l.encodeAttachment(&p.latest, process)"),
-	},
-	{
-		"H14 a limit is stored in format 3", "ownership.TestFormat3StoresNeitherLimitNorReplacedToken",
-		forceTrue("protocol/ownership#attachToken", "l.clusterMap.GetFormatVersion() >= processFormatVersion"),
 	},
 	{
 		"H15 a grant of a newer epoch confirms an absence", "presence.TestRaceRejoinIsNotInstalledWhenLimitPasses",
@@ -47,26 +43,6 @@ var tokenMutations = []mutation{
 		forceFalse("protocol/ownership", "l.host.GetTimeline().IsAbsent(process)"),
 	},
 	{
-		"H21 an acquire stores no replaced token", "ownership.TestFailedAcquireLeavesHandleAndCausesNoEvent ownership.TestFailedAcquireLeavesEventOfLostHolder",
-		skipStatement("protocol/ownership", "p.saveToken()"),
-	},
-	{
-		"H21 a record is handed over before the withdrawal", "ownership.TestFailedAcquireLeavesTokenAndGeneration",
-		forceFalse("protocol/ownership#advancePipeline", "l.mustWithdraw(p)"),
-	},
-	{
-		"H21 a withdrawn token's idle timeout deletes a held record", "ownership.TestRaceIdleTimeoutPassesJustBeforeWithdrawal",
-		skipStatement("protocol/ownership", "l.stopIdleTimeout(p)"),
-	},
-	{
-		"H21 a record stores only one replaced token", "ownership.TestRaceTwoFailedAcquiresAreWithdrawnInEitherOrder",
-		replaceText("protocol/ownership", "len(tokens)-maxReplacedTokens", "len(tokens)-1"),
-	},
-	{
-		"H21 failed acquires displace the holder's token", "ownership.TestRaceFailedAcquiresFillChainOfReplacedTokens",
-		forceFalse("protocol/ownership", "l.mustAwaitWithdrawals(p, request)"),
-	},
-	{
 		"H23 an acquire outlasts its client's connection", "resp.TestAcquireOfDisconnectedClientDoesNotFenceItsRetry",
 		forceFalse("frontend/resp", "c.pipeline.acquireCount > 0"),
 	},
@@ -83,88 +59,8 @@ var tokenMutations = []mutation{
 		forceFalse("frontend/resp", "c.socket.mayHaveBlockedSender()"),
 	},
 	{
-		"H23 an acquire overtakes its cancellation", "resp.TestAcquireThatOvertakesItsCancellationLeavesRetry",
-		forceFalse("protocol/ownership", "isCancelled != nil && isCancelled()"),
-	},
-	{
-		"H23 a write confirms an unsent token", "resp.TestCommandsBehindUnsentAcquireKeepEventOfHolder",
-		skipStatement("frontend/resp", "request.AwaitsDelivery = true"),
-	},
-	{
-		"H23 an unsent token hides the event of its predecessor", "resp.TestAcquireWithUnsentReplyIsWithdrawn",
-		forceFalse("protocol/ownership", "d.IsUndelivered && index > 0"),
-	},
-	{
-		"H23 a detachment prevents a withdrawal", "ownership.TestUndeliveredTokenIsWithdrawnAfterItsHandleHasEnded",
-		forceFalse("protocol/ownership#detachToken", "d.KeepsReplaced"),
-	},
-	{
-		"H23 a handover confirms an unsent token", "ownership.TestUndeliveredTokensOfTwoNodesAreWithdrawnInEitherOrder",
-		forceFalse("protocol/ownership", "message.IsUndelivered"),
-	},
-	{
-		"H23 a handover overtakes a queued withdrawal", "ownership.TestWithdrawalThatRacesWithHandoverKeepsEventOfHolder",
-		replaceText("protocol/ownership", "unverified == nil ||", "unverified != nil &&"),
-	},
-	{
-		"H23 a withdrawal needs a membership", "core.TestWithdrawalOutsideMembershipReachesRecord",
-		replaceText("protocol/core", "owner.process.WithdrawHandle(key, token)", "owner.process.EndUnverified(key, token, 1)"),
-	},
-	{
 		"H23 an acquire runs while a close may be hidden", "resp.TestAcquiresAfterPauseAreRefusedWhileMemoryLimitHidesClose",
 		forceFalse("frontend/resp", "!s.mayReadAhead()"),
-	},
-	{
-		"H21 a restored token is not reported", "ownership.TestRestoredTokenIsReportedToItsProcess",
-		forceFalse("protocol/ownership", "process != previous"),
-	},
-	{
-		"H21 a provisional token is reported", "ownership.TestFailedAcquireLeavesHandleAndCausesNoEvent",
-		skipStatement("protocol/ownership", "token = tokenState{}"),
-	},
-	{
-		"H22 a token is restored after the changes of its successor", "ownership.TestFailedAcquireWhoseChangesCommittedFencesAndCanBeRetried",
-		skipStatement("protocol/ownership#executeAcquire", "p.latest.finalizeReplacements()"),
-	},
-	{
-		"H22 a token is restored after its refusal", "ownership.TestRaceConditionMeetsProvisionalTokenOfAbsentProcess",
-		replaceText("protocol/ownership", "p.latest.finalizeReplacements()\n\t\tp.markChanged()", "p.markChanged()"),
-	},
-	{
-		"H22 a refusal does not wait for a present process", "ownership.TestRaceConditionMeetsProvisionalTokenOfPresentProcess",
-		skipStatement("protocol/ownership#refuseAcquire", "return errProvisionalToken"),
-	},
-	{
-		"H22 an acquire fails before a present process has decided", "ownership.TestStaleAcquireIsFencedAfterAbortedAcquireHasMovedRecord",
-		forceFalse("protocol/ownership", "l.postponeAcquire(p, j.task)"),
-	},
-	{
-		"H22 later requests overtake a postponed acquire", "ownership.TestPostponedAcquireKeepsOrderOfLaterRequests",
-		replaceText("protocol/ownership#postponeAcquire", "j.task != nil &&", "false &&"),
-	},
-	{
-		"H22 an expiry after the session's end names the withdrawn token", "ownership.TestExpiryAfterFinalWithdrawalNamesTokenOfHolder",
-		replaceText("protocol/ownership", "ExpiryToken: token.ExpiryToken,", ""),
-	},
-	{
-		"H22 a draining process never decides on its token", "ownership.TestDrainingProcessDecidesOnProvisionalTokenOfEndedHandle",
-		skipStatement("protocol/ownership", "l.detachDrainedToken(message.Key)"),
-	},
-	{
-		"H22 a restarted node awaits a process that has left", "membership.TestRestartedNodeKnowsOfEarlierDeparture",
-		replaceText("protocol/membership", "d.coordinator.state.Exits", "nil"),
-	},
-	{
-		"H22 a resume overrules an absent process", "ownership.TestRaceResumeMeetsProvisionalTokenOfAbsentProcess",
-		forceFalse("protocol/ownership", "l.mayHolderBePaused(p)"),
-	},
-	{
-		"H22 a low generation makes the refusal of a token final", "ownership.TestRaceConditionMeetsProvisionalTokenOfPresentProcess",
-		skipStatement("protocol/ownership", "generation = 0"),
-	},
-	{
-		"H22 a withdrawal causes the event of a released token", "ownership.TestRaceReplacedTokenIsReleasedAroundWithdrawal",
-		skipStatement("protocol/ownership", "l.releaseReplacedToken(p, token, isAbandoned)"),
 	},
 	{
 		"N6 an outage uses up the period of a detached token", "ownership.TestOutageRestartsGracePeriod simulator.TestGracePeriodsOutlastOutages",

@@ -33,8 +33,8 @@ type attempt struct {
 	err       error
 	// endIndex is history.lastIndex at the end of the attempt.
 	endIndex int64
-	// withdrawer is the incarnation that runs an acquire, or 0 if the format has no withdrawals (H21).
-	withdrawer clustermap.Incarnation
+	// incarnation is the one that runs an acquire.
+	incarnation clustermap.Incarnation
 	// then runs after the attempt, outside the core's mutex.
 	then func()
 }
@@ -57,9 +57,7 @@ func (h *history) submit(p *process, o *operation, timeout time.Duration, then f
 	if o.action == actionAcquire {
 		a.request.OnLost, a.request.OnChange = a.checkLoss, a.receiveNotice
 		o.attempts = append(o.attempts, a)
-		if p.step.after.installed.GetFormatVersion() >= 4 {
-			a.withdrawer = p.core.Self()
-		}
+		a.incarnation, a.request.AwaitsDelivery = p.core.Self(), o.isUndelivered
 	}
 	if o.process = nil; o.returnIndex == 0 && o.turn == clientapi.NoTurn {
 		o.process = p

@@ -139,7 +139,8 @@ func (h *history) hasCause(acquire *operation, event clientapi.Event) bool {
 	isAbandoned := slices.ContainsFunc(operations, func(o *operation) bool {
 		return o.isAbandoned && o.token == held.token
 	})
-	return acquire.options.ReportsLoss && event.Data == acquire.options.LossData && (isAbandoned || h.mayHaveEnded(acquire, held, clientapi.Expired))
+	return acquire.options.ReportsLoss && event.Data == acquire.options.LossData &&
+		(isAbandoned || h.mayHaveEnded(acquire, held, clientapi.Expired) || h.mayHaveSuccessor(acquire, held.token, (*attempt).mayCauseInheritedEvent))
 }
 
 // receiveNotice looks at the committed record as soon as the core's mutex is free.
@@ -212,7 +213,7 @@ func (w *workload) listUnreportedAcquires() (unreported []*operation) {
 		for _, acquire := range w.history.operations[k.name] {
 			held := keyToken{k.name, acquire.result.token}
 			_, isReported := w.history.reportedAt[held]
-			if !acquire.options.ReportsLoss || held.token == 0 || isReported {
+			if !acquire.options.ReportsLoss || held.token == 0 || acquire.isUndelivered || isReported {
 				continue
 			}
 			isAbandoned := slices.ContainsFunc(w.history.operations[k.name], func(o *operation) bool {

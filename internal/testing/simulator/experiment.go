@@ -38,8 +38,7 @@ var experimentPlans = slices.Concat(
 	planExperiments(detectLoneWrites, loneWriteExperiments),
 	planExperiments(shortenRetryWindow, requestIDExperiments),
 	planExperiments(hastenPurges, purgeExperiments),
-	planExperiments(disableLogs, withdrawalExperiments),
-	planExperiments(prolongResumeWaits, restoredTokenExperiments),
+	planExperiments(disableLogs, failedAcquireExperiments),
 	planExperiments(shortenIdleTimeout, []experimentKind{{"load before the limit of an absence", 7, 8, (*experiment).awaitPreload}}),
 	planExperiments(prolongDemotions, []experimentKind{
 		{"narrow link of an idle node", 4, 5, (*experiment).narrowOneLink},

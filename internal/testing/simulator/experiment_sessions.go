@@ -7,9 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/protocol/health"
-	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
-	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
 // This file has the experiments in which sessions lose their handles and continue.
@@ -126,7 +124,7 @@ func (e *experiment) varyIdleTimeout() {
 		if s.holder != nil {
 			steps = append(steps, s.setTimeout, s.setTimeout, s.setTimeout, s.detach, s.detach, s.detach)
 		} else {
-			steps = append(steps, s.removeTimeout, s.cancelAcquire, s.cancelAcquire, func() { s.acquire(clientapi.Condition{Token: s.token}) })
+			steps = append(steps, s.removeTimeout, func() { s.acquire(clientapi.Condition{Token: s.token}) })
 		}
 		drawOne(e.random, steps...)()
 		committed := e.invariants.findVersion(s.key, e.invariants.commits[s.key].Version)
@@ -146,20 +144,6 @@ func (s *session) detach() {
 	s.history.detached[keyToken{s.key, s.token}] = true
 	s.holder.runStep(func() { s.holder.core.Detach(s.key, s.token) })
 	s.holder = nil
-	s.runFor(3 * tickInterval)
-}
-
-// cancelAcquire continues the session with an acquire that is withdrawn, and so changes nothing (H21).
-func (s *session) cancelAcquire() {
-	p, acquire := s.drawProcess(), &operation{key: s.key, action: actionAcquire, condition: clientapi.Condition{Token: s.token}}
-	endWrites := s.network.addCut(&cut{sources: s.nodes, targets: []*node{p.node}, kind: replication.KindWriteReply, isDelay: true})
-	endAppends := s.network.addCut(&cut{sources: s.nodes, targets: []*node{p.node}, kind: ownerlog.KindAppendReply, isDelay: true})
-	s.history.recordCall(acquire)
-	pending := s.history.submit(p, acquire, s.lease, func() {})
-	s.runFor(tickInterval)
-	p.runStep(func() { p.core.Cancel(&pending.request) })
-	endWrites()
-	endAppends()
 	s.runFor(3 * tickInterval)
 }
 

@@ -107,10 +107,7 @@ func (w *workload) useHandles(p *process) {
 func (h *history) mayHaveEnded(acquire *operation, held keyToken, reason clientapi.LossReason) bool {
 	switch reason {
 	case clientapi.TakenOver:
-		return h.mayHaveSuccessor(acquire, held.token, func(a *attempt) bool {
-			isFinal := a.operation.setsValue || h.hasRelease(held) // H22
-			return a.mayKeepToken() || isFinal && a.mayStoreToken()
-		})
+		return h.mayHaveSuccessor(acquire, held.token, (*attempt).mayStoreToken)
 	case clientapi.Released:
 		return h.detached[held] || h.hasRelease(held)
 	case clientapi.Expired:

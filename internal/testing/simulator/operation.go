@@ -84,8 +84,10 @@ type operation struct {
 	setsValue bool
 	// hasFailingWrite makes it carry that write and one that fails.
 	hasFailingWrite bool
-	isHash          bool
-	timeToLive      time.Duration
+	// isUndelivered is set for an acquire whose reply is never sent (H21).
+	isUndelivered bool
+	isHash        bool
+	timeToLive    time.Duration
 	// holderWidth pads the holder of a lock, which makes a record large enough for patches.
 	holderWidth int
 	hasID       bool

@@ -87,13 +87,7 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 	if previous != nil {
 		expected := previous.listEventIDs()
 		if before := &previous.getMetadata().Token; before.Token == token.Token && before.Options.ReportsExpiry && !token.Options.ReportsExpiry {
-			// A later token can have reported the expiry, and been withdrawn since the previous commit (H21).
-			hasEventOfSuccessor := slices.ContainsFunc(next.listEventIDs(), func(id clientapi.EventID) bool {
-				return id.Kind == clientapi.RecordExpired && id.Token > token.Token && !slices.Contains(expected, id)
-			})
-			if !hasEventOfSuccessor {
-				expected = append(expected, clientapi.EventID{Kind: clientapi.RecordExpired, Token: cmp.Or(token.ExpiryToken, token.Token)})
-			}
+			expected = append(expected, clientapi.EventID{Kind: clientapi.RecordExpired, Token: cmp.Or(token.ExpiryToken, token.Token)})
 		}
 		h.checkEvents(p, key, expected, next.listEventIDs())
 		checkEventWrite(p, key, previous, next)

@@ -78,7 +78,8 @@ func (v *invariants) checkRestartedPeriod(key string, stored *recordVersion) {
 		return
 	}
 	for _, acquire := range c.clients.history.operations[key] {
-		if acquire.result.token != token.Token {
+		// A discarded token has the grace period of its predecessor (H21).
+		if acquire.result.token != token.Token || acquire.isUndelivered {
 			continue
 		}
 		if period := c.clients.history.getShortestPeriod(acquire); c.now-v.restartedAt < period-v.time.getDeadlineError() {
@@ -92,18 +93,28 @@ func (a *attempt) mayStoreToken() bool {
 	return !a.isDone || a.err == nil || errors.Is(a.err, clientapi.ErrOutcomeUnknown)
 }
 
-// mayKeepToken is mayStoreToken, unless the attempt has failed and nothing prevents the withdrawal (H21).
+// mayKeepToken is mayStoreToken, unless the attempt has failed and nothing prevents the discard of its token (H21).
 func (a *attempt) mayKeepToken() bool {
-	return a.mayStoreToken() && (a.err == nil || !a.history.cluster.invariants.newest.IsMember(a.withdrawer))
+	return a.mayStoreToken() && (a.err == nil && !a.operation.isUndelivered || !a.isIncarnationMember())
+}
+
+func (a *attempt) isIncarnationMember() bool {
+	return a.history.cluster.invariants.newest.IsMember(a.incarnation)
+}
+
+// mayCauseInheritedEvent is mayStoreToken, unless the attempt has succeeded and nothing keeps the record from learning that (H22).
+func (a *attempt) mayCauseInheritedEvent() bool {
+	return a.mayStoreToken() && (a.err != nil || a.operation.isUndelivered || !a.isIncarnationMember())
 }
 
 // checkUnreturnedEvent asserts that an event of a token that no client has is that of an acquire
-// whose process could not withdraw it (H21).
+// whose process could not discard it, or not before another such acquire had inherited it (H21).
 func (h *history) checkUnreturnedEvent(event clientapi.Event) {
 	if event.ID.Kind == clientapi.HolderLost && !slices.ContainsFunc(h.operations[event.Key], func(o *operation) bool {
 		return o.options.LossData == event.Data && slices.ContainsFunc(o.attempts, func(a *attempt) bool {
 			handle := a.request.Handle
-			return a.mayKeepToken() && (handle == nil || handle.Token() == event.ID.Token)
+			mayBeInherited := a.mayStoreToken() && h.mayHaveSuccessor(o, event.ID.Token, (*attempt).mayCauseInheritedEvent)
+			return (a.mayKeepToken() || mayBeInherited) && (handle == nil || handle.Token() == event.ID.Token)
 		})
 	}) {
 		h.cluster.fail("H21: the event %+v is that of a failed acquire", event)

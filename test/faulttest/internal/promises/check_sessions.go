@@ -11,20 +11,15 @@ type session struct {
 	calls []*call
 	// granted has the successful acquires by token, and doubtful those with an unknown outcome.
 	granted, doubtful []*call
-	// appliedValues has every value that a read has returned.
-	appliedValues map[int64]bool
 }
 
 func (k *checker) newSession(key string) *session {
-	s := &session{calls: k.callsByKey[key], appliedValues: map[int64]bool{}}
+	s := &session{calls: k.callsByKey[key]}
 	for _, c := range s.calls {
 		if c.Action == acquire && c.isOK() {
 			s.granted = append(s.granted, c)
 		} else if c.Action == acquire && c.isInDoubt() {
 			s.doubtful = append(s.doubtful, c)
-		}
-		for _, entry := range c.Entries {
-			s.appliedValues[entry.Value] = true
 		}
 	}
 	slices.SortFunc(s.granted, func(a, b *call) int { return cmp.Compare(a.Number, b.Number) })
@@ -66,12 +61,10 @@ func mayFollow(doubtful, acquired *call) bool {
 	return doubtful.Outcome == noReply || doubtful.End > acquired.Start
 }
 
-// findDoubtfulTakeover returns when an acquire with an unknown outcome may first have fenced acquired
-// for good. Without a committed change or a fault of its node, such an acquire is withdrawn.
+// findDoubtfulTakeover returns when an acquire with an unknown outcome may first have fenced acquired.
 func (k *checker) findDoubtfulTakeover(s *session, acquired *call, ignoredAttemptID int64) time.Duration {
 	start, _ := findFirst(s.doubtful, func(c *call) bool {
-		return mayFollow(c, acquired) && (c.AttemptID == 0 || c.AttemptID != ignoredAttemptID) &&
-			(c.Outcome == noReply || c.Value != 0 && s.appliedValues[c.Value] || k.hasFault(c.ProcessName, c.Start, c.End+k.timeout))
+		return mayFollow(c, acquired) && (c.AttemptID == 0 || c.AttemptID != ignoredAttemptID)
 	})
 	return start
 }

@@ -38,8 +38,8 @@ func (e *example) addSession() {
 	e.addCall("repeat", "b", write, Reply{Number: 1})
 	e.addCall("reuse", "b", Request{Action: enqueue, Value: 12, RequestID: "id"}, Reply{Outcome: idReused})
 	e.addCall("stale acquire", "b", Request{Action: acquire, Generation: 1}, Reply{Outcome: fenced})
-	e.addCall("withdrawn acquire", "b", Request{Action: acquire, Duration: shortGracePeriod}, Reply{Outcome: unknown, Elapsed: time.Second})
 	e.addCall("read by handle", "a", Request{Action: read, Token: 5}, Reply{Entries: entries[:1]})
+	e.addCall("failed acquire", "b", Request{Action: acquire, Duration: shortGracePeriod}, Reply{Outcome: unknown, Elapsed: time.Second})
 	takeover := e.addCall("takeover", "b", Request{Action: acquire, IfToken: 5, Generation: 3, Duration: shortGracePeriod}, Reply{Number: 6})
 	e.addCall("fenced read", "a", Request{Action: read, Token: 5}, Reply{Outcome: fenced}).IsFinal = true
 	e.addCall("end notice", "a", Request{Action: pollNotices}, Reply{Notices: []Notice{{Key: e.key, Token: 5, Kind: "takeover"}}})
@@ -132,7 +132,7 @@ func TestEveryPromiseCanBeViolated(t *testing.T) {
 		{movable, "move", setReply(Reply{Outcome: unavailable})},
 		{truthfulError, "write by key", setReply(Reply{Outcome: unavailable})},
 		{truthfulError, "read by key", setReply(Reply{Outcome: unexpected})},
-		{timelyReturn, "withdrawn acquire", setReply(Reply{Outcome: unknown, Elapsed: 3 * time.Second})},
+		{timelyReturn, "failed acquire", setReply(Reply{Outcome: unknown, Elapsed: 3 * time.Second})},
 		{risingToken, "move", setResult(4)},
 		{handleLasts, "read by handle", setReply(Reply{Outcome: fenced})},
 		{endIsFinal, "late continuation", setResult(8)},
@@ -151,7 +151,7 @@ func TestEveryPromiseCanBeViolated(t *testing.T) {
 		{reuseRejected, "reuse", setResult(1)},
 		{eventHasCause, "detach", func(_ *example, c *call) { c.Action = release }},
 		{eventHasCause, "event", func(e *example, c *call) { c.End = e.byName["detach"].End + time.Second }},
-		{eventHasCause, "event", func(e *example, c *call) { c.Notices[0].AcquireID = e.byName["withdrawn acquire"].ID }},
+		{eventHasCause, "event", func(e *example, c *call) { c.Notices[0].AcquireID = e.byName["failed acquire"].ID }},
 		{eventArrives, "event", setResult(0)},
 		{changeNotified, "change notice", setResult(0)},
 		{endNotified, "end notice", setResult(0)},

@@ -1,0 +1,44 @@
+package ownership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// makeRevocable returns metadata as the previous release would have stored it, with a replaced token that it may restore.
+func makeRevocable(t *testing.T, metadata string) string {
+	// The chain is last, and its token ends with IsFinal and one more flag.
+	encoded := []byte(metadata)
+	encoded[len(encoded)-2] = 0
+	require.True(t, decodeMetadata(string(encoded)).isRevocable)
+	return string(encoded)
+}
+
+func TestRevocableTokenBecomesFinalBeforeAnyAnswer(t *testing.T) {
+	c := newEventCluster(t)
+	c.setFormat(finalFormatVersion - 1)
+	c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Acquire, AwaitsDelivery: true}))
+	owned, stored := c.nodes[nodeB].findEntry(testKey), c.stored[testKey]
+	stored.Metadata = makeRevocable(t, stored.Metadata)
+	c.stored[testKey] = stored
+	c.nodes[nodeB].setCommitted(owned, &stored)
+
+	c.nodes[nodeC].isQuorumBlocked = true
+	stale := c.submit(nodeC, makeConditionalAcquire(c.handle))
+	c.runUntilIdle()
+	require.False(t, stale.isDone, "the previous release could still restore the token")
+	c.nodes[nodeC].unblockQuorum()
+
+	require.ErrorIs(t, stale.Err, clientapi.ErrFenced)
+	require.False(t, decodeMetadata(c.stored[testKey].Metadata).isRevocable)
+}
+
+func TestUnsentReplyOfPreviousReleaseIsDiscard(t *testing.T) {
+	var decoded detachment
+	require.NoError(t, wire.Header{Version: finalFormatVersion - 1}.Decode([]byte{7, 0, 1, 0}, &decoded))
+	require.Equal(t, detachment{Token: 7, IsDiscarded: true}, decoded)
+}
