@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
@@ -85,7 +84,8 @@ type ClusterOptions struct {
 	// AwaitedBackup is the id of a backup, which 'roamkv restore --check' prints.
 	// If it is not empty, the cluster accepts that backup, and operations wait
 	// and fail with [ErrUnavailable] until 'roamkv restore' has written all of it.
-	// Its fencing tokens are above those of the cluster that was backed up.
+	// Its fencing tokens are above those of the cluster that was backed up, and of
+	// every cluster that has restored it before. They are derived from this host's clock.
 	AwaitedBackup string
 
 	// Settings has the size limits and the lease. A zero field selects its default.
@@ -124,26 +124,16 @@ func (o ClusterOptions) resolve() (clustermap.Settings, error) {
 	if durability != DiskDurability && durability != MemoryDurability {
 		return clustermap.Settings{}, fmt.Errorf("config: Durability is %q, but must be %q or %q", durability, DiskDurability, MemoryDurability)
 	}
-	firstHomeTerm, err := o.computeFirstHomeTerm()
-	if err != nil {
-		return clustermap.Settings{}, fmt.Errorf("config: AwaitedBackup: %w", err)
-	}
-	return clustermap.Settings{
+	settings := clustermap.Settings{
 		PartitionCount:   uint32(cmp.Or(o.Partitions, defaultPartitionCount)),
 		InitialNodeCount: uint32(cmp.Or(o.Nodes, defaultNodeCount)),
 		MemoryDurability: durability == MemoryDurability,
-		FirstHomeTerm:    firstHomeTerm,
 		AwaitedBackup:    o.AwaitedBackup,
 		Configured:       clustermap.Parameters(o.Settings),
 		NodesPerVoter:    uint32(cmp.Or(o.NodesPerVoter, defaultNodesPerVoter)),
-	}, nil
-}
-
-func (o ClusterOptions) computeFirstHomeTerm() (uint64, error) {
-	term := versioned.GetTerm(o.TokenFloor) + 1
-	if o.AwaitedBackup == "" {
-		return term, nil
 	}
-	id, err := clustermap.ParseBackupID(o.AwaitedBackup)
-	return max(term, id.ComputeFirstHomeTerm(time.Now())), cmp.Or(err, clustermap.CheckFloorTerm(uint64(id.FloorTerm)))
+	if err := settings.StartTerms(o.TokenFloor, time.Now()); err != nil {
+		return clustermap.Settings{}, fmt.Errorf("config: AwaitedBackup: %w", err)
+	}
+	return settings, nil
 }

@@ -1,15 +1,15 @@
 # K10: a second restore of one backup can repeat or lower tokens
 
-State: open
+State: fixed
 
 **Found** by a model, by review. A tester showed equal tokens for two clusters that were created in one minute, and lower ones after five restarts of the first.
 
-**Cause.** A restored cluster's first term rose by one for each minute of the backup's age, and a cluster can use terms faster.
+**Cause.** A restored cluster's first term rose with the backup's age, by two a minute after a week, and a cluster can use terms faster. Tokens had 2^23 terms, which a rate of one a second uses up in 97 days.
 
-**Partial fix.** It now also rises by 8,192 whenever the age in hours, plus one, doubles: 3 terms a second at first, 8 a minute after a day, and 2 a minute after a week. That covers both cases for a backup of up to a day.
-The cost is token space: about 40 successive restores of day-old backups, in place of 60.
+**Fix.** A new cluster has 35 bits of term, and its terms stay below a ceiling that rises by ten a second (M23). A restore starts above the ceiling. [The design](../design/term-ceiling.md) has the options.
 
-**Why no fix is complete.** The second cluster knows only the backup and the clock, so it is above the first only if that cannot outrun a function of time. Tokens have 2^23 terms, which a rate of one a second uses up in 97 days,
-and a limit on a cluster's changes of homes would delay its failovers. An operator who knows the first cluster's tokens passes `--token-floor`.
+**Cost.** A term has 268 million sequences for each partition, so a home asks for a new one after half of them (M24). A coordinator that has run for under 100 ms may delay a change of homes by that long.
 
-**Test.** `TestSecondRestoreOfRecentBackupExceedsTermsOfFirst`, whose last check is expected to fail.
+**What remains.** The clock of `roamkv init` must be right to within the time between two restores. No system can order two clusters that share only a file without a clock.
+
+**Tests.** `TestSecondRestoreOfOldBackupExceedsTokensOfFirst`, which fails on 596ef666, `TestSecondRestoreExceedsTermsOfFirst`, `TestTermsRiseNoFasterThanCeiling` and `TestTokensRiseThroughExhaustedTerms`.

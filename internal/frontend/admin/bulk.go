@@ -23,8 +23,11 @@ const (
 type Terms struct {
 	ClusterID      string                 `json:"cluster_id"`
 	PartitionCount clustermap.PartitionID `json:"partitions"`
-	HighestTerm    uint64                 `json:"highest_term"`
-	ClusterTime    time.Time              `json:"cluster_time"`
+	// HighestTerm is the highest token without its low clustermap.WideCounterBits.
+	HighestTerm uint64 `json:"highest_term"`
+	// Ceiling is nil if the cluster has none.
+	Ceiling     *clustermap.Ceiling `json:"term_ceiling,omitempty"`
+	ClusterTime time.Time           `json:"cluster_time"`
 	// CreationID differs even between clusters with the same credentials.
 	CreationID string `json:"creation_id"`
 }
@@ -118,11 +121,16 @@ func (s *Server) getTerms(request *http.Request) (any, error) {
 	}
 	terms := Terms{ClusterID: current.Settings.ClusterID, PartitionCount: clustermap.PartitionID(len(current.Partitions))}
 	terms.CreationID = formatCreationID(&current.Settings)
-	for _, partition := range current.Partitions {
-		terms.HighestTerm = max(terms.HighestTerm, partition.HomeTerm)
+	if terms.ClusterTime, err = s.store.WaitForClusterTime(request.Context()); err != nil {
+		return nil, err
 	}
-	terms.ClusterTime, err = s.store.WaitForClusterTime(request.Context())
-	return terms, err
+	highestTerm := current.FindHighestHomeTerm()
+	terms.HighestTerm = current.Settings.MakeSequence(highestTerm, 0) >> clustermap.WideCounterBits
+	if current.Settings.HasTermCeiling() {
+		// The terms are above the ceiling if the clock was ahead when the cluster was created.
+		terms.Ceiling = new(current.Settings.TermCeiling.RaiseTo(highestTerm, terms.ClusterTime))
+	}
+	return terms, nil
 }
 
 // getMaxPageBytes has room for the entries of a [bulk.Page] and for their encoding.

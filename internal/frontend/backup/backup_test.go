@@ -141,6 +141,25 @@ func TestTokensRiseAboveThoseIssuedAfterTheBackup(t *testing.T) {
 	require.Greater(t, createBackup(t, target, backuptest.IgnoreProgress).Summary.TokenFloor, file.Summary.TokenFloor)
 }
 
+// K10: the first cluster changes its homes more often than the backup's age allowed.
+func TestSecondRestoreOfOldBackupExceedsTokensOfFirst(t *testing.T) {
+	t.Parallel()
+	id := backup.Summary{TokenFloor: 100 << 40, StartedAt: time.Now().AddDate(0, -6, 0)}.FormatID()
+	var lastToken uint64
+	for range 2 {
+		cluster := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, id)
+		_, err := backup.Load(t.Context(), backuptest.Connect(t, cluster.Node(0)), id, func(context.Context, func(*bulk.Batch) error) error { return nil })
+		require.NoError(t, err)
+		for range 3 {
+			token := must(cluster.Node(0).Acquire(t.Context(), "key"))(t).Token()
+			require.Greater(t, token, lastToken)
+			lastToken = token
+			cluster.RestartAll()
+		}
+		cluster.StopAll()
+	}
+}
+
 // requireNoService requires that a client can neither read nor write.
 func requireNoService(t *testing.T, served *roamkv.Node) {
 	require.NoError(t, served.WaitUntilReady(t.Context()))

@@ -17,9 +17,6 @@ func (c Connection) ReadClock(ctx context.Context) (clock Clock, err error) {
 		clock = Clock{terms.ClusterTime, time.Now()}
 		return err
 	})
-	if clock.clusterTime.IsZero() {
-		clock.clusterTime = clock.readAt // The node's release has no cluster time.
-	}
 	return clock, err
 }
 

@@ -12,14 +12,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
-	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/support/durablefile"
-)
-
-const (
-	// termMargin is how often a partition may change its home after a backup
-	// before its tokens reach the backup's token floor.
-	termMargin = 1 << 16
 )
 
 // Create writes the cluster's records to a file with mode 0600. The file
@@ -76,13 +69,6 @@ func writeFile(ctx context.Context, source Connection, path string, progress Pro
 	return summary, durablefile.SyncDirectory(directory)
 }
 
-// computeTokenFloor returns the first token of the term that is termMargin above highestTerm.
-func computeTokenFloor(highestTerm uint64) uint64 {
-	const sampleToken = 1 << 62
-	tokensPerTerm := sampleToken / versioned.GetTerm(sampleToken)
-	return (highestTerm + termMargin) * tokensPerTerm
-}
-
 // exporter writes concurrently read pages to one file.
 type exporter struct {
 	source   Connection
@@ -93,7 +79,7 @@ type exporter struct {
 	writer             *fileWriter
 	recordCount        int64
 	donePartitionCount int64
-	highestTerm        uint64
+	highestSequence    uint64
 }
 
 func (e *exporter) exportCluster(ctx context.Context) (Summary, error) {
@@ -110,8 +96,9 @@ func (e *exporter) exportCluster(ctx context.Context) (Summary, error) {
 		StartedAt:   startedAt,
 		FinishedAt:  clock.Now(),
 		RecordCount: e.recordCount,
-		TokenFloor:  computeTokenFloor(max(e.terms.HighestTerm, e.highestTerm)),
+		Ceiling:     e.terms.Ceiling,
 	}
+	summary.TokenFloor = computeTokenFloor(e.terms, e.highestSequence, summary.FinishedAt)
 	return summary, e.writer.writeSummary(summary)
 }
 
@@ -124,7 +111,7 @@ func (e *exporter) writePage(start bulk.Cursor, page bulk.Page) error {
 		}
 	}
 	e.recordCount += int64(page.RecordCount)
-	e.highestTerm = max(e.highestTerm, page.HighestTerm)
+	e.highestSequence = max(e.highestSequence, page.HighestSequence)
 	e.donePartitionCount += int64(page.Next.Partition - start.Partition)
 	e.progress("Reading partitions", e.donePartitionCount, int64(e.terms.PartitionCount))
 	return nil

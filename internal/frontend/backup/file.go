@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 // The format of a backup file. Sizes are in bytes and integers are little-endian.
@@ -51,6 +52,8 @@ type Summary struct {
 	// TokenFloor is the least ClusterOptions.TokenFloor of a cluster that
 	// restores the backup. It is a JSON string because it exceeds 2^53.
 	TokenFloor uint64 `json:"token_floor,string"`
+	// Ceiling is that of the cluster, or nil if it has none.
+	Ceiling *clustermap.Ceiling `json:"term_ceiling,omitempty"`
 }
 
 func newChecksum() hash.Hash32 { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }

@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
 // encodeFile returns a file of two batches, and the offset at which each block starts.
@@ -76,10 +77,8 @@ func TestOtherFormatsAreRefused(t *testing.T) {
 	require.EqualError(t, verifyContents(contents), "written in a newer format: it has format 3 and this release supports up to 2; upgrade roamkv")
 }
 
-func TestTokenFloorIsTheFirstTokenAfterTheMargin(t *testing.T) {
-	floor := computeTokenFloor(3)
-	require.EqualValues(t, 3+termMargin, versioned.GetTerm(floor))
-	require.EqualValues(t, 3+termMargin-1, versioned.GetTerm(floor-1))
+func TestTokenFloorWithoutCeilingIsTheFirstTokenAfterTheMargin(t *testing.T) {
+	require.EqualValues(t, (3+termMargin)<<40, computeTokenFloor(admin.Terms{HighestTerm: 3}, 2<<40, time.Now()))
 }
 
 // FuzzReadFile passes the input as a file, and as a batch with a valid checksum.

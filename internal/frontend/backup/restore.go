@@ -3,13 +3,10 @@ package backup
 import (
 	"context"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"os"
 
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
-	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
 // File is an open backup that has been verified.
@@ -42,15 +39,6 @@ func (f *File) Restore(ctx context.Context, target Connection, progress Progress
 		_, err := f.visitBatches("Restoring", progress, send)
 		return err
 	})
-}
-
-// FormatID returns the id that a cluster must be created with to accept the backup.
-func (s Summary) FormatID() string {
-	return clustermap.BackupID{
-		FloorTerm:  uint32(versioned.GetTerm(s.TokenFloor)),
-		UnixMinute: uint32(s.StartedAt.Unix() / 60),
-		Digest:     crc32.ChecksumIEEE(fmt.Appendln(nil, s.ClusterID, s.StartedAt.UnixNano(), s.FinishedAt.UnixNano())),
-	}.String()
 }
 
 // Close closes the file.

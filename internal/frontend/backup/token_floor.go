@@ -1,11 +1,34 @@
 package backup
 
 import (
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
-// CheckTokenFloor returns an error if no new cluster can accept the backup, because too few fencing tokens remain.
-func (s Summary) CheckTokenFloor() error {
-	return clustermap.CheckFloorTerm(versioned.GetTerm(s.TokenFloor))
+// termMargin is how often a partition of a cluster without a ceiling may change
+// its home after a backup before its tokens reach the backup's token floor.
+const termMargin = 1 << 16
+
+// computeTokenFloor returns Summary.TokenFloor of a backup whose records have at most highestSequence.
+func computeTokenFloor(terms admin.Terms, highestSequence uint64, finishedAt time.Time) uint64 {
+	if terms.Ceiling == nil {
+		return (max(terms.HighestTerm, highestSequence>>clustermap.WideCounterBits) + termMargin) << clustermap.WideCounterBits
+	}
+	return max(terms.Ceiling.GetTerm(finishedAt)<<clustermap.CounterBits, highestSequence)
 }
+
+// FormatID returns the id that a cluster must be created with to accept the backup.
+func (s Summary) FormatID() string {
+	digest := crc32.ChecksumIEEE(fmt.Appendln(nil, s.ClusterID, s.StartedAt.UnixNano(), s.FinishedAt.UnixNano()))
+	if s.Ceiling == nil {
+		return clustermap.FormatWideBackupID(s.TokenFloor, s.StartedAt, digest)
+	}
+	return clustermap.FormatBackupID(clustermap.BackupOrigin{TokenFloor: s.TokenFloor, Ceiling: *s.Ceiling}, digest)
+}
+
+// CheckTokenFloor returns an error if no new cluster can accept the backup, because too few fencing tokens remain.
+func (s Summary) CheckTokenFloor() error { return clustermap.CheckTokenFloor(s.TokenFloor) }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -31,9 +30,9 @@ type Page struct {
 	// Batches holds encoded batches, none of them empty.
 	Batches     [][]byte `json:"batches"`
 	RecordCount int      `json:"records"`
-	// HighestTerm is the highest home term under which the records were written.
-	HighestTerm uint64 `json:"highest_term"`
-	Next        Cursor `json:"next"`
+	// HighestSequence is the highest under which the records were written.
+	HighestSequence uint64 `json:"highest_sequence,string"`
+	Next            Cursor `json:"next"`
 }
 
 // Source is the part of a [node.Node] that ReadPage needs.
@@ -91,7 +90,7 @@ func (b *pageBuilder) addEntry(scanned node.ScanEntry, now int64) error {
 	}
 	entry.Record = entry.Record.WithPortableQueue()
 	b.page.RecordCount++
-	b.page.HighestTerm = max(b.page.HighestTerm, versioned.GetTerm(scanned.Copy.Version.Sequence))
+	b.page.HighestSequence = max(b.page.HighestSequence, scanned.Copy.Version.Sequence)
 	if b.batch.Add(entry); b.batch.IsFull() {
 		b.finishBatch()
 	}

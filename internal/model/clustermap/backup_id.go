@@ -2,46 +2,45 @@ package clustermap
 
 import (
 	"fmt"
-	"math"
 	"time"
 )
 
+// BackupOrigin is what a cluster that restores a backup needs to keep fencing tokens rising.
+type BackupOrigin struct {
+	// TokenFloor is in the last term that the backup's cluster can have used, or later.
+	TokenFloor uint64
+	Ceiling    Ceiling
+}
+
 const (
-	backupIDFormat = "%x-%x-%x"
-	// maxAgeTerms is about a year of minutes. It leaves terms for later restores
-	// even if a backup is very old or a clock is wrong.
-	maxAgeTerms = 1 << 19
-	// termsPerDoubling are added whenever the backup's age in hours, plus one, doubles. That is about
-	// 3 terms a second at first, 8 a minute after a day, and 110,000 in all after a year.
-	termsPerDoubling = 1 << 13
+	backupIDFormat     = "t%x-%x-%x"
+	wideBackupIDFormat = "%x-%x-%x"
 )
 
-// BackupID identifies a backup, and has what a cluster that restores it needs to
-// keep fencing tokens rising.
-type BackupID struct {
-	// FloorTerm exceeds the home terms of the cluster that was backed up.
-	FloorTerm uint32
-	// UnixMinute is the time of the backup.
-	UnixMinute uint32
-	Digest     uint32
+// FormatBackupID returns the id of a backup. digest tells apart backups of one origin.
+func FormatBackupID(origin BackupOrigin, digest uint32) string {
+	return fmt.Sprintf(backupIDFormat, origin.TokenFloor>>CounterBits, uint64(origin.Ceiling), digest)
 }
 
-func (b BackupID) String() string {
-	return fmt.Sprintf(backupIDFormat, b.FloorTerm, b.UnixMinute, b.Digest)
+// FormatWideBackupID is FormatBackupID for a cluster without a ceiling. Earlier releases print the same id.
+func FormatWideBackupID(tokenFloor uint64, startedAt time.Time, digest uint32) string {
+	return fmt.Sprintf(wideBackupIDFormat, tokenFloor>>WideCounterBits, uint32(startedAt.Unix()/60), digest)
 }
 
-// ParseBackupID is the inverse of String.
-func ParseBackupID(text string) (id BackupID, err error) {
-	if _, err := fmt.Sscanf(text, backupIDFormat, &id.FloorTerm, &id.UnixMinute, &id.Digest); err != nil || id.String() != text {
-		return id, fmt.Errorf("%q is not a backup id; 'roamkv restore --check' prints it", text)
+// ParseBackupID accepts both forms. A backup without a ceiling gets the lowest that was above its floor when it began.
+func ParseBackupID(text string) (BackupOrigin, error) {
+	var floorTerm, second uint64
+	var digest uint32
+	matches := func(format string, counterBits int) bool {
+		_, err := fmt.Sscanf(text, format, &floorTerm, &second, &digest)
+		return err == nil && fmt.Sprintf(format, floorTerm, second, digest) == text && floorTerm < 1<<(64-counterBits) && second < 1<<(64-CounterBits)
 	}
-	return id, nil
-}
-
-// ComputeFirstHomeTerm returns the first term of a cluster that is created at now.
-// It rises with the backup's age, to stay above clusters that restored the backup earlier.
-// Terms are too few for a constant rate that a cluster cannot outrun, so it rises fastest at first.
-func (b BackupID) ComputeFirstHomeTerm(now time.Time) uint64 {
-	age := min(max(now.Sub(time.Unix(60*int64(b.UnixMinute), 0)), 0), maxAgeTerms*time.Minute)
-	return uint64(b.FloorTerm) + 1 + uint64(age/time.Minute) + uint64(termsPerDoubling*math.Log2(1+age.Hours()))
+	switch {
+	case matches(backupIDFormat, CounterBits):
+		return BackupOrigin{floorTerm << CounterBits, Ceiling(second)}, nil
+	case matches(wideBackupIDFormat, WideCounterBits):
+		tokenFloor := floorTerm << WideCounterBits
+		return BackupOrigin{tokenFloor, Ceiling(0).RaiseTo(tokenFloor>>CounterBits, time.Unix(60*int64(second), 0))}, nil
+	}
+	return BackupOrigin{}, fmt.Errorf("%q is not a backup id; 'roamkv restore --check' prints it", text)
 }

@@ -5,32 +5,66 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
-func TestLaterRestoreStartsAtHigherTerm(t *testing.T) {
-	takenAt := time.Unix(1_800_000_000, 0)
-	id, err := ParseBackupID(BackupID{FloorTerm: 100, UnixMinute: uint32(takenAt.Unix() / 60), Digest: 7}.String())
-	require.NoError(t, err)
-	for age, expected := range map[time.Duration]uint64{-time.Hour: 101, 0: 101, time.Hour: 161 + termsPerDoubling, 1e6 * time.Hour: 101 + maxAgeTerms + 107_260} {
-		require.Equal(t, expected, id.ComputeFirstHomeTerm(takenAt.Add(age)), age)
-	}
-	for _, text := range []string{"", "1-2", "1-2-3-4", "01-2-3", "100000000-2-3"} {
+const year = 365 * 24 * time.Hour
+
+var takenAt = time.Unix(1_800_000_000, 0)
+
+// backupIDs has both forms, with and without a floor above the lowest ceiling.
+var backupIDs = map[string]uint64{
+	FormatWideBackupID(100<<WideCounterBits, takenAt, 7):                                     100 << WideCounterBits,
+	FormatWideBackupID(1<<62, takenAt, 7):                                                    1 << 62,
+	FormatBackupID(BackupOrigin{TokenFloor: Ceiling(0).GetTerm(takenAt) << CounterBits}, 7):  Ceiling(0).GetTerm(takenAt) << CounterBits,
+	FormatBackupID(BackupOrigin{Ceiling(1<<33).GetTerm(takenAt) << CounterBits, 1 << 33}, 7): Ceiling(1<<33).GetTerm(takenAt) << CounterBits,
+}
+
+func startRestore(t *testing.T, id string, now time.Time) *Settings {
+	settings := &Settings{AwaitedBackup: id}
+	require.NoError(t, settings.StartTerms(0, now))
+	return settings
+}
+
+func TestMalformedBackupIDsAreRefused(t *testing.T) {
+	for _, text := range []string{"", "1-2", "1-2-3-4", "01-2-3", "100000000-2-3", "t1-2", "t1-2-3 ", "t1000000000-0-3", "t1-ffffffffffffffff-3"} {
 		_, err := ParseBackupID(text)
-		require.ErrorContains(t, err, "is not a backup id")
+		require.ErrorContains(t, err, "is not a backup id", text)
 	}
 }
 
-// Each restart of all nodes takes over a second, and begins one or two terms.
-func TestSecondRestoreOfRecentBackupExceedsTermsOfFirst(t *testing.T) {
-	takenAt := time.Unix(1_800_000_000, 0)
-	id := BackupID{FloorTerm: 100, UnixMinute: uint32(takenAt.Unix() / 60)}
-	countTerms := func(age, interval time.Duration) uint64 {
-		return id.ComputeFirstHomeTerm(takenAt.Add(age+interval)) - id.ComputeFirstHomeTerm(takenAt.Add(age))
+// The first cluster begins a term whenever M23 allows one.
+func TestSecondRestoreExceedsTermsOfFirst(t *testing.T) {
+	for id := range backupIDs {
+		for _, age := range []time.Duration{0, time.Hour, 24 * time.Hour, year / 12, 20 * year} {
+			for _, interval := range []time.Duration{TermInterval, time.Second, time.Minute, year} {
+				first, second := startRestore(t, id, takenAt.Add(age)), startRestore(t, id, takenAt.Add(age+interval))
+				lastTerm := first.FirstHomeTerm - 1 + uint64(interval/TermInterval)
+				require.Greater(t, second.FirstHomeTerm, lastTerm, "backup %s, age %v, interval %v", id, age, interval)
+			}
+		}
 	}
-	require.Greater(t, countTerms(0, time.Second), uint64(2))
-	require.Greater(t, countTerms(time.Hour, 20*time.Second), uint64(20))
-	require.Greater(t, countTerms(24*time.Hour, time.Minute), uint64(5))
-	knownissue.ExpectFailure(t, "K10", func(t knownissue.T) { require.Greater(t, countTerms(30*24*time.Hour, time.Minute), uint64(5)) })
+}
+
+func TestRestoreExceedsFloorOfBackupUnderAnyClock(t *testing.T) {
+	for id, tokenFloor := range backupIDs {
+		for _, now := range []time.Time{{}, time.Unix(0, 0), takenAt.Add(-time.Hour), takenAt} {
+			settings := startRestore(t, id, now)
+			require.Greater(t, settings.MakeSequence(settings.FirstHomeTerm, 1), tokenFloor)
+			require.GreaterOrEqual(t, settings.TermCeiling.GetTerm(now.Add(TermInterval))+1, settings.FirstHomeTerm)
+		}
+		require.ErrorContains(t, (&Settings{AwaitedBackup: id}).StartTerms(0, takenAt.Add(200*year)), "check the clock")
+	}
+}
+
+func TestSuccessiveRestoresUseNoTerms(t *testing.T) {
+	settings, now := new(Settings), takenAt
+	require.NoError(t, settings.StartTerms(0, now))
+	require.EqualValues(t, 1, settings.FirstHomeTerm)
+	for range 10_000 {
+		now = now.Add(time.Hour)
+		id := FormatBackupID(BackupOrigin{settings.TermCeiling.GetTerm(now) << CounterBits, settings.TermCeiling}, 0)
+		now = now.Add(24 * time.Hour)
+		settings = startRestore(t, id, now)
+	}
+	require.Equal(t, Ceiling(0).GetTerm(now)+1, settings.FirstHomeTerm)
 }

@@ -30,6 +30,10 @@ func (s *Settings) Code(c *wire.Codec) {
 		s.AbsentZones.Code(c)
 		wire.Uint(c, &s.RepairStep)
 	}
+	if c.Version() >= 6 {
+		wire.Uint(c, &s.CounterBits)
+		wire.Uint(c, &s.TermCeiling)
+	}
 }
 
 // decodeFormat2Options begins with one integer, which has MemoryDurability in bit 0,

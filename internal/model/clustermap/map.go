@@ -32,6 +32,10 @@ type Settings struct {
 	// FirstHomeTerm is at least 1. A cluster that restores a backup starts
 	// above the backup's terms, so that fencing tokens keep rising.
 	FirstHomeTerm uint64
+	// CounterBits is the part of a sequence below the home term (O1), and TermCeiling limits the terms (M23).
+	// Both are 0 in a cluster that was created before format 6.
+	CounterBits uint32
+	TermCeiling Ceiling
 	// AwaitedBackup is the id of the backup that the cluster restores before it
 	// serves clients. It is empty from the end of that restore on (M10).
 	AwaitedBackup string
@@ -92,7 +96,7 @@ func (m *Member) GetProcess() Incarnation { return cmp.Or(m.Process, m.Incarnati
 type Partition struct {
 	// Home is 0 while no member can be the home.
 	Home Incarnation
-	// HomeTerm rises with every change of Home (M4). It is 0 before placement.
+	// HomeTerm rises with every change of Home (M4), and before its sequences run out (M24). It is 0 before placement.
 	HomeTerm uint64
 	// HomeEpoch is the epoch that began HomeTerm.
 	HomeEpoch uint64

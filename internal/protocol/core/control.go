@@ -28,6 +28,7 @@ type controlPlane struct {
 	logReport   atomic.Pointer[logReport]
 	mapRequest  atomic.Pointer[mapRequest]
 	diskFailed  atomic.Pointer[bool]
+	endingTerms atomic.Pointer[[]clustermap.HomeTermID]
 
 	// heartbeatRate is the health.HeartbeatRate of the latest tick.
 	heartbeatRate atomic.Uint32
@@ -83,6 +84,9 @@ func (c *Core) TickMembership() {
 	}
 	if logs := control.logReport.Load(); logs != nil && logs.self == c.announced.Load().self {
 		control.layer.ReportLogs(logs.report)
+	}
+	if terms := control.endingTerms.Swap(nil); terms != nil {
+		control.layer.RequestNewTerms(*terms)
 	}
 	c.advanceDrain()
 	c.updateExitWatcher()

@@ -43,6 +43,7 @@ type coordinator struct {
 	// replacementTimer also runs while another coordinator leads (R7).
 	replacementTimer placement.ReplacementTimer
 	formatTimer      formatTimer
+	termLimit        termLimit
 
 	// pendingReads holds the confirmed ReadIndex rounds whose index is not yet applied.
 	pendingReads []raft.ReadState
@@ -101,6 +102,7 @@ func (c *coordinator) storeIdentity() {
 func (c *coordinator) tick() {
 	c.replacementTimer.Advance(c.state.Map, c.layer.now.Monotonic, c.hasLeader())
 	c.advanceFormatTimer()
+	c.advanceTermLimit()
 	if c.barrierCount > 0 {
 		return
 	}

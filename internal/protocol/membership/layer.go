@@ -47,6 +47,8 @@ type Layer struct {
 	diskFailed bool
 	// fatalError is why the layer has stopped for good.
 	fatalError error
+	// nextTermRequestAt limits the rate of RequestNewTerms.
+	nextTermRequestAt time.Duration
 	// needsZoneCheck is set until a node with a default zone and an empty log is admitted.
 	needsZoneCheck bool
 
@@ -157,7 +159,7 @@ func (l *Layer) receiveUnlessStopped(fromAddress string, message wire.Message) {
 		if !l.acceptDeclaration(fromAddress, message) {
 			l.routeToLeader(fromAddress, message)
 		}
-	case *joinRequest, *leaseRequest, *SettingsRequest, *timeStepRequest:
+	case *joinRequest, *leaseRequest, *SettingsRequest, *termRequest, *timeStepRequest:
 		l.routeToLeader(fromAddress, message)
 	}
 }

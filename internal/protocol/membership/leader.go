@@ -28,6 +28,7 @@ type leader struct {
 	time        *clustertime.Source
 	settings    settingsPlan
 	witnesses   witnessState
+	endingTerms []clustermap.HomeTermID
 	// coordinatorHeardAt holds, in lease table time, when each coordinator last
 	// took part in Raft.
 	coordinatorHeardAt map[uint64]time.Duration
@@ -102,6 +103,8 @@ func (d *leader) receive(fromAddress string, message wire.Message) {
 		d.time.HandleStepRequest(message.Offset)
 	case *SettingsRequest:
 		d.handleSettingsRequest(message)
+	case *termRequest:
+		d.handleTermRequest(message)
 	}
 }
 
@@ -137,8 +140,12 @@ func (d *leader) proposeMapChange() {
 	for _, entry := range d.coordinator.state.Coordinators.Current {
 		input.Coordinators = append(input.Coordinators, entry.Name)
 	}
-	delta := d.logPlanner.Plan(current, d.addSettingsChange(d.planner.Plan(current, input), input.AbsentNodes), input)
-	if delta == nil {
+	planned := d.planner.Plan(current, input)
+	if planned == nil {
+		planned = placement.PlanTermRenewals(current, d.takeEndingTerms())
+	}
+	delta := d.logPlanner.Plan(current, d.addSettingsChange(planned, input.AbsentNodes), input)
+	if delta == nil || d.coordinator.exceedsTermLimit(delta) {
 		return
 	}
 	change := mapChange{Delta: *delta, Tokens: make([]uint64, len(delta.Members))}

@@ -29,6 +29,8 @@ const (
 	contactKind
 )
 
+const termRequestKind wire.Kind = 30
+
 // NewMessage returns an empty message of the given kind, or nil if the kind
 // does not belong to this layer. The messages identify their own senders and
 // recipients, so none of them is subject to the checks of a frame's header (M1).
@@ -62,6 +64,8 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(contactMessage)
 	case watcherNoticeKind:
 		return new(watcherNotice)
+	case termRequestKind:
+		return new(termRequest)
 	case exitNoticeKind:
 		return new(exitNotice)
 	default:

@@ -9,7 +9,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
 func makeAttempt(h *Handle, clientID string, number uint64) Request {
@@ -169,7 +168,7 @@ func TestRaceOwnerWithoutLeaseSeesNewerToken(t *testing.T) {
 	handle := c.acquire(homeNode)
 	c.nodes[homeNode].hasLease = false
 
-	acquire := c.submit(homeNode, Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: versioned.MakeSequence(2, 1)}})
+	acquire := c.submit(homeNode, Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: c.clusterMap.Settings.MakeSequence(2, 1)}})
 	c.runFor(DefaultConfig().RequestTimeout)
 
 	require.ErrorIs(t, acquire.Err, clientapi.ErrUnavailable)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
 func enableConfirmReads(config *Config) { config.ConfirmReads = true }
@@ -31,7 +30,7 @@ func TestOwnerConfirmsReadOfNodeThatTrustsLeases(t *testing.T) {
 func TestNewerTokenIsFencedOnlyAfterConfirmation(t *testing.T) {
 	c := newTestCluster(t, enableConfirmReads)
 	handle := c.acquire(homeNode)
-	request := Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: versioned.MakeSequence(2, 1)}}
+	request := Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: c.clusterMap.Settings.MakeSequence(2, 1)}}
 	for _, isQuorumBlocked := range []bool{true, false, true} {
 		c.nodes[homeNode].isQuorumBlocked = isQuorumBlocked
 		acquire := c.submit(homeNode, request)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
 func TestAcquireFencesEarlierHandle(t *testing.T) {
@@ -72,7 +71,7 @@ func TestLossOfHomeLeavesHandleUndisturbed(t *testing.T) {
 
 	c.requireSuccess(c.call(nodeA, makeFencedRequest(handle, record.Increment(1))))
 	require.Equal(t, 5, c.nodes[nodeC].Stats().DirectoryEntries)
-	require.Greater(t, versioned.GetTerm(c.acquire(nodeB).Token()), versioned.GetTerm(handle.Token()))
+	require.Greater(t, c.clusterMap.Settings.GetTerm(c.acquire(nodeB).Token()), c.clusterMap.Settings.GetTerm(handle.Token()))
 }
 
 func TestOlderGenerationIsRefused(t *testing.T) {

@@ -3,7 +3,6 @@ package ownership
 import (
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
 // nodeState is all that the home shares with the origin and the owner.
@@ -25,7 +24,7 @@ func (n *nodeState) findPartition(key string) *clustermap.Partition {
 
 // isCurrentTerm reports whether the present home of key issued sequence.
 func (n *nodeState) isCurrentTerm(key string, sequence uint64) bool {
-	return versioned.GetTerm(sequence) == n.findPartition(key).HomeTerm
+	return n.clusterMap.Settings.GetTerm(sequence) == n.findPartition(key).HomeTerm
 }
 
 // sendAnswer ends the attempt of the message that the node is handling.

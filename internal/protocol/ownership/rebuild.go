@@ -23,6 +23,7 @@ func (h *home) resetDirectory(id clustermap.PartitionID) {
 			}
 		}
 		delete(h.directories, id)
+		h.endingTerms = slices.DeleteFunc(slices.Clone(h.endingTerms), func(ending clustermap.HomeTermID) bool { return ending.Partition == id })
 	}
 	partition := h.clusterMap.Partitions[id]
 	if partition.Home != h.self {

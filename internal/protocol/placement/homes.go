@@ -100,6 +100,26 @@ func rebalanceHomes(draft *clustermap.Map, maxMoves int) int {
 	return maxMoves
 }
 
+// PlanTermRenewals gives the homes of ending their next terms (M24). It returns nil if all have ended
+// already, and while a log has no tail, because a home grants nothing in a new term until then (L10).
+func PlanTermRenewals(current *clustermap.Map, ending []clustermap.HomeTermID) *clustermap.Delta {
+	if len(ending) == 0 || current.CountBlockedLogs() > 0 {
+		return nil
+	}
+	delta := &clustermap.Delta{BaseEpoch: current.Epoch}
+	draft := mustApply(current, delta)
+	for index, partition := range current.Partitions {
+		if id := clustermap.PartitionID(index); slices.Contains(ending, clustermap.HomeTermID{Partition: id, Term: partition.HomeTerm}) {
+			setHome(draft, index, partition.Home)
+			delta.Partitions = append(delta.Partitions, clustermap.PartitionChange{ID: id, Partition: *draft.Partitions[index]})
+		}
+	}
+	if len(delta.Partitions) == 0 {
+		return nil
+	}
+	return delta
+}
+
 // setHome begins a new home term (M4).
 func setHome(draft *clustermap.Map, id int, home clustermap.Incarnation) {
 	partition := *draft.Partitions[id]

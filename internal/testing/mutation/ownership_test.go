@@ -11,8 +11,8 @@ var ownershipMutations = []mutation{
 	{
 		"O1 a sequence omits the home term", "ownership.TestLossOfHomeLeavesHandleUndisturbed",
 		slices.Concat(
-			replaceText("model/versioned", "term<<counterBits | counter", "1<<counterBits | counter"),
-			forceTrue("protocol/ownership", "versioned.GetTerm(sequence) == n.findPartition(key).HomeTerm"),
+			replaceText("model/clustermap", "term<<s.getCounterBits() | counter", "1<<s.getCounterBits() | counter"),
+			forceTrue("protocol/ownership", "n.clusterMap.Settings.GetTerm(sequence) == n.findPartition(key).HomeTerm"),
 		),
 	},
 	{

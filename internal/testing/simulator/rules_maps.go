@@ -20,6 +20,7 @@ const logExclusionReasons = clustermap.Slow | clustermap.SlowDisk | clustermap.F
 
 // checkMapRules runs once for each epoch, of which p has seen the first map.
 func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
+	v.checkTermCeiling(p, current)
 	hasPreferredHome := false
 	for index, member := range current.Members {
 		hasPreferredHome = hasPreferredHome || isPreferredHome(&member)

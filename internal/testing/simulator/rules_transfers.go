@@ -70,7 +70,7 @@ func (r *transferRules) checkStep(s *step) {
 
 func (r *transferRules) checkHandover(s *step, message *ownership.Handover) {
 	switch term := s.after.getPartition(message.Key).HomeTerm; {
-	case versioned.GetTerm(message.Sequence) != term:
+	case s.after.installed.Settings.GetTerm(message.Sequence) != term:
 		r.failRule("O8", "handed over %q under sequence %#x in home term %d", message.Key, message.Sequence, term)
 	case r.transfers[keySequence{message.Key, message.Sequence}].wasRefused:
 		r.failRule("O2", "handed over %q under sequence %#x, which it had refused", message.Key, message.Sequence)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/core"
 )
 
@@ -22,6 +23,7 @@ type settings struct {
 	// initialNodeCount members must join before partitions are placed.
 	initialNodeCount int
 	firstHomeTerm    uint64
+	counterBits      uint32
 	nodesPerVoter    uint32
 	// config lacks only each node's identity.
 	config        core.Config
@@ -61,7 +63,8 @@ func (s *settings) checksRules() bool { return !s.skipsRules && !s.isLarge() }
 func newQuietSettings(nodeCount int) settings {
 	s := settings{
 		nodeCount: nodeCount, initialNodeCount: nodeCount, zoneCount: nodeCount, partitionCount: 4, firstHomeTerm: 1,
-		config: core.DefaultConfig(), leaseDuration: 200 * time.Millisecond,
+		counterBits: clustermap.CounterBits,
+		config:      core.DefaultConfig(), leaseDuration: 200 * time.Millisecond,
 		maxLatency: time.Millisecond, maxSyncTime: 2 * time.Millisecond, maxReadTime: 100 * time.Microsecond, maxUnsynced: 1 << 20,
 	}
 	shrinkTimeouts(&s.config, s.leaseDuration)
@@ -87,6 +90,7 @@ func drawSettings(random *rand.Rand) settings {
 	s.partitionCount = drawOne[uint32](random, 1, 1, 2, 3, 6)
 	s.initialNodeCount = drawOne(random, s.nodeCount, s.nodeCount, min(s.nodeCount, 2+random.IntN(s.nodeCount)))
 	s.firstHomeTerm = drawOne[uint64](random, 1, 1000)
+	s.counterBits = drawOne[uint32](random, clustermap.CounterBits, clustermap.CounterBits, 5)
 	s.memoryDurability = random.IntN(5) == 0
 	s.maxLatency = drawOne(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond, 15*time.Millisecond)
 	s.maxReadTime = drawOne(random, 100*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond, 150*time.Millisecond)

@@ -14,7 +14,7 @@ const upgradeRate = 0.3
 // It starts up to two nodes with that release. All later processes run the current one.
 func (c *cluster) configureForUpgrade(chosen settings) (outdated []*process) {
 	membership := &chosen.config.Membership
-	membership.MaxFormatVersion = wire.MinVersion
+	membership.MaxFormatVersion, chosen.counterBits = wire.MinVersion, 0
 	membership.FormatRaiseDelay = c.drawDuration(0, chosen.faultPhase/2)
 	c.configure(chosen)
 	for range drawOne(c.random, 0, 1, 1, 2) {

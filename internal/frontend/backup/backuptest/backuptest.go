@@ -41,7 +41,7 @@ func StartCluster(t testing.TB, options testcluster.Options, backupID string) *t
 	}
 	require.NoError(t, roamkv.CreateCluster(cluster.Config(0), roamkv.ClusterOptions{
 		Nodes: cluster.Len(), Coordinators: cluster.ListFirstCoordinators(), Partitions: cmp.Or(options.Partitions, defaultPartitionCount),
-		AwaitedBackup: backupID,
+		AwaitedBackup: backupID, Settings: options.Settings,
 	}))
 	cluster.RestartAll()
 	cluster.WaitUntilSettled()
