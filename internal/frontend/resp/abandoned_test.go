@@ -100,54 +100,6 @@ func TestCloseCancelsAcquireBehindQueryForAppliedChanges(t *testing.T) {
 	require.Eventually(t, func() bool { return len(store.cancelled) > 0 }, testcluster.Timeout, time.Millisecond)
 }
 
-// shortPauseStore is pausedStore for a pause that the node does not detect.
-type shortPauseStore struct{ pausedStore }
-
-func (s *shortPauseStore) CountPauses() uint64 {
-	<-s.resumed
-	return 0
-}
-
-func TestCloseBehindFullReceiveBufferStopsAcquiresAfterUndetectedPause(t *testing.T) {
-	store := &shortPauseStore{pausedStore{Store: testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0), resumed: make(chan struct{})}}
-	server := serveStore(t, store)
-	sendAcquiresAndClose(t, server)
-	waitForConnectionCount(t, server, 1)
-
-	close(store.resumed)
-
-	waitForConnectionCount(t, server, 0)
-	require.Zero(t, store.acquireCount.Load())
-}
-
-// longPauseStore imitates a long pause of the process, which blocks a connection before its first command.
-type longPauseStore struct {
-	Store
-	resumed chan struct{}
-}
-
-func (s *longPauseStore) HasJustResumed(time.Duration) bool {
-	<-s.resumed
-	return true
-}
-
-func TestLongPauseDropsCommandsOfClosedConnections(t *testing.T) {
-	store := &longPauseStore{testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0), make(chan struct{})}
-	server := serveStore(t, store)
-	open, short, long := connectClient(t, server), connectClient(t, server), connectClient(t, server)
-	open.sendCommands("SET key current")
-	short.sendCommands("SET short stale")
-	require.NoError(t, short.Close())
-	sendLongPipelineAndClose(t, long, "INCR")
-	require.Eventually(t, func() bool { return server.Stats().AcceptedConnections == 3 }, testcluster.Timeout, testcluster.PollInterval)
-
-	close(store.resumed)
-
-	require.Equal(t, okReply, open.receiveReply())
-	waitForConnectionCount(t, server, 1)
-	open.requireReply("DBSIZE", int64(1))
-}
-
 func TestExpiryEventAfterWithdrawalHasTokenOfHolder(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Settings: testcluster.LongLease})
 	abandoned, holder := connectClient(t, startServer(t, cluster, 0, Config{})), connectClient(t, startServer(t, cluster, 1, Config{}))

@@ -48,7 +48,7 @@ func (t *acceptThrottle) activateIfBacklogged() bool {
 // short queue wait in their own kernels, at no cost to the node.
 type throttledListener struct {
 	net.Listener
-	socket      syscall.Conn
+	raw         syscall.RawConn
 	throttle    *acceptThrottle
 	isThrottled bool
 }
@@ -69,7 +69,5 @@ func (l *throttledListener) Accept() (net.Conn, error) {
 // setQueueLength fails only on a closed socket, which Accept reports.
 func (l *throttledListener) setQueueLength(length int) {
 	l.isThrottled = length == throttledQueueLength
-	if raw, err := l.socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Listen(int(descriptor), length) })
-	}
+	_ = l.raw.Control(func(descriptor uintptr) { _ = syscall.Listen(int(descriptor), length) })
 }

@@ -11,8 +11,8 @@ import (
 
 // getQueueLength returns the limit of the kernel's queue of connections.
 func getQueueLength(t *testing.T, server *Server) int {
-	raw, err := server.listeners[0].(*throttledListener).socket.SyscallConn()
-	require.NoError(t, err)
+	raw := server.listeners[0].(*throttledListener).raw
+	var err error
 	var info *unix.TCPInfo
 	require.NoError(t, raw.Control(func(descriptor uintptr) {
 		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)

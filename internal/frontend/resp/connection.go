@@ -87,7 +87,8 @@ type connection struct {
 	waits                waitScope
 	// batchCount counts the reads of input.
 	batchCount uint64
-	pauses     pauseState
+	// ranCommandsAt is when the reader last finished a window of commands.
+	ranCommandsAt time.Time
 	// authenticationTimer closes the connection. It is nil while the client has a role.
 	authenticationTimer *time.Timer
 
@@ -113,7 +114,8 @@ func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *conne
 // serveClient runs the connection until it has closed.
 func (c *connection) serveClient() {
 	defer c.server.openConnections.Add(-1)
-	defer c.server.poller.removeSocket(c.socket)
+	c.server.poller.addSocket(c.socket.age)
+	defer c.server.poller.removeSocket(c.socket.age)
 	defer context.AfterFunc(c.server.ctx, c.abortCalls)()
 	isServing, stopResponder := context.WithCancel(context.Background())
 	defer context.AfterFunc(c.server.stopping, func() { c.followStop(isServing) })()
@@ -193,9 +195,10 @@ func (c *connection) parseWindow(window [][]string, input []byte) (commands [][]
 }
 
 func (c *connection) runWindow(commands [][]string) {
-	if len(commands) > 0 {
-		c.endIfClosedInPause()
+	if len(commands) == 0 {
+		return
 	}
+	c.endIfAbandoned()
 	c.server.commands.Add(uint64(len(commands)))
 	if len(commands) > 1 {
 		keys := c.prefetchKeys[:len(commands)]
@@ -217,6 +220,7 @@ func (c *connection) runWindow(commands [][]string) {
 		c.dispatchCommand(arguments)
 		c.applyBackpressure()
 	}
+	c.ranCommandsAt = time.Now()
 }
 
 // guessKey returns the argument that is most likely a key.

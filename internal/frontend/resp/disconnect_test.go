@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -129,26 +127,6 @@ func TestCloseBehindStalledWriteStopsLaterCommands(t *testing.T) {
 	observer.requireError("ROAM.FENCED "+token+" GET key", "FENCED")
 }
 
-// pausedStore imitates a pause of the process, which blocks a connection before its first command.
-type pausedStore struct {
-	Store
-	resumed      chan struct{}
-	acquireCount atomic.Int32
-}
-
-func (s *pausedStore) CountPauses() uint64 {
-	<-s.resumed
-	return 1
-}
-
-// HasJustResumed imitates a pause that is too short to drop all commands of a closed connection.
-func (s *pausedStore) HasJustResumed(minPause time.Duration) bool { return minPause < halfCloseTimeout }
-
-func (s *pausedStore) Submit(request *node.Request) {
-	s.acquireCount.Add(1)
-	s.Store.Submit(request)
-}
-
 func sendAcquiresAndClose(t *testing.T, server *Server) {
 	sendLongPipelineAndClose(t, connectClient(t, server), "ROAM.ACQUIRE")
 }
@@ -163,21 +141,6 @@ func sendLongPipelineAndClose(t *testing.T, abandoned *testClient, commandName s
 	require.NoError(t, abandoned.SetWriteDeadline(time.Now().Add(time.Second)))
 	_, _ = abandoned.Write([]byte(commands.String())) // may time out, like the client
 	require.NoError(t, abandoned.Close())
-}
-
-func TestCloseBehindFullReceiveBufferStopsAcquiresAfterPause(t *testing.T) {
-	store := &pausedStore{Store: testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0), resumed: make(chan struct{})}
-	server, err := Listen(Config{Address: "127.0.0.1:0"}, store)
-	require.NoError(t, err)
-	defer server.Close()
-	sendAcquiresAndClose(t, server)
-	waitForConnectionCount(t, server, 1)
-
-	close(store.resumed)
-
-	waitForConnectionCount(t, server, 0)
-	require.Zero(t, store.acquireCount.Load())
-	require.Zero(t, server.Stats().MemoryBytes)
 }
 
 func TestCloseBehindFullReceiveBufferCancelsAcquiresInProgress(t *testing.T) {

@@ -53,10 +53,8 @@ func (c *connection) newAcquireCall(arguments []string) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
-	if isComplete := c.readAheadBeforeAcquire(); c.socket.isDisconnected() {
+	if c.socket.isDisconnected() {
 		return nil, errDisconnected
-	} else if !isComplete {
-		return nil, errCloseHidden
 	}
 	tracked := options.tracked
 	if options.hasLease {

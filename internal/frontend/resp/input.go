@@ -22,9 +22,6 @@ func (c *connection) readCommands() {
 
 		c.mutex.Lock()
 		followsEmptySocket := c.batchCount == 0 || c.socket.emptyReadCount != emptyReadCount
-		if followsEmptySocket {
-			c.skipEarlierPauses()
-		}
 		c.updateStallBudget(size, followsEmptySocket, len(input) > size)
 		if errors.Is(err, errSlowClient) {
 			c.handleSocketError(err)

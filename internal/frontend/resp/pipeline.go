@@ -192,7 +192,7 @@ func (c *connection) submitCall(pending *call) {
 		return
 	}
 	if isAcquire(&pending.request) {
-		pending.request.IsCancelled = c.socket.isDisconnected
+		c.protectRetries(&pending.request)
 	}
 	c.server.node.Submit(&pending.request)
 }

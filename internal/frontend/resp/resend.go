@@ -43,7 +43,6 @@ func (c *connection) adaptToLibrary() (err error) {
 		}
 		now := time.Now()
 		*stalls, c.output.reportRetryReason = stallBudget{startedAt: now, readAt: now}, c.server.logRetryReason
-		c.server.poller.addSocket(c.socket)
 	}
 	stalls.readTimeout, err = getGoRedisReadTimeout(c.sentLibraryName, c.libraryVersion)
 	return err

@@ -37,11 +37,9 @@ const (
 // virtualStore times out on blockedKey and on every wait for the cluster. Other requests succeed at once.
 type virtualStore struct {
 	Store
-	timeout, pauseAge        time.Duration
+	timeout                  time.Duration
 	probeCount, limitedCount atomic.Int64
 	connection               *connection
-	seriesAge                time.Duration
-	pauseEnds                chan struct{}
 }
 
 func (*virtualStore) PublishClientAddress(string)            {}
@@ -49,19 +47,10 @@ func (*virtualStore) Prefetch([]string)                      {}
 func (*virtualStore) Flush()                                 {}
 func (*virtualStore) Cancel(*node.Request)                   {}
 func (*virtualStore) Map() *clustermap.Map                   { return nil }
-func (*virtualStore) CountPauses() uint64                    { return 0 }
 func (*virtualStore) CheckIsolation() error                  { return nil }
 func (*virtualStore) ReadLocal(string) (record.Record, bool) { return "", false }
 func (*virtualStore) ReadMonotonicTime() time.Duration       { return 0 }
 func (s *virtualStore) GetTimeout() time.Duration            { return s.timeout }
-
-func (s *virtualStore) GetRecentPauseAge() time.Duration     { return s.pauseAge }
-func (s *virtualStore) GetPauseSeriesAge() time.Duration     { return s.seriesAge }
-func (s *virtualStore) SubscribeToPauseEnd() <-chan struct{} { return s.pauseEnds }
-
-func (s *virtualStore) HasJustResumed(minPause time.Duration) bool {
-	return s.pauseAge != 0 && minPause == minCountedPause
-}
 
 func (s *virtualStore) Submit(request *node.Request) {
 	if request.Timeout != 0 {
@@ -181,7 +170,7 @@ func connectInVirtualTime(t *testing.T, store *virtualStore, library string) *te
 	dialed, accepted := connectSocket(t)
 	clientEnd, serverEnd := newVirtualConn(t, dialed.Conn), newVirtualConn(t, accepted.Conn)
 	clientEnd.peer, serverEnd.peer = serverEnd, clientEnd
-	socket, err := newSocket(serverEnd, DefaultMaxOutputBytes, server.budget)
+	socket, err := newSocket(serverEnd, time.Now(), DefaultMaxOutputBytes, server.budget)
 	require.NoError(t, err)
 	server.openConnections.Add(1)
 	store.connection = newConnection(server, socket, nil)
@@ -190,6 +179,18 @@ func connectInVirtualTime(t *testing.T, store *virtualStore, library string) *te
 	client := &testClient{Conn: clientEnd, t: t, reader: bufio.NewReader(clientEnd)}
 	client.requireReply("CLIENT SETINFO LIB-NAME "+library, okReply)
 	return client
+}
+
+// sendAndDelayRead imitates any delay of the server between the arrival of commands and its read.
+func (c *testClient) sendAndDelayRead(delay time.Duration, commands ...string) {
+	synctest.Wait()
+	socket := c.Conn.(*virtualConn)
+	for _, line := range commands {
+		_, err := socket.UnixConn.Write([]byte(encodeCommand(strings.Split(line, " ")...))) // does not wake the reader
+		require.NoError(c.t, err)
+	}
+	time.Sleep(delay)
+	socket.peer.readable.Raise()
 }
 
 func chooseElement[T any](random *rand.Rand, elements ...T) T {
@@ -252,7 +253,7 @@ func TestConnectionServesAgainAfterAnyCommandSequence(t *testing.T) {
 				}
 				client := connectInVirtualTime(t, store, library)
 				for range 1 + random.IntN(12) {
-					time.Sleep(chooseElement(random, 0, 0, probeInterval, time.Second, time.Hour))
+					time.Sleep(chooseElement(random, 0, 0, probeInterval, time.Second, 2*time.Minute))
 					client.runRandomPipeline(random)
 				}
 
@@ -275,11 +276,10 @@ func TestConnectionServesAgainAfterAnyCommandSequence(t *testing.T) {
 func TestOnlySingleCommandWithoutWriteWaitsForClusterAfterPause(t *testing.T) {
 	for _, command := range []string{"TIME", "ROAM.NODES"} {
 		synctest.Test(t, func(t *testing.T) {
-			client := connectInVirtualTime(t, &virtualStore{timeout: defaultNodeTimeout, pauseAge: time.Minute}, "go-redis(read_timeout=5s,go1.26)")
+			client := connectInVirtualTime(t, &virtualStore{timeout: defaultNodeTimeout}, "go-redis(read_timeout=5s,go1.26)")
 			measureAfterPause := func(commands ...string) time.Duration {
-				time.Sleep(time.Minute)
+				client.sendAndDelayRead(time.Minute, commands...)
 				startedAt := time.Now()
-				client.sendCommands(commands...)
 				client.receiveElements(int64(len(commands)))
 				return time.Since(startedAt)
 			}

@@ -283,7 +283,7 @@ func connectSocket(t *testing.T) (*testClient, *socket) {
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
 	t.Cleanup(func() { accepted.Close() })
-	socket, err := newSocket(accepted, DefaultMaxOutputBytes, newBudget(&Config{MaxMemoryBytes: DefaultMaxMemoryBytes}, new(atomic.Int64)))
+	socket, err := newSocket(accepted, time.Now(), DefaultMaxOutputBytes, newBudget(&Config{MaxMemoryBytes: DefaultMaxMemoryBytes}, new(atomic.Int64)))
 	require.NoError(t, err)
 	return client, socket
 }

@@ -91,7 +91,7 @@ func (c *connection) updateStallBudget(size int, followsEmptySocket, hasPartialC
 	}
 	hasExpired := !stalls.exhaustedAt.IsZero() && now.Sub(stalls.exhaustedAt) >= stalls.readTimeout
 	if hasExpired || followsEmptySocket && !c.mayContinuePipeline(hasPartialCommand) {
-		*stalls = stallBudget{readTimeout: stalls.readTimeout, startedAt: c.estimateArrivalTime(size), wroteAt: stalls.wroteAt}
+		*stalls = stallBudget{readTimeout: stalls.readTimeout, startedAt: getLaterTime(c.socket.sentAfter, stalls.readAt), wroteAt: stalls.wroteAt}
 	}
 	stalls.readAt, stalls.inputBytes = time.Now(), stalls.inputBytes+size
 	if stalls.exhaustedAt.IsZero() && stalls.getMaxTimeout() < minStallTime {
@@ -107,33 +107,6 @@ func (c *connection) mayContinuePipeline(hasPartialCommand bool) bool {
 	stalls := &c.pipeline.stalls
 	return hasPartialCommand || c.pipeline.count > 0 ||
 		stalls.inputBytes >= minSplitBytes && max(time.Since(stalls.delayedAt), stalls.idleTime) < goRedisReadTimeout && time.Since(stalls.startedAt) < stalls.readTimeout
-}
-
-// estimateArrivalTime returns the time since which the size bytes of a read may have waited in the kernel, as during pauses of the process.
-func (c *connection) estimateArrivalTime(size int) time.Time {
-	hasJustResumed := c.server.node.HasJustResumed(minCountedPause)
-	// The time is read before the ages, so that another pause in this function cannot lengthen the budget.
-	now, pauseAge, seriesAge := time.Now(), c.server.node.GetRecentPauseAge(), c.server.node.GetPauseSeriesAge()
-	var inputAge time.Duration
-	var isMeasured bool
-	if size > 0 {
-		_ = c.socket.raw.Control(func(descriptor uintptr) { inputAge, isMeasured = getInputAge(descriptor) }) // fails only if closed
-	}
-	// Pauses that are too short to be counted can delay this read until the node has forgotten the series.
-	if poll := c.socket.inputPoll.Load(); poll != nil && poll.startedAt.After(c.pipeline.stalls.readAt) {
-		seriesAge = max(seriesAge, now.Sub(poll.seriesStartedAt))
-	} else if !hasJustResumed {
-		return now.Add(-inputAge)
-	}
-	// The kernel measures only the latest input, and the read may have unblocked the sender of a large pipeline.
-	if c.socket.readAhead(); isMeasured && size+c.socket.unreadBytes < minSplitBytes && !c.socket.hasBlockedInput() {
-		return now.Add(-inputAge)
-	}
-	if arrivedAfter := c.socket.reading.arrivedAfter; arrivedAfter != nil {
-		seriesAge = min(seriesAge, now.Sub(*arrivedAfter))
-	}
-	// inputAge is still a lower bound. pauseAge counts despite a poll, because a paused kernel receives its input late.
-	return now.Add(-max(inputAge, min(max(pauseAge, seriesAge), now.Sub(c.pipeline.stalls.readAt))))
 }
 
 // recordStall takes the error of a call that has its reply.

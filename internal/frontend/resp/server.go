@@ -92,27 +92,36 @@ func Listen(config Config, served Store) (*Server, error) {
 	s.throttle = &acceptThrottle{origin: time.Now(), callCount: &s.budget.callCount}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.stopping, s.beginStop = context.WithCancel(context.Background())
-	s.goroutines.Go(s.pollSocketsAfterPauses)
-	if config.Address != "" {
-		listener, tlsConfig, err := config.Access.ListenTCP(config.Address)
-		if err != nil {
-			return nil, errors.Join(err, s.Close())
-		}
-		address := listener.Addr().String()
-		if config.AdvertiseAddress != nil {
-			address = config.AdvertiseAddress(address)
-		}
-		served.PublishClientAddress(address)
-		s.startListener(listener, tlsConfig)
-	}
-	if config.UnixSocket != "" {
-		listener, err := config.Access.ListenUnix(config.UnixSocket)
-		if err != nil {
-			return nil, errors.Join(err, s.Close())
-		}
-		s.startListener(listener, nil)
+	s.goroutines.Go(func() { s.poller.pollUntilDone(s.ctx.Done()) })
+	if err := s.startListeners(); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
+}
+
+func (s *Server) startListeners() error {
+	if s.config.Address != "" {
+		listener, tlsConfig, err := s.config.Access.ListenTCP(s.config.Address)
+		if err != nil {
+			return err
+		}
+		address := listener.Addr().String()
+		if s.config.AdvertiseAddress != nil {
+			address = s.config.AdvertiseAddress(address)
+		}
+		s.node.PublishClientAddress(address)
+		if err := s.startListener(listener, tlsConfig); err != nil {
+			return err
+		}
+	}
+	if s.config.UnixSocket == "" {
+		return nil
+	}
+	listener, err := s.config.Access.ListenUnix(s.config.UnixSocket)
+	if err != nil {
+		return err
+	}
+	return s.startListener(listener, nil)
 }
 
 // Address returns the TCP address, or the Unix socket if there is none.
@@ -153,18 +162,26 @@ func (s *Server) closeListeners() {
 	})
 }
 
-func (s *Server) startListener(listener net.Listener, tlsConfig *tls.Config) {
-	listener = &throttledListener{Listener: connlimit.NewRetryingListener(listener, s.config.Logger), socket: listener.(syscall.Conn), throttle: s.throttle}
+func (s *Server) startListener(listener net.Listener, tlsConfig *tls.Config) error {
+	raw, err := listener.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	listener = &throttledListener{Listener: connlimit.NewRetryingListener(listener, s.config.Logger), raw: raw, throttle: s.throttle}
 	s.listeners = append(s.listeners, listener)
+	queueAge := newInputAge(raw, s.startedAt)
+	s.poller.addSocket(queueAge)
 	s.acceptLoops.Go(func() {
+		defer s.poller.removeSocket(queueAge)
 		for {
 			accepted, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			s.admitConnection(accepted, tlsConfig)
+			s.admitConnection(accepted, queueAge.getAcceptedAfter(), tlsConfig)
 		}
 	})
+	return nil
 }
 
 // getMaxConnections fits MaxConnections to the descriptor limit.
@@ -172,8 +189,8 @@ func (s *Server) getMaxConnections() int {
 	return min(s.config.MaxConnections, connlimit.GetMaxClients())
 }
 
-func (s *Server) admitConnection(accepted net.Conn, tlsConfig *tls.Config) {
-	socket, err := newSocket(accepted, s.config.MaxOutputBytes, s.budget)
+func (s *Server) admitConnection(accepted net.Conn, acceptedAfter time.Time, tlsConfig *tls.Config) {
+	socket, err := newSocket(accepted, acceptedAfter, s.config.MaxOutputBytes, s.budget)
 	if s.openConnections.Add(1) <= int64(s.getMaxConnections()) && err == nil {
 		s.connections.Go(newConnection(s, socket, tlsConfig).serveClient)
 		return

@@ -42,15 +42,13 @@ type socket struct {
 	reading         readAttempt
 	receiveCallback func(descriptor uintptr) bool
 	// unread has the input that the same goroutine has read ahead.
-	unread      [][]byte
+	unread      []inputChunk
 	unreadBytes int
-	// receivedBytes is all input, burstBytes the input since the kernel last had none,
-	// and maxBurstBytes the maximum of burstBytes since the last readSenderBacklog.
-	receivedBytes             int64
-	burstBytes, maxBurstBytes int
-	// receiveBufferBytes is SO_RCVBUF at the last readSenderBacklog. A current value
-	// could hide a closed window, because the read that opens it also enlarges the buffer.
-	receiveBufferBytes int
+	age         *inputAge
+	// sentAfter precedes the sending of the input of the latest Read.
+	sentAfter time.Time
+	// burstBytes is the input since the kernel last had none.
+	burstBytes int
 	// emptyReadCount counts the calls of Read whose input arrived after the kernel had none.
 	emptyReadCount uint64
 	// largeInputAt is the latest read of a burst of at least minSegmentBytes.
@@ -59,10 +57,6 @@ type socket struct {
 	isNonblocking bool
 	// isDrained is set from a readAhead that has taken all input until the next read from the kernel.
 	isDrained bool
-	// polledEmptyAt is the latest time at which socketPoller found no input, or nil.
-	polledEmptyAt atomic.Pointer[time.Time]
-	// inputPoll is the latest poll that found input, or nil.
-	inputPoll atomic.Pointer[socketPoll]
 
 	// acceptedBytes counts the output that Write has got, and sentBytes what the kernel has got of it.
 	acceptedBytes, sentBytes atomic.Int64
@@ -80,13 +74,15 @@ type socket struct {
 	err             error
 }
 
-func newSocket(accepted net.Conn, maxBacklogBytes int, shared *budget) (*socket, error) {
+// newSocket takes a connection that has arrived after acceptedAfter.
+func newSocket(accepted net.Conn, acceptedAfter time.Time, maxBacklogBytes int, shared *budget) (*socket, error) {
 	raw, err := accepted.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return nil, err
 	}
 	connlimit.LimitUnsentBytes(accepted, maxKernelBacklogBytes)
 	s := &socket{Conn: accepted, raw: raw, maxBacklogBytes: maxBacklogBytes, usage: &usage{budget: shared}, progress: wakeup.NewSignal()}
+	s.age = newInputAge(raw, acceptedAfter)
 	s.sendCallback, s.receiveCallback = s.sendUnsent, s.receiveInput
 	return s, nil
 }
@@ -98,14 +94,12 @@ type readAttempt struct {
 	err    error
 	// hasWaited is set if an earlier system call of the same Read found no input.
 	hasWaited bool
-	// arrivedAfter is the socket's polledEmptyAt from before the system call. A later poll could have missed this input.
-	arrivedAfter *time.Time
 }
 
 func (s *socket) receiveInput(descriptor uintptr) (isDone bool) {
 	r := &s.reading
-	r.hasWaited, r.arrivedAfter = r.err != nil, s.polledEmptyAt.Load()
-	r.size, r.err = nonblocking.Read(descriptor, r.buffer)
+	r.hasWaited = r.err != nil
+	r.size, s.sentAfter, r.err = s.age.readInput(descriptor, r.buffer)
 	return !errors.Is(r.err, syscall.EAGAIN)
 }
 

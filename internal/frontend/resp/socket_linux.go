@@ -15,15 +15,6 @@ func getMinRoundTrip(descriptor uintptr) time.Duration {
 	return time.Duration(info.Min_rtt) * time.Microsecond
 }
 
-// getInputAge returns the time since a TCP socket last received data. Other sockets have no measurement.
-func getInputAge(descriptor uintptr) (age time.Duration, isMeasured bool) {
-	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0, false
-	}
-	return time.Duration(info.Last_data_recv) * time.Millisecond, true
-}
-
 // hasEmptySendQueue reports whether the peer has acknowledged all output.
 func hasEmptySendQueue(descriptor uintptr) bool {
 	size, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)

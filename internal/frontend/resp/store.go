@@ -53,9 +53,4 @@ type clusterMember interface {
 	WaitForContact(ctx context.Context) error
 	WaitForIsolation(ctx context.Context, isIsolated bool) bool
 	CheckIsolation() error
-	CountPauses() uint64
-	HasJustResumed(minPause time.Duration) bool
-	GetRecentPauseAge() time.Duration
-	GetPauseSeriesAge() time.Duration
-	SubscribeToPauseEnd() <-chan struct{}
 }

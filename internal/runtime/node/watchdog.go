@@ -24,7 +24,6 @@ var (
 // watchdog is the state of checkHealth.
 type watchdog struct {
 	diskCalls, dataPathCalls stallDetector
-	pauses                   pauseDetector
 	// syncError and holderError are the results of the latest commits of the two data logs.
 	syncError, holderError, diskError atomicError
 	isDataPathStuck                   atomic.Bool
@@ -51,7 +50,6 @@ func (e *atomicError) store(err error) {
 // nor the data path (M8).
 func (n *Node) checkHealth() {
 	now := n.clock.getElapsed()
-	n.watchdog.pauses.recordCheck(now)
 	n.checkDisk(now)
 	n.checkReads(now)
 	n.checkDataPath(now)

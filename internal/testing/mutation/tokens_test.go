@@ -51,16 +51,16 @@ var tokenMutations = []mutation{
 		forceFalse("frontend/resp#newAcquireCall", "c.socket.isDisconnected()"),
 	},
 	{
-		"H23 a limit hides a close after a pause", "resp.TestAcquiresAfterPauseAreRefusedWhileMemoryLimitHidesClose",
-		forceFalse("frontend/resp", "pauseCount != c.pauses.checkedCount"),
+		"H23 an acquire has no age", "resp.TestAcquiresCarryTheirAgeAfterPause",
+		skipStatement("frontend/resp", "request.MaxInputAge = time.Since(c.socket.sentAfter)"),
 	},
 	{
-		"H23 a close stays behind a full receive buffer", "resp.TestCloseBehindFullReceiveBufferStopsAcquiresAfterUndetectedPause",
-		forceFalse("frontend/resp", "c.socket.mayHaveBlockedSender()"),
+		"H23 a close stays behind a full receive buffer", "resp.TestLongPauseDropsCommandsOfClosedConnections",
+		skipStatement("frontend/resp", "c.socket.readSenderBacklog()"),
 	},
 	{
-		"H23 an acquire runs while a close may be hidden", "resp.TestAcquiresAfterPauseAreRefusedWhileMemoryLimitHidesClose",
-		forceFalse("frontend/resp", "!s.mayReadAhead()"),
+		"H23 the backlog of a sender counts as fresh input", "resp.TestEmptySocketCountsOnlyWithoutBacklogOfSender",
+		forceTrue("frontend/resp", "emptyAt.Sub(a.backlogAt) >= a.roundTime"),
 	},
 	{
 		"N6 an outage uses up the period of a detached token", "ownership.TestOutageRestartsGracePeriod simulator.TestGracePeriodsOutlastOutages",
