@@ -69,9 +69,9 @@ func (m *Map) markBlockingSources(set ReplicaSet, blocking []Incarnation) Replic
 // ReadQuorumSize returns the fewest of voterCount replicas that intersect every majority.
 func ReadQuorumSize(voterCount int) int { return voterCount - WriteQuorumSize(voterCount) + 1 }
 
-// canCommitOnMajorities reports whether the replicas that match isAvailable are a majority of the voters and of
+// areMajorities reports whether the replicas that match isAvailable are a majority of the voters and of
 // any next voters. Next voters provide the second zone only while all voters are in one.
-func (r ZoneRule) canCommitOnMajorities(p *Partition, isAvailable func(Replica) bool) bool {
+func (r ZoneRule) areMajorities(p *Partition, isAvailable func(Replica) bool) bool {
 	appendAvailable := func(available, replicas []Replica) []Replica {
 		for _, replica := range replicas {
 			if isAvailable(replica) {
@@ -82,11 +82,11 @@ func (r ZoneRule) canCommitOnMajorities(p *Partition, isAvailable func(Replica) 
 	}
 	var voterBuffer, nextBuffer [ReplicaCount]Replica
 	voters, next := appendAvailable(voterBuffer[:0], p.Voters), appendAvailable(nextBuffer[:0], p.Next)
-	return IsMajorityAcrossZones(voters, p.Voters) && (len(p.Next) == 0 || IsMajorityAcrossZones(next, p.Next)) &&
+	return isMajorityAcrossZones(voters, p.Voters) && (len(p.Next) == 0 || isMajorityAcrossZones(next, p.Next)) &&
 		(r.SurvivesZoneLoss(voters) || r.SurvivesZoneLoss(next))
 }
 
-// IsMajorityAcrossZones reports whether subset is a majority of replicas, and spans two zones if they do.
-func IsMajorityAcrossZones(subset, replicas []Replica) bool {
+// isMajorityAcrossZones reports whether subset is a majority of replicas, and spans two zones if they do.
+func isMajorityAcrossZones(subset, replicas []Replica) bool {
 	return len(subset) >= WriteQuorumSize(len(replicas)) && (CountZones(subset) >= 2 || CountZones(replicas) < 2)
 }

@@ -200,14 +200,17 @@ func (m *Map) ListAwaitedReplicas(p *Partition, isStopping map[string]bool) (awa
 // CanRead reports whether the running nodes can read every set of p, as far as the map shows.
 func (m *Map) CanRead(p *Partition) bool { return len(m.ListAwaitedReplicas(p, nil)) == 0 }
 
-// CanCommit reports whether p serves loads and writes if only the replicas that match isAvailable store them (R3).
-func (m *Map) CanCommit(rule ZoneRule, p *Partition, isAvailable func(Replica) bool) bool {
+// IsWriteQuorum reports whether a write of p commits once the replicas that match hasStored have stored it (R3).
+func (r ZoneRule) IsWriteQuorum(p *Partition, hasStored func(Replica) bool) bool {
 	if !p.HasSets {
-		return rule.canCommitOnMajorities(p, isAvailable)
+		return r.areMajorities(p, hasStored)
 	}
-	return p.IsPlaced() && rule.SurvivesZoneLoss(p.Voters) &&
-		!slices.ContainsFunc(p.Voters, func(voter Replica) bool { return !isAvailable(voter) }) &&
-		(len(p.ClosedSets) == 0 || m.CanRead(p))
+	return p.IsPlaced() && r.SurvivesZoneLoss(p.Voters) && !slices.ContainsFunc(p.Voters, func(voter Replica) bool { return !hasStored(voter) })
+}
+
+// CanCommit reports whether p serves loads and writes if only the replicas that match isAvailable store them.
+func (m *Map) CanCommit(rule ZoneRule, p *Partition, isAvailable func(Replica) bool) bool {
+	return rule.IsWriteQuorum(p, isAvailable) && (len(p.ClosedSets) == 0 || m.CanRead(p))
 }
 
 // CountRequiredVoters returns how many of Voters a write needs.

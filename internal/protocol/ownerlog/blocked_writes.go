@@ -106,14 +106,29 @@ func (w *Writer) logBlockedWrites() {
 func (w *Writer) logBlockedCleanWrites() {
 	copies := w.client.ListWrites()
 	for _, key := range slices.Sorted(maps.Keys(copies)) {
-		copied := copies[key]
-		if w.records[key] != nil || !w.mayLogBeyondLimit(key, &copied) {
-			continue
+		if copied := copies[key]; w.records[key] == nil && w.mayLogBeyondLimit(key, &copied) {
+			w.logCleanWrite(key, &copied)
 		}
-		record := newDirtyRecord(key, copied)
-		record.partition, record.state, w.records[key] = w.clusterMap.HashKey(key), sendingUrgently, record
-		// The direct write becomes the flush, which needs a sync because it makes the entry obsolete (L4).
-		w.client.RequireSync(key)
-		w.appendWrite(record, nil, &copied, false)
+	}
+}
+
+// logCleanWrite logs the direct write of a clean record, which becomes its flush.
+func (w *Writer) logCleanWrite(key string, copied *versioned.Copy) {
+	record := newDirtyRecord(key, *copied)
+	record.partition, record.state, w.records[key] = w.clusterMap.HashKey(key), sendingUrgently, record
+	// The flush needs a sync because it makes the entry obsolete (L4).
+	w.client.RequireSync(key)
+	w.appendWrite(record, nil, copied, false)
+}
+
+// logLateWrite logs the direct write of key, which one of its voters delays. It commits on whichever path is faster.
+func (w *Writer) logLateWrite(key string) {
+	copied, isOutstanding := w.client.GetWrite(key)
+	switch record := w.records[key]; {
+	case !isOutstanding || !w.IsLogging() || w.isLarge(&copied):
+	case record == nil:
+		w.logCleanWrite(key, &copied)
+	case copied.Version.Compare(record.logged.Version) > 0:
+		w.replaceEntries(record, &copied)
 	}
 }

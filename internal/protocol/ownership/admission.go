@@ -144,7 +144,8 @@ func (l *Layer) findBlockingVoters(key string) (congested admission.Peers, isBlo
 	if l.replicator.CanLog(key) {
 		return congested, false
 	}
-	voters := l.findPartition(key).Voters
+	partition := l.findPartition(key)
+	voters := partition.Voters
 	responsiveCount := len(voters)
 	for index := range voters {
 		if voter := voters[index].Incarnation; l.host.IsCongested(voter) {
@@ -154,7 +155,7 @@ func (l *Layer) findBlockingVoters(key string) (congested admission.Peers, isBlo
 			congested[1] = voter
 		}
 	}
-	return congested, congested[0] != 0 && responsiveCount < clustermap.WriteQuorumSize(len(voters))
+	return congested, congested[0] != 0 && responsiveCount < partition.CountRequiredVoters()
 }
 
 // isStillBlocked reports whether work, which is an origin, still needs peers, and they are still congested.

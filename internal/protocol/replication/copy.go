@@ -15,19 +15,13 @@ import (
 //
 // It works through the keys in pages, in order of their hashes. For each page
 // it sends digests of its own versions to the sources, which list theirs where
-// a digest differs. It then fetches the copies that it lacks, and removes the
-// keys that no source holds.
+// a digest differs. It then fetches the copies that are higher than its own.
 type copyTask struct {
 	partition     clustermap.PartitionID
 	configuration *clustermap.Partition
-	// peers are the sources other than this node. Each page needs replies from
-	// requiredReplies of them.
-	peers           []clustermap.Incarnation
-	requiredReplies int
-	// isSource is set if this node's own copies count as those of a source.
-	isSource bool
-	// accepted holds the keys written under this number, unless isSource is set.
-	accepted map[string]struct{}
+	// peers are the sources other than this node.
+	peers []clustermap.Incarnation
+	majorityCopy
 
 	// firstHash is the lowest hash that has not been copied.
 	firstHash uint32
@@ -73,37 +67,51 @@ type fetch struct {
 func (v *Voter) newCopyTask(partition clustermap.PartitionID) *copyTask {
 	configuration := v.clusterMap.Partitions[partition]
 	task := &copyTask{partition: partition, configuration: configuration, maxHash: math.MaxUint32, timeout: v.config.CopyTimeout}
-	sources := listSources(configuration)
-	// A recovery reads every disk, because any one of them may be old (R8).
-	task.requiredReplies = len(sources)
-	if isServing(configuration) {
-		task.requiredReplies = clustermap.ReadQuorumSize(len(sources))
+	if !configuration.HasSets {
+		v.planMajorityCopy(task)
+		return task
 	}
-	for _, source := range sources {
-		if source != v.self {
-			task.peers = append(task.peers, source)
-			continue
+	for _, source := range listSources(v.clusterMap, configuration) {
+		if source != v.member {
+			task.peers = append(task.peers, source.Incarnation)
 		}
-		task.requiredReplies--
-		task.isSource = isQualified(configuration, v.store.GetSyncMark(uint32(partition)))
 	}
 	return task
 }
 
-// recordAcceptedWrite protects a write from being replaced by an older copy.
-func (t *copyTask) recordAcceptedWrite(key string) {
-	if t.isSource {
-		return
+// hasEnoughReplies reports whether replies and this node's own disk have every committed write (R4).
+// A repair waits for all voters, so that they end up with equal copies (R9).
+func (v *Voter) hasEnoughReplies(task *copyTask, replies []sourceReply) bool {
+	switch configuration := task.configuration; {
+	case !configuration.HasSets:
+		return len(replies) >= task.requiredReplies
+	case configuration.IsNew:
+		return true
+	case configuration.IsRepairing():
+		return len(replies) == len(task.peers)
 	}
-	if t.accepted == nil {
-		t.accepted = make(map[string]struct{})
+	sources := []clustermap.Source{v.makeSource(task.partition)}
+	for _, reply := range replies {
+		if member := v.clusterMap.FindMember(reply.source); member != nil {
+			sources = append(sources, clustermap.Source{Member: member, Marks: reply.DiskMarks})
+		}
 	}
-	t.accepted[key] = struct{}{}
+	return v.clusterMap.CanReadFrom(task.configuration, sources)
 }
 
-func (t *copyTask) hasAcceptedWrite(key string) bool {
-	_, found := t.accepted[key]
-	return found
+// listHealthyPeers returns the peers of task that are not demoted, or nil if they may not suffice.
+// A demoted source may list its copies promptly, and then fail to deliver them (D1).
+func (v *Voter) listHealthyPeers(task *copyTask) (healthy []clustermap.Incarnation) {
+	var replies []sourceReply
+	for _, peer := range task.peers {
+		if v.clusterMap.IsHealthyVoter(peer) {
+			healthy, replies = append(healthy, peer), append(replies, sourceReply{peer, new(CompareReply)})
+		}
+	}
+	if !v.hasEnoughReplies(task, replies) {
+		return nil
+	}
+	return healthy
 }
 
 // stepCopy advances a task that has no request outstanding.
@@ -129,7 +137,7 @@ func (v *Voter) stepCopy(task *copyTask) {
 }
 
 func (v *Voter) beginComparison(task *copyTask) {
-	if task.requiredReplies == 0 {
+	if v.hasEnoughReplies(task, nil) {
 		task.page.bucketCount = 1
 		v.finishComparison(task)
 		return
@@ -149,11 +157,9 @@ func (v *Voter) beginComparison(task *copyTask) {
 	} else {
 		v.awaitExchange(task, page.request.ID)
 	}
-	// A demoted source may list its copies promptly, and then fail to deliver them (D1).
-	sources := slices.DeleteFunc(slices.Clone(task.peers), func(peer clustermap.Incarnation) bool { return !v.clusterMap.IsHealthyVoter(peer) })
-	task.page.hadHealthySources = true
-	if len(sources) < task.requiredReplies || task.timeout >= v.config.MaxCopyTimeout {
-		sources, task.page.hadHealthySources = task.peers, false
+	sources := v.listHealthyPeers(task)
+	if page.hadHealthySources = sources != nil && task.timeout < v.config.MaxCopyTimeout; !page.hadHealthySources {
+		sources = task.peers
 	}
 	for _, peer := range sources {
 		if v.clusterMap.IsMember(peer) && !page.hasReplyFrom(peer) && !v.isComparisonQueued(page, peer) {
@@ -181,7 +187,7 @@ func (v *Voter) handleCompareReply(from clustermap.Incarnation, reply *CompareRe
 		return
 	}
 	page.replies = append(page.replies, sourceReply{source: from, CompareReply: reply})
-	if len(page.replies) == task.requiredReplies {
+	if v.hasEnoughReplies(task, page.replies) {
 		task.exchangeID = 0
 		v.finishComparison(task)
 		v.advanceCopies()
@@ -197,9 +203,10 @@ func (v *Voter) finishComparison(task *copyTask) {
 		v.blockRecovery(task)
 		return
 	}
+	v.eraseStaleData(task.partition)
 	page.request, page.replies, page.compared, page.lastHash = nil, nil, true, task.maxHash
 	// A source whose digest is equal holds exactly the local copies of a bucket.
-	keepsLocal := slices.Repeat([]bool{task.isSource}, page.bucketCount)
+	keepsLocal := slices.Repeat([]bool{!task.distrustsLocal}, page.bucketCount)
 	for _, reply := range replies {
 		page.lastHash = min(page.lastHash, reply.LastHash)
 		for bucket, differs := range reply.Differs {
@@ -217,7 +224,7 @@ func (v *Voter) finishComparison(task *copyTask) {
 
 // selectHighestVersions returns, in key order, the highest listed version of
 // each key whose hash is at most lastHash. Of equal versions it takes that of the
-// earliest reply, so that a slow source sends only what no other has (R17).
+// earliest reply, so that a slow source sends only what no other has.
 func selectHighestVersions(replies []sourceReply, lastHash uint32, keepsLocal []bool) []fetch {
 	var listed []fetch
 	for _, reply := range replies {
@@ -233,30 +240,8 @@ func selectHighestVersions(replies []sourceReply, lastHash uint32, keepsLocal []
 	return slices.CompactFunc(listed, func(a, b fetch) bool { return a.Key == b.Key })
 }
 
-// removeUnlistedKeys removes the page's keys that no source holds and that were
-// not written under this number. Their tombstones may have been purged (R6).
-func (v *Voter) removeUnlistedKeys(task *copyTask, listed []fetch, keepsLocal []bool) {
-	entries, cost := v.listIndex(task.partition, task.firstHash, task.page.lastHash)
-	var unlisted []string
-	for index := range entries {
-		entry := &entries[index]
-		if keepsLocal[entry.getBucket(len(keepsLocal))] || task.hasAcceptedWrite(entry.Key) {
-			continue
-		}
-		if _, found := slices.BinarySearchFunc(listed, entry.Key, func(f fetch, key string) int { return strings.Compare(f.Key, key) }); !found {
-			unlisted = append(unlisted, entry.Key)
-		}
-	}
-	slices.Sort(unlisted)
-	for _, key := range unlisted {
-		v.store.Remove(uint32(task.partition), key)
-	}
-	v.copies.budget.spend(cost + len(unlisted)*mutationCost)
-}
-
-// needsCopy reports whether candidate must replace the local copy. A local copy
-// that is neither a source's nor written under this number is replaced even by
-// a lower version (R6).
+// needsCopy reports whether candidate must replace the local copy. In format 5, a local copy
+// that is neither a source's nor written under this number is replaced even by a lower version (R7).
 func (v *Voter) needsCopy(task *copyTask, candidate fetch) bool {
 	local, found := v.store.GetHeader(uint32(task.partition), candidate.Key)
 	switch {

@@ -34,15 +34,16 @@ type unsyncedMark struct {
 	number, position uint64
 }
 
-// resetCopy abandons the partition's copy, whose number is no longer current
-// (R2), and queues a new one if this node is in Next.
-func (v *Voter) resetCopy(partition clustermap.PartitionID) {
-	state := &v.partitions[partition]
-	state.copy = nil
-	delete(v.copies.indexes, partition)
-	if clustermap.HasReplica(v.clusterMap.Partitions[partition].Next, v.self) {
-		state.copy = v.newCopyTask(partition)
-		v.copies.waiting = append(v.copies.waiting, state.copy)
+// updateCopy queues the partition's copy if this node has yet to make it, and again if its sources
+// have changed. A copy that lacks sources is dropped, so that it takes no slot of the window.
+func (v *Voter) updateCopy(partition clustermap.PartitionID) {
+	state, configuration := &v.partitions[partition], v.clusterMap.Partitions[partition]
+	isDue := clustermap.HasReplica(configuration.Next, v.self) || configuration.IsCopying && clustermap.HasReplica(configuration.Voters, v.self) &&
+		state.copiedNumber != configuration.ConfigNumber && (configuration.IsNew || v.clusterMap.CanRead(configuration))
+	if !isDue {
+		state.copy = nil
+	} else if task := v.newCopyTask(partition); state.copy == nil || !slices.Equal(state.copy.peers, task.peers) {
+		state.copy, v.copies.waiting = task, append(v.copies.waiting, task)
 	}
 }
 
@@ -53,7 +54,7 @@ func (v *Voter) sortCopies() {
 	for _, task := range v.copies.waiting {
 		switch {
 		case v.isCopyOver(task):
-		case v.hasLiveMajority(task.configuration):
+		case v.canCommit(task.configuration):
 			others = append(others, task)
 		default:
 			blocking = append(blocking, task)
@@ -64,8 +65,8 @@ func (v *Voter) sortCopies() {
 
 func (v *Voter) isCopyOver(task *copyTask) bool { return v.partitions[task.partition].copy != task }
 
-// hasLiveMajority reports whether writes commit during the copy.
-func (v *Voter) hasLiveMajority(configuration *clustermap.Partition) bool {
+// canCommit reports whether writes commit during the copy.
+func (v *Voter) canCommit(configuration *clustermap.Partition) bool {
 	return v.clusterMap.CanCommit(v.zoneRule, configuration, v.clusterMap.IsWritable)
 }
 
@@ -73,7 +74,7 @@ func (v *Voter) hasLiveMajority(configuration *clustermap.Partition) bool {
 // while one of them blocks writes.
 func (v *Voter) refillCopyBudget() {
 	copies, work := &v.copies, v.config.WorkPerTick
-	blocksWrites := func(task *copyTask) bool { return !v.hasLiveMajority(task.configuration) }
+	blocksWrites := func(task *copyTask) bool { return !v.canCommit(task.configuration) }
 	switch {
 	case len(copies.waiting) == 0:
 		copies.burstTickCount = 0
@@ -157,7 +158,10 @@ func (v *Voter) writeSyncMark(task *copyTask) {
 	v.assertIsCurrent(task)
 	number := task.configuration.ConfigNumber
 	v.endCopy(task)
-	v.copies.budget.spend(v.listTombstones(task.partition, number))
+	v.partitions[task.partition].copiedNumber = number
+	if !task.configuration.HasSets || task.configuration.IsRepairing() {
+		v.copies.budget.spend(v.listTombstones(task.partition, number))
+	}
 	v.store.SetSyncMark(uint32(task.partition), number)
 	v.stats.CopiedPartitions++
 	v.copies.unsynced = append(v.copies.unsynced, unsyncedMark{partition: task.partition, number: number, position: v.store.Position()})

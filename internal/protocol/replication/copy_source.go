@@ -10,30 +10,11 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
-// listSources returns the incarnations from which members of Next may copy.
-func listSources(configuration *clustermap.Partition) []clustermap.Incarnation {
-	if isRecovering(configuration) {
-		return configuration.RecoverySources
-	}
-	sources := make([]clustermap.Incarnation, len(configuration.Voters))
-	for index, replica := range configuration.Voters {
-		sources[index] = replica.Incarnation
-	}
-	return sources
-}
-
-// isQualified reports whether a source with syncMark holds usable data. A live
-// voter always does. A disk that missed the last reconfiguration may hold keys
-// whose tombstones have been purged (R8).
-func isQualified(configuration *clustermap.Partition, syncMark uint64) bool {
-	return !isRecovering(configuration) || (syncMark > 0 && syncMark >= configuration.CopiedConfigNumber)
-}
-
 // checkSource reports whether this node is a source under the request's number.
 // Having installed that number, it accepts no more writes under older ones (R5).
 func (v *Voter) checkSource(from clustermap.Incarnation, exchange Exchange) bool {
 	configuration := v.checkConfigNumber(from, exchange.Partition, exchange.ConfigNumber)
-	return configuration != nil && slices.Contains(listSources(configuration), v.self)
+	return configuration != nil && (v.servesReads(configuration) || slices.Contains(configuration.RecoverySources, v.self))
 }
 
 // handleCompare lists the versions in the buckets whose digests differ. No
@@ -44,9 +25,9 @@ func (v *Voter) handleCompare(from clustermap.Incarnation, message *CompareReque
 	}
 	bucketCount := len(message.Digests)
 	reply := &CompareReply{
-		Exchange: message.Exchange,
-		SyncMark: v.store.GetSyncMark(uint32(message.Partition)),
-		Differs:  make([]bool, bucketCount),
+		Exchange:  message.Exchange,
+		DiskMarks: v.getMarks(message.Partition),
+		Differs:   make([]bool, bucketCount),
 	}
 	maxHash := math.MaxUint32 - message.OmittedHashCount
 	entries, _ := v.listIndex(message.Partition, message.FirstHash, maxHash)
@@ -88,7 +69,7 @@ func (v *Voter) fitsInPage(entries []indexEntry) bool {
 
 // handleFetch returns the current copies of as many keys as fit in one page.
 func (v *Voter) handleFetch(from clustermap.Incarnation, message *FetchRequest) {
-	if !v.checkSource(from, message.Exchange) {
+	if !v.checkSource(from, message.Exchange) || v.partitions[message.Partition].isStale {
 		return
 	}
 	v.startPage(&pageBuilder{

@@ -27,19 +27,14 @@ func (v *Voter) scheduleDiscard(partition clustermap.PartitionID, now time.Durat
 	}
 }
 
-// mustKeepData reports whether a copy or a recovery may read this disk. It
-// compares names, because R8 reads the disks of earlier incarnations.
+// mustKeepData reports whether a load or a copy may read this disk. It
+// compares names, because readers use the disks of earlier incarnations (R4).
 //
 // The answer is safe on a stale map. A map that lists this incarnation shows
-// every replica that its predecessors still hold, and this incarnation becomes a
-// voter only by installing a newer map and copying under it.
+// every replica that its predecessors still hold, and this incarnation accepts
+// writes in a later set only after it has installed a newer map.
 func (v *Voter) mustKeepData(configuration *clustermap.Partition) bool {
-	member := v.clusterMap.FindMember(v.self)
-	if member == nil || len(configuration.Voters) == 0 {
-		return true
-	}
-	hasName := func(replica clustermap.Replica) bool { return replica.Name == member.Name }
-	return slices.ContainsFunc(configuration.Voters, hasName) || slices.ContainsFunc(configuration.Next, hasName)
+	return !configuration.IsPlaced() || configuration.NamesNode(v.member.Name)
 }
 
 func (v *Voter) advanceDiscards(now time.Duration) {
@@ -57,8 +52,7 @@ func (v *Voter) advanceDiscards(now time.Duration) {
 // isClearingFailedDisk reports whether this node's disk has failed, and needs to keep nothing. If the
 // disk is full, its backlog ends only once the store is empty.
 func (v *Voter) isClearingFailedDisk() bool {
-	member := v.clusterMap.FindMember(v.self)
-	return member != nil && member.Demotion.Has(clustermap.FailedDisk) &&
+	return v.member.Demotion.Has(clustermap.FailedDisk) &&
 		!slices.ContainsFunc(v.partitions, func(state partitionState) bool { return state.discardAt == 0 })
 }
 
@@ -70,6 +64,11 @@ func (v *Voter) discardBatch(partition clustermap.PartitionID, budget *workBudge
 	if v.store.GetSyncMark(uint32(partition)) != 0 {
 		v.store.SetSyncMark(uint32(partition), 0)
 	}
+	return v.removeCopies(partition, budget)
+}
+
+// removeCopies is discardBatch without the sync mark.
+func (v *Voter) removeCopies(partition clustermap.PartitionID, budget *workBudget) bool {
 	var keys []string
 	budget.spend(partitionCost)
 	isComplete := true

@@ -63,6 +63,9 @@ func (v *Voter) putCopy(partition clustermap.PartitionID, key string, copied ver
 // listIndex returns, in any order, the partition's keys whose hash is from firstHash to lastHash,
 // and the cost of finding them. The next call overwrites the result.
 func (v *Voter) listIndex(partition clustermap.PartitionID, firstHash, lastHash uint32) (entries []indexEntry, cost int) {
+	if v.partitions[partition].isStale {
+		return nil, partitionCost
+	}
 	if index := v.copies.indexes[partition]; index != nil {
 		entries, cost = v.readIndexedKeys(partition, index.slots[index.findSlot(firstHash):index.findSlot(lastHash)+1])
 	} else if entries, cost = v.readAllKeys(partition); lastHash < math.MaxUint32 {

@@ -1,30 +1,10 @@
 package replication
 
 import (
-	"container/heap"
-	"slices"
-	"time"
-
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
-
-// A load needs the versions of a read quorum, but only the value of the highest
-// (R4). So it first asks no more voters than a quorum, and only one of them for
-// its value. The other, the witness, answers from its index. See
-// journal/design/takeovers.md.
-
-// loadState is the part of a request that only a load uses.
-type loadState struct {
-	// witness is the voter that is asked only for its header, or 0.
-	witness clustermap.Incarnation
-	// found is set once request.copied is the highest copy in the replies so far,
-	// and lacksValue while that copy is the witness's.
-	found, lacksValue bool
-	// asksAllVoters is set once a witness has held the highest version.
-	asksAllVoters bool
-}
 
 // Load reads key from a read quorum, for an owner with the given sequence. The
 // caller must write the result back before it uses it (R4).
@@ -32,35 +12,24 @@ func (c *Client) Load(key string, sequence uint64) {
 	c.startKeyRequest(c.writesAndLoads, request{kind: loadKind, key: key, sequence: sequence})
 }
 
-// planLoad discards the replies of an earlier attempt, and chooses the spare and
-// the witness.
-func (c *Client) planLoad(load *request, now time.Duration) {
-	load.copied, load.spare, load.loadState = versioned.Copy{}, 0, loadState{asksAllVoters: load.asksAllVoters}
-	if load.asksAllVoters || c.config.HedgeTimeout == 0 {
-		return
-	}
+// chooseSoleSource returns a voter other than excluded whose answer would suffice for load, or 0 if it should ask
+// all sources. It prefers the most responsive, and then this node. Otherwise the sequence spreads the reads.
+func (c *Client) chooseSoleSource(load *request, excluded clustermap.Incarnation) (chosen clustermap.Incarnation) {
 	configuration := c.getConfiguration(load)
-	load.spare = c.chooseSpare(load, now)
-	var buffer [8]clustermap.Incarnation
-	asked := slices.DeleteFunc(c.appendTargets(buffer[:0], load), func(voter clustermap.Incarnation) bool { return voter == load.spare })
-	if len(asked) != 2 {
-		return
+	if c.config.HedgeTimeout == 0 || !isServing(configuration) {
+		return 0
 	}
-	// The value comes from the more responsive voter, or else from this node if possible.
-	// Otherwise the sequence spreads the reads.
-	other := asked[load.sequence%2]
-	if first, second := c.classifyVoter(asked[0]), c.classifyVoter(asked[1]); first != second {
-		if other = asked[0]; second > first {
-			other = asked[1]
+	voters, chosenDelay := configuration.Voters, demotedVoter
+	for offset := range uint64(len(voters)) {
+		member := c.clusterMap.FindMember(voters[(load.sequence+offset)%uint64(len(voters))].Incarnation)
+		if member == nil || member.Incarnation == excluded || !configuration.IsSoleSource(member) {
+			continue
 		}
-	} else if index := slices.Index(asked, c.self); index >= 0 {
-		other = asked[1-index]
+		if delay := c.classifyVoter(member); chosen == 0 || delay < chosenDelay || delay == chosenDelay && member.Incarnation == c.self {
+			chosen, chosenDelay = member.Incarnation, delay
+		}
 	}
-	if clustermap.ReadQuorumSize(len(configuration.Voters)) == 1 {
-		load.spare = other
-	} else {
-		load.witness = other
-	}
+	return chosen
 }
 
 func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) {
@@ -72,27 +41,21 @@ func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) 
 		c.handleReloadReply(from, load, reply)
 		return
 	}
-	if isFromEarlierAttempt := reply.OmitsValue && from != load.witness; isFromEarlierAttempt || !c.countReply(load, from, reply.ConfigNumber) {
+	if reply.OmitsValue || !c.countSource(load, from, reply.ConfigNumber, reply.Marks) {
 		return
 	}
-	if order := reply.Copy.Version.Compare(load.copied.Version); reply.Found && (!load.found || order > 0 || order == 0 && load.lacksValue) {
-		load.copied, load.found, load.lacksValue = reply.Copy, true, reply.OmitsValue
+	if reply.Found && (!load.found || reply.Copy.Version.Compare(load.copied.Version) > 0) {
+		load.copied, load.found = reply.Copy, true
 	}
-	switch {
-	case !load.replied.hasReadQuorum(c.getConfiguration(load)):
-		c.scheduleHedge(load)
-	case load.lacksValue:
-		c.stats.RepeatedLoads++
-		load.asksAllVoters = true
-		c.beginAttempt(load, c.sender.Now().Monotonic)
-		heap.Fix(&c.queue, load.queueIndex)
-	default:
-		copied, found := load.copied, load.found
-		c.finishedLoads[load.key] = finishedLoad{sequence: load.sequence, number: load.number, highest: copied.Header}
-		c.completeRequest(load)
-		c.stats.Loads++
-		c.listener.OnLoaded(reply.Key, reply.Sequence, copied, found)
+	if !c.hasReadQuorum(load) {
+		return
 	}
+	copied, found := load.copied, load.found
+	c.finishedLoads[load.key] = finishedLoad{sequence: load.sequence, number: load.number, highest: copied.Header}
+	c.recordFence(load)
+	c.completeRequest(load)
+	c.stats.Loads++
+	c.listener.OnLoaded(reply.Key, reply.Sequence, copied, found)
 }
 
 // handleLoad answers with every accepted write, synced or not (R1). It runs again
@@ -104,16 +67,16 @@ func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, re
 	if configuration == nil || !v.servesReads(configuration) {
 		return
 	}
-	held, found := v.store.GetHeader(uint32(partition), message.Key)
+	held, found := v.getHeader(partition, message.Key)
 	if held.Version.Sequence < message.Sequence {
 		v.trackLoad(partition, message.Claim, found)
 	}
 	switch {
 	case !v.checkSequence(from, message.Claim, held):
 	case !found || message.OmitsValue:
-		v.host.Send(from, wire.DataLane, &LoadReply{LoadRequest: *message, Found: found, Copy: versioned.Copy{Header: held}})
+		v.host.Send(from, wire.DataLane, &LoadReply{LoadRequest: *message, Found: found, Copy: versioned.Copy{Header: held}, Marks: v.getMarks(partition)})
 	case readCopy != nil && readCopy.Version == held.Version:
-		v.host.Send(from, wire.DataLane, &LoadReply{LoadRequest: *message, Found: true, Copy: *readCopy})
+		v.host.Send(from, wire.DataLane, &LoadReply{LoadRequest: *message, Found: true, Copy: *readCopy, Marks: v.getMarks(partition)})
 	default:
 		v.copies.loadCount++
 		v.queueRead(&Read{
@@ -145,6 +108,7 @@ type LoadReply struct {
 	LoadRequest
 	Found bool
 	Copy  versioned.Copy
+	Marks clustermap.DiskMarks
 }
 
 // Kind implements wire.Message.
@@ -155,4 +119,5 @@ func (m *LoadReply) Code(c *wire.Codec) {
 	m.LoadRequest.Code(c)
 	wire.Bool(c, &m.Found)
 	m.Copy.Code(c)
+	m.Marks.Code(c)
 }

@@ -38,7 +38,7 @@ func (m *CompareRequest) Code(c *wire.Codec) {
 // CompareReply answers a CompareRequest for the hashes up to LastHash.
 type CompareReply struct {
 	Exchange
-	SyncMark uint64
+	clustermap.DiskMarks
 	LastHash uint32
 	// Differs has one element for each digest of the request.
 	Differs []bool
@@ -52,7 +52,9 @@ func (*CompareReply) Kind() wire.Kind { return KindCompareReply }
 // Code implements wire.Codable.
 func (m *CompareReply) Code(c *wire.Codec) {
 	m.Exchange.Code(c)
-	wire.Uint(c, &m.SyncMark)
+	if m.DiskMarks.Code(c); c.Version() < 6 {
+		wire.Uint(c, &m.SyncMark)
+	}
 	wire.Uint(c, &m.LastHash)
 	wire.Slice(c, &m.Differs, wire.Bool)
 	wire.Slice(c, &m.Versions, wire.Struct)

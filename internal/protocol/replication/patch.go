@@ -40,42 +40,29 @@ func drawAllowedCost(version versioned.Version, meanChainCost int) int {
 	return int(cost)
 }
 
-func (r *request) makeWriteRequest() WriteRequest {
+func (r *request) makeWriteRequest(isWhole bool) WriteRequest {
+	if isWhole {
+		return WriteRequest{ConfigNumber: r.number, Entry: Entry{Key: r.key, Copy: r.copied}, Options: r.options}
+	}
 	return WriteRequest{ConfigNumber: r.number, Entry: Entry{Key: r.key, Copy: r.patch.TrimCopy(r.copied)}, Patch: r.patch, Options: r.options}
 }
 
-// handleBaseMissing sends the whole value, unless a later write has replaced it.
-// The write has usually committed if the replica is the spare, which would
-// otherwise refuse the following patches too.
+// handleBaseMissing sends the whole value of the outstanding write, once to each replica. That write may have
+// replaced the refused one, in which case the replica lacks its base too.
 func (c *Client) handleBaseMissing(from clustermap.Incarnation, refusal *BaseMissing) {
 	c.stats.RefusedPatches++
-	whole := WriteRequest{ConfigNumber: refusal.ConfigNumber, IsSpare: true, Entry: Entry{Key: refusal.Key}}
 	write := c.writesAndLoads[refusal.Key]
-	if write == nil {
-		whole.Copy = c.listener.GetCommitted(refusal.Key)
-	} else if write.kind == writeKind {
-		whole.Copy, whole.IsSpare, whole.Options = write.copied, from == write.spare, write.options
-	}
-	if whole.Copy.Version != refusal.Version && !isRepairDue(&whole.Copy, refusal.Version) {
+	if write == nil || write.kind != writeKind || write.number != refusal.ConfigNumber || write.patch.IsZero() {
 		return
 	}
-	if whole.IsSpare {
-		c.sendSpareCopy(from, &whole)
+	configuration := c.getConfiguration(write)
+	if write.replied.contains(configuration, from) || write.sentWhole.contains(configuration, from) {
 		return
 	}
-	c.sender.Send(from, wire.DataLane, &whole)
-	if write.number == refusal.ConfigNumber {
-		// Only a marker behind this transmission can show that the write is lost (B4).
-		write.getRetransmission(from).sentAt = c.sender.Now().Monotonic
-	}
-}
-
-// isRepairDue selects a few of the late refusals of a copy with a long log. No later
-// write of it is whole, so its spare would otherwise lag for as long as the key is busy.
-func isRepairDue(latest *versioned.Copy, refused versioned.Version) bool {
-	const sentBytesPerRefusal = 512
-	logBytes := len(latest.Log.Data)
-	return logBytes >= versioned.MinLongLogBytes && drawAllowedCost(refused, (len(latest.Value)+logBytes)/sentBytesPerRefusal) == 0
+	write.sentWhole.add(configuration, from)
+	c.sender.Send(from, wire.DataLane, c.makeMessage(write, from))
+	// Only a marker behind this transmission can show that the write is lost (B4).
+	write.getRetransmission(from).sentAt = c.sender.Now().Monotonic
 }
 
 // storeWrite stores the copy of message, or else asks for its whole value.

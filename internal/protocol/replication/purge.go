@@ -21,7 +21,7 @@ type purgeTask struct {
 	number uint64
 	// tombstones is this node's list in order of key, and listers has the voters that have listed each.
 	tombstones []KeyVersion
-	listers    []replicaSet
+	listers    []replicaMask
 	// lists has the progress of each voter's list, including this node's.
 	lists []listProgress
 	// sentCount tombstones have been sent, and visitedCount have been removed or kept.
@@ -54,7 +54,7 @@ func (v *Voter) listTombstones(partition clustermap.PartitionID, number uint64) 
 	})
 	slices.SortFunc(tombstones, compareKeys)
 	if len(tombstones) > 0 {
-		v.partitions[partition].purge = &purgeTask{partition: partition, number: number, tombstones: tombstones, listers: make([]replicaSet, len(tombstones))}
+		v.partitions[partition].purge = &purgeTask{partition: partition, number: number, tombstones: tombstones, listers: make([]replicaMask, len(tombstones))}
 	}
 	return cost + partitionCost
 }
@@ -74,7 +74,7 @@ func (v *Voter) resolvePurge(partition clustermap.PartitionID, now time.Duration
 	task, configuration := v.partitions[partition].purge, v.clusterMap.Partitions[partition]
 	switch {
 	case task == nil:
-	case configuration.CopiedConfigNumber != task.number || len(configuration.Next) > 0:
+	case configuration.CopiedConfigNumber != task.number || len(configuration.Next)+len(configuration.ClosedSets) > 0 || configuration.IsCopying:
 		v.partitions[partition].purge = nil
 	case !task.committed:
 		task.committed, task.deadline = true, now+v.config.PurgeTimeout
@@ -96,7 +96,7 @@ func (v *Voter) handleTombstoneList(from clustermap.Incarnation, message *Tombst
 }
 
 // recordPage notes a page that the voter in sender has sent.
-func (t *purgeTask) recordPage(sender replicaSet, page *TombstoneList) {
+func (t *purgeTask) recordPage(sender replicaMask, page *TombstoneList) {
 	for index := range t.lists {
 		if list := &t.lists[index]; sender.contains(index) {
 			list.pageCount, list.isComplete = list.pageCount+1, list.isComplete || !page.HasMore

@@ -26,6 +26,20 @@ func (c *Client) needsReload(write *request) bool {
 	return isWriteBack && load.sequence == write.sequence && load.number != write.number
 }
 
+// needsFence reports whether write must first read the closed sets. Until a member of each has installed the number,
+// their members could answer a scan under an earlier one, which would miss the write (R2).
+func (c *Client) needsFence(write *request) bool {
+	configuration := c.getConfiguration(write)
+	return len(configuration.ClosedSets) > 0 && configuration.NeedsFence() && c.fencedNumbers[write.partition] != write.number
+}
+
+// recordFence follows a read quorum.
+func (c *Client) recordFence(finished *request) {
+	if len(c.getConfiguration(finished).ClosedSets) > 0 {
+		c.fencedNumbers[finished.partition] = finished.number
+	}
+}
+
 // ReleaseLoad reports whether the next write of key may commit without the Client, in an
 // owner log. If not, it is a write-back that needs a reload, and must be passed to Overwrite.
 func (c *Client) ReleaseLoad(key string) (isReleased bool) {
@@ -41,23 +55,26 @@ func (c *Client) ReleaseLoad(key string) (isReleased bool) {
 // handleReloadReply sends the write-back once a read quorum agrees with its load.
 // Otherwise the owner gives up the record, and the next load decides.
 func (c *Client) handleReloadReply(from clustermap.Incarnation, write *request, reply *LoadReply) {
-	if !c.countReply(write, from, reply.ConfigNumber) {
+	if !c.countSource(write, from, reply.ConfigNumber, reply.Marks) {
 		return
 	}
 	if reply.Copy.Version.Compare(write.reloaded.Version) > 0 {
 		write.reloaded = reply.Copy.Header
 	}
-	if !write.replied.hasReadQuorum(c.getConfiguration(write)) {
+	if !c.hasReadQuorum(write) {
 		return
 	}
-	load, now := c.finishedLoads[write.key], c.sender.Now()
-	isUnchanged := write.reloaded.Version == load.highest.Version || isPurgeable(write.reloaded, now) && isPurgeable(load.highest, now)
-	if !isUnchanged && write.reloaded.Version.Sequence != write.sequence {
-		c.handleSuperseded(&Superseded{Claim: write.makeClaim()})
-		return
+	c.recordFence(write)
+	now := c.sender.Now()
+	if load := c.finishedLoads[write.key]; c.needsReload(write) {
+		isUnchanged := write.reloaded.Version == load.highest.Version || isPurgeable(write.reloaded, now) && isPurgeable(load.highest, now)
+		if !isUnchanged && write.reloaded.Version.Sequence != write.sequence {
+			c.handleSuperseded(&Superseded{Claim: write.makeClaim()})
+			return
+		}
+		load.number = write.number
+		c.finishedLoads[write.key] = load
 	}
-	load.number = write.number
-	c.finishedLoads[write.key] = load
 	c.beginAttempt(write, now.Monotonic)
 	heap.Fix(&c.queue, write.queueIndex)
 }

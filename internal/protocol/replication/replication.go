@@ -48,9 +48,6 @@ type Listener interface {
 	// OnSuperseded reports that a voter holds key under a sequence higher than
 	// sequence, or in a version that its load has missed (R18). The Client has cancelled its requests under sequence.
 	OnSuperseded(key string, sequence uint64)
-	// GetCommitted returns the latest committed copy of key, or the zero Copy if
-	// this node does not own key (R11).
-	GetCommitted(key string) versioned.Copy
 }
 
 // VoterHost is the environment of a Voter. Its methods must not call the Voter.
@@ -59,8 +56,8 @@ type VoterHost interface {
 	// HasConsumed is as in ClientHost.
 	HasConsumed(peer clustermap.Incarnation, sentAt time.Duration) bool
 	// ReportSync tells the coordinator that the partition's data and sync mark
-	// are durable under number (R5), or, if blocked, that no disk qualifies as
-	// a source (R8). It is called once for each number; the host retransmits.
+	// are durable under number (R5), or, if blocked, that this node's disk is
+	// empty or old, and is needed (R8). The host retransmits the report.
 	ReportSync(partition clustermap.PartitionID, number uint64, blocked bool)
 	// ExpireRecord hints that the Deadline of a live copy has passed, or that
 	// its Holder is no longer a member. A refused hint is offered again at the next tick.
@@ -89,7 +86,7 @@ type Store interface {
 	// Range calls visit for each copy in any order, until visit returns false.
 	// visit must not call the store.
 	Range(partition uint32, visit func(key string, header versioned.Header) bool)
-	// GetSyncMark returns the partition's sync mark, or 0 for none.
+	// GetSyncMark returns the partition's sync mark, or 0 for none. partition may equal the partition count (R8).
 	GetSyncMark(partition uint32) uint64
 	// SetSyncMark replaces the partition's sync mark.
 	SetSyncMark(partition uint32, number uint64)

@@ -12,7 +12,7 @@ type requestKind uint8
 const (
 	writeKind requestKind = iota
 	loadKind
-	// reloadKind is a write that waits for the repeat of its load (R18).
+	// reloadKind is a write that waits for the repeat of its load (R18), or for a fence (R2).
 	reloadKind
 	confirmKind
 	scanKind
@@ -28,10 +28,13 @@ type request struct {
 	id uint64
 	// copied is the copy to write or the highest one loaded so far.
 	copied versioned.Copy
-	loadState
+	// found is set once a load has a copy.
+	found bool
 	// patch, if not zero, is sent in place of copied.Value.
 	patch   versioned.Patch
 	options WriteOptions
+	// sentWhole has the replicas that have refused a patch, and have been sent copied.
+	sentWhole tally
 	// reloaded is the highest header in the replies to a reload.
 	reloaded versioned.Header
 	scan     *scan
@@ -39,8 +42,12 @@ type request struct {
 	// number is the configuration number under which replies count (R2).
 	number  uint64
 	replied tally
-	// spare is the voter that a write or load has not asked for a reply, or 0.
-	spare clustermap.Incarnation
+	// sources has the nodes that have answered a load, a reload or a scan.
+	sources []clustermap.Source
+	// soleSource is the one node that a load has asked at first, or 0 if it has asked all.
+	soleSource clustermap.Incarnation
+	// awaitsHedge is set while retransmitAt is the time at which a voter counts as late.
+	awaitsHedge bool
 
 	// retransmissions is nil until the request is overdue.
 	retransmissions []retransmission
@@ -51,6 +58,9 @@ type request struct {
 	retransmitAt time.Duration
 	queueIndex   int
 }
+
+// readsSets reports whether r needs answers from closed sets too (R4).
+func (r *request) readsSets() bool { return r.kind != writeKind && r.kind != confirmKind }
 
 func (r *request) makeClaim() Claim {
 	return Claim{ConfigNumber: r.number, Key: r.key, Sequence: r.sequence}

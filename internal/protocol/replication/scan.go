@@ -58,10 +58,10 @@ type scan struct {
 	options             ScanOptions
 	startedAt, deadline time.Duration
 	done                func(ScanPage, error)
-	replies             []*ScanReply
-	// headerVoter is a demoted voter that is asked for no values, or 0. headerReply is its reply.
-	headerVoter clustermap.Incarnation
-	headerReply *ScanReply
+	// replies has the reply of each of request.sources.
+	replies []*ScanReply
+	// headerSource is a demoted source that is asked for no values, or 0.
+	headerSource clustermap.Incarnation
 }
 
 // Scan reads one page of the keys above afterKey from the voters, and moves
@@ -79,20 +79,17 @@ func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, options
 		c.lastScanID++
 		now := c.sender.Now().Monotonic
 		state := &scan{options: options, startedAt: now, deadline: now + timeout, done: done}
-		if options.WithValues {
-			state.headerVoter = c.selectHeaderVoter(partition)
-		}
 		c.scans[c.lastScanID] = c.startRequest(request{kind: scanKind, partition: partition, key: afterKey, id: c.lastScanID, scan: state})
 	}
 }
 
-// selectHeaderVoter returns a demoted voter of partition, or 0. Its values would set the pace of the scan.
-// A copy that is not doubtful is on a majority, so another voter sends its value (R16).
-func (c *Client) selectHeaderVoter(partition clustermap.PartitionID) clustermap.Incarnation {
-	voters := c.clusterMap.Partitions[partition].Voters
-	for _, voter := range voters {
-		if len(voters) > 1 && c.clusterMap.IsMember(voter.Incarnation) && !c.clusterMap.IsHealthyVoter(voter.Incarnation) {
-			return voter.Incarnation
+// selectHeaderSource returns a demoted source of scanning, or 0. Its values would set the pace of the scan.
+// A copy that is not doubtful is on every member of a set, so another sends its value (R16).
+func (c *Client) selectHeaderSource(scanning *request) clustermap.Incarnation {
+	sources := listSources(c.clusterMap, c.getConfiguration(scanning))
+	for _, source := range sources {
+		if scanning.scan.options.WithValues && len(sources) > 1 && source.Demotion.DelaysQuorums() {
+			return source.Incarnation
 		}
 	}
 	return 0
@@ -100,17 +97,14 @@ func (c *Client) selectHeaderVoter(partition clustermap.PartitionID) clustermap.
 
 func (c *Client) handleScanReply(from clustermap.Incarnation, reply *ScanReply) {
 	outstanding := c.scans[reply.ID]
-	if outstanding == nil || !c.countReply(outstanding, from, reply.ConfigNumber) {
+	if outstanding == nil || !c.countSource(outstanding, from, reply.ConfigNumber, reply.Marks) {
 		return
 	}
 	outstanding.scan.replies = append(outstanding.scan.replies, reply)
-	if from == outstanding.scan.headerVoter {
-		outstanding.scan.headerReply = reply
-	}
 	if !c.hasScanQuorum(outstanding) {
 		return
 	}
-	if !slices.ContainsFunc(c.listSilentVoters(outstanding), c.isResponsive) {
+	if !c.awaitsSettlingSource(outstanding) {
 		c.finishScanWithPage(outstanding)
 		return
 	}
@@ -120,33 +114,54 @@ func (c *Client) handleScanReply(from clustermap.Incarnation, reply *ScanReply) 
 	heap.Fix(&c.queue, outstanding.queueIndex)
 }
 
-// hasScanQuorum needs a write quorum, because a read quorum may be lagging former voters.
-// It shows every write that committed before the scan, as for a read (O7).
+// hasScanQuorum also needs every voter, because any fewer may lack a map in which a later set has committed writes (R2).
 func (c *Client) hasScanQuorum(outstanding *request) bool {
-	return outstanding.replied.hasMajorities(c.getConfiguration(outstanding))
+	return outstanding.replied.isComplete(c.getConfiguration(outstanding)) && c.hasReadQuorum(outstanding)
 }
 
-func (c *Client) listSilentVoters(outstanding *request) (silent []clustermap.Incarnation) {
-	for index, voter := range c.getConfiguration(outstanding).Voters {
-		if !outstanding.replied.voters.contains(index) {
-			silent = append(silent, voter.Incarnation)
+// awaitsSettlingSource reports whether a continuous member, without which keys may be doubtful, is likely to answer.
+func (c *Client) awaitsSettlingSource(scanning *request) bool {
+	for _, set := range c.getConfiguration(scanning).ListSets() {
+		for index := range set.Members {
+			replica := &set.Members[index]
+			member := c.clusterMap.FindNode(replica)
+			if member != nil && replica.IsContinuous(member) && findSource(scanning.sources, member.Incarnation) < 0 && !c.sender.IsCongested(member.Incarnation) {
+				return true
+			}
 		}
 	}
-	return silent
+	return false
 }
 
-func (c *Client) isResponsive(voter clustermap.Incarnation) bool {
-	return c.clusterMap.IsMember(voter) && !c.sender.IsCongested(voter)
+// listSettlingSets returns, as masks of sources, the sets whose members have all answered as continuous, but for
+// discontinued ones. Every load reads one of those members, and so finds a copy that all of them hold (R16).
+func (c *Client) listSettlingSets(scanning *request) (masks []replicaMask) {
+	headerIndex := findSource(scanning.sources, scanning.scan.headerSource)
+	for _, set := range c.getConfiguration(scanning).ListSets() {
+		mask, isComplete, hasValues := replicaMask(0), true, false
+		for _, replica := range set.Members {
+			index := slices.IndexFunc(scanning.sources, func(source clustermap.Source) bool { return replica.IsContinuous(source.Member) })
+			if index >= 0 && index < maskBitCount {
+				mask, hasValues = mask|1<<index, hasValues || index != headerIndex
+			} else if !replica.IsDiscontinued {
+				isComplete = false
+			}
+		}
+		if isComplete && hasValues {
+			masks = append(masks, mask)
+		}
+	}
+	return masks
 }
 
 func (c *Client) finishScanWithPage(finished *request) {
-	hasAllVoters, voterCount := len(c.listSilentVoters(finished)) == 0, len(c.getConfiguration(finished).Voters)
-	if replies, index := finished.scan.replies, slices.Index(finished.scan.replies, finished.scan.headerReply); index >= 0 {
+	replies, sources := finished.scan.replies, finished.sources
+	if index, last := findSource(sources, finished.scan.headerSource), len(sources)-1; index >= 0 {
 		// Of equal copies, the merge takes that of the earliest reply.
-		replies[index], replies[len(replies)-1] = replies[len(replies)-1], replies[index]
-		hasAllVoters = hasAllVoters && voterCount > 1
+		replies[index], replies[last] = replies[last], replies[index]
+		sources[index], sources[last] = sources[last], sources[index]
 	}
-	c.finishScan(finished, mergeScanReplies(finished.scan.replies, voterCount, hasAllVoters), nil)
+	c.finishScan(finished, mergeScanReplies(replies, c.listSettlingSets(finished)), nil)
 }
 
 func (c *Client) finishScan(finished *request, page ScanPage, err error) {
@@ -155,16 +170,28 @@ func (c *Client) finishScan(finished *request, page ScanPage, err error) {
 	done(page, err)
 }
 
-// mergeScanReplies ends the page where the first truncated reply ends, because
-// the quorum has not answered for the keys above that. Unless isComplete, every key is
-// doubtful, since a voter may not have reported a write-back that undoes it (R16).
-func mergeScanReplies(replies []*ScanReply, voterCount int, isComplete bool) ScanPage {
-	page, isUnsettled := ScanPage{Done: true}, map[string]bool{}
-	var entries []Entry
-	for _, reply := range replies {
-		entries = append(entries, reply.Entries...)
+// scannedEntry is an entry of one reply. settledOn has the bit of that reply, unless it names the entry as unsettled.
+type scannedEntry struct {
+	*Entry
+	settledOn replicaMask
+}
+
+// mergeScanReplies ends the page where the first truncated reply ends, because the quorum has not answered for
+// the keys above that. A key is doubtful unless its highest copy is settled on all replies of one of settlingSets (R16).
+func mergeScanReplies(replies []*ScanReply, settlingSets []replicaMask) ScanPage {
+	page := ScanPage{Done: true}
+	var entries []scannedEntry
+	for replyIndex, reply := range replies {
+		isUnsettled := map[string]bool{}
 		for _, key := range reply.UnsettledKeys {
 			isUnsettled[key] = true
+		}
+		for index := range reply.Entries {
+			entry := scannedEntry{Entry: &reply.Entries[index]}
+			if !isUnsettled[entry.Key] {
+				entry.settledOn = 1 << replyIndex
+			}
+			entries = append(entries, entry)
 		}
 		if reply.Truncated {
 			if lastKey := reply.Entries[len(reply.Entries)-1].Key; page.Done || lastKey < page.NextKey {
@@ -172,21 +199,21 @@ func mergeScanReplies(replies []*ScanReply, voterCount int, isComplete bool) Sca
 			}
 		}
 	}
-	slices.SortStableFunc(entries, func(a, b Entry) int {
+	slices.SortStableFunc(entries, func(a, b scannedEntry) int {
 		return cmp.Or(strings.Compare(a.Key, b.Key), b.Copy.Version.Compare(a.Copy.Version))
 	})
-	page.Entries = entries[:0]
+	page.Entries = make([]Entry, 0, len(entries)/len(replies))
 	for rest := entries; len(rest) > 0 && (page.Done || rest[0].Key <= page.NextKey); {
-		highest, copyCount := rest[0], 0
+		highest, settledOn := rest[0].Entry, replicaMask(0)
 		for ; len(rest) > 0 && rest[0].Key == highest.Key; rest = rest[1:] {
 			if rest[0].Copy.Version == highest.Copy.Version {
-				copyCount++
+				settledOn |= rest[0].settledOn
 			}
 		}
-		if !isComplete || copyCount < clustermap.WriteQuorumSize(voterCount) || isUnsettled[highest.Key] {
-			page.Doubtful = append(page.Doubtful, highest)
+		if slices.ContainsFunc(settlingSets, func(set replicaMask) bool { return settledOn&set == set }) {
+			page.AddCommitted(*highest)
 		} else {
-			page.AddCommitted(highest)
+			page.Doubtful = append(page.Doubtful, *highest)
 		}
 	}
 	return page
@@ -198,12 +225,12 @@ const minScanKeys = 2
 
 func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 	configuration := v.checkConfigNumber(from, message.Partition, message.ConfigNumber)
-	if configuration == nil || !v.servesWrites(configuration) {
+	if configuration == nil || !v.servesWrites(configuration) && !v.servesReads(configuration) {
 		return
 	}
-	if !v.servesReads(configuration) {
-		// A member of Next confirms the number. Its copies may predate a purge.
-		v.host.Send(from, wire.BulkLane, &ScanReply{Exchange: message.Exchange})
+	if !v.servesReads(configuration) || v.partitions[message.Partition].isStale {
+		// This node only confirms the number, because its copies may predate a purge.
+		v.host.Send(from, wire.BulkLane, &ScanReply{Exchange: message.Exchange, Marks: v.getMarks(message.Partition)})
 		return
 	}
 	maxKeys := max(v.config.MaxPageKeys, minScanKeys)
@@ -222,7 +249,7 @@ func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 			}
 			v.host.Send(from, wire.BulkLane, &ScanReply{
 				Exchange: message.Exchange, Entries: entries, Truncated: len(entries) < len(keys),
-				UnsettledKeys: v.listUnsettledKeys(message.Partition, entries, message.WithValues),
+				UnsettledKeys: v.listUnsettledKeys(message.Partition, entries, message.WithValues), Marks: v.getMarks(message.Partition),
 			})
 		},
 	})

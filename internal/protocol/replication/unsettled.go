@@ -7,12 +7,12 @@ import (
 )
 
 // unsettledCopies tracks the copies of a Voter that may yet be lost or replaced by an
-// older state, even if a majority of the voters holds them (R16).
+// older state, even if every member of a set holds them (R16).
 type unsettledCopies struct {
 	// unsynced has the writes that a power loss would undo, in order of position.
 	unsynced []unsyncedWrite
-	// reconfigured has the keys written during each partition's reconfiguration. Its next
-	// voters may have copied the partition earlier.
+	// reconfigured has the keys stored while this node is in a closed set of each partition. The
+	// open set may have copied the partition earlier.
 	reconfigured map[clustermap.PartitionID]map[string]bool
 	// loads covers the current number of each partition. Owners repeat earlier loads (R18).
 	loads map[clustermap.PartitionID]*pendingLoads
@@ -75,7 +75,7 @@ func (u *unsettledCopies) recordSequence(partition clustermap.PartitionID, key s
 // trackStoredCopy follows each mutation that stores a copy of key.
 func (v *Voter) trackStoredCopy(partition clustermap.PartitionID, key string) {
 	u, configuration := &v.unsettled, v.clusterMap.Partitions[partition]
-	if len(configuration.Next) > 0 && v.servesReads(configuration) {
+	if v.partitions[partition].isBeingCopied {
 		if u.reconfigured[partition] == nil {
 			u.reconfigured[partition] = map[string]bool{}
 		}

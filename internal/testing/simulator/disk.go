@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/replication/replicationtest"
 )
@@ -26,6 +28,15 @@ func (d *disk) clone(keptCount int) *disk {
 	cloned := &disk{replicas: d.replicas.Clone(), controlLog: slices.Clone(d.controlLog), holderLog: slices.Clone(d.holderLog)}
 	cloned.replicas.Crash(keptCount)
 	return cloned
+}
+
+// getHeader omits a copy that is stale under current, because the disk has missed a purge (R6).
+func (d *disk) getHeader(current *clustermap.Map, key string) (header versioned.Header, found bool) {
+	id := current.HashKey(key)
+	if d.replicas.GetSyncMark(uint32(id))&^erasedFlag < current.Partitions[id].PurgedConfigNumber {
+		return header, false
+	}
+	return d.replicas.GetHeader(uint32(id), key)
 }
 
 func (d *disk) finishHolderWrite() {

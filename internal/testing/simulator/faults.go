@@ -17,6 +17,7 @@ type fault struct {
 var generalFaults = []fault{
 	{"crash", 6, (*injector).crash},
 	{"crash during a write of the membership log", 2, (*injector).crashAtControlWrite},
+	{"two bad disks at once", 4, (*injector).damageTwoDisks},
 	{"power loss of a zone", 2, (*injector).crashZone},
 	{"power loss of all nodes", 1, (*injector).crashAll},
 	{"false exit notice", 5, (*injector).reportFalseExit},
@@ -124,7 +125,8 @@ func (j *injector) hasWholePartition(zone string) bool {
 		return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(replica clustermap.Replica) bool { return replica.Zone != zone })
 	}
 	return slices.ContainsFunc(j.invariants.newest.Partitions, func(partition *clustermap.Partition) bool {
-		return isInside(partition.Voters) || isInside(partition.Next)
+		return isInside(partition.Voters) || isInside(partition.Next) ||
+			slices.ContainsFunc(partition.ClosedSets, func(set clustermap.ReplicaSet) bool { return isInside(set.Members) })
 	})
 }
 

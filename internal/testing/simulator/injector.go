@@ -226,7 +226,7 @@ func (j *injector) drawKind() wire.Kind {
 func (j *injector) drawTarget() *node {
 	if newest := j.invariants.newest; newest != nil {
 		partition := drawOne(j.random, newest.Partitions...)
-		switch replicas := slices.Concat(partition.Voters, partition.Next); j.random.IntN(7) {
+		switch replicas := slices.Collect(partition.ListReplicas()); j.random.IntN(7) {
 		case 0:
 			return j.findLeader()
 		case 1:

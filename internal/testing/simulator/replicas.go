@@ -29,8 +29,10 @@ func (s observedStore) recordMutation(partition uint32, mutation storeMutation) 
 
 func (s observedStore) SetSyncMark(partition uint32, number uint64) {
 	previous := s.GetSyncMark(partition)
-	s.Store.SetSyncMark(partition, number)
-	s.recordMutation(partition, storeMutation{previousSyncMark: previous, syncMark: number})
+	// One further mark names the disk's first process (R8).
+	if s.Store.SetSyncMark(partition, number); partition < s.invariants.cluster.settings.partitionCount {
+		s.recordMutation(partition, storeMutation{previousSyncMark: previous, syncMark: number})
+	}
 }
 
 func (s observedStore) Put(partition uint32, key string, copied versioned.Copy) {
@@ -114,27 +116,58 @@ func (v *invariants) checkReadQuorums(rule, key string, version versioned.Versio
 	}
 }
 
-// listOutdatedQuorum returns voters from which a load would miss version, or nil.
+// findContinuousProcess returns the process that was replica, if it may still count as continuous, or nil.
+func (v *invariants) findContinuousProcess(replica clustermap.Replica) *process {
+	if p := v.incarnations[replica.Incarnation]; p != nil && !replica.IsDiscontinued {
+		return p
+	}
+	return nil
+}
+
+// listOutdatedQuorum returns members of every set from which a load would miss version, or nil.
 func (v *invariants) listOutdatedQuorum(key string, version versioned.Version) (outdated []clustermap.Incarnation) {
-	id := v.newest.HashKey(key)
-	partition := v.newest.Partitions[id]
-	hasOldValue := false
-	for _, replica := range partition.Voters {
-		p := v.incarnations[replica.Incarnation]
-		if p == nil || p.isDead || !v.newest.IsMember(replica.Incarnation) {
-			continue
+	partition, hasOldValue := v.newest.Partitions[v.newest.HashKey(key)], false
+	for _, set := range partition.ListSets() {
+		behindCount, hasCopy := 0, false
+		for _, replica := range set.Members {
+			for _, stored := range v.listDisks(replica) {
+				held, _ := stored.getHeader(v.newest, key)
+				hasCopy = hasCopy || held.Version.Compare(version) >= 0
+			}
+			p := v.findContinuousProcess(replica)
+			if p == nil || p.isDead || set.IsMajority && !v.newest.IsMember(replica.Incarnation) {
+				continue
+			}
+			if held, found := p.disk.getHeader(v.newest, key); held.Version.Compare(version) < 0 {
+				outdated, behindCount = append(outdated, replica.Incarnation), behindCount+1
+				hasOldValue = hasOldValue || found && !held.Tombstone
+			}
 		}
-		if held, found := p.disk.replicas.GetHeader(uint32(id), key); held.Version.Compare(version) < 0 {
-			outdated = append(outdated, replica.Incarnation)
-			hasOldValue = hasOldValue || found && !held.Tombstone
+		if set.IsMajority && behindCount < clustermap.ReadQuorumSize(len(set.Members)) || behindCount == 0 && hasCopy {
+			return nil
+		}
+		if behindCount == 0 {
+			outdated = append(outdated, set.Members[0].Incarnation)
 		}
 	}
 	// A tombstone may be purged, unless that uncovers an older value.
-	mayBePurged := v.tombstones[key].Compare(version) >= 0
-	if len(outdated) >= clustermap.ReadQuorumSize(len(partition.Voters)) && (!mayBePurged || hasOldValue) && !v.isInEveryTail(key, version) {
-		return outdated
+	if mayBePurged := v.tombstones[key].Compare(version) >= 0; mayBePurged && !hasOldValue || v.isInEveryTail(key, version) {
+		return nil
 	}
-	return nil
+	return outdated
+}
+
+// listDisks returns the disk of the node of replica, and that of its process, which differ after a replacement.
+func (v *invariants) listDisks(replica clustermap.Replica) (disks []*disk) {
+	for _, n := range v.cluster.nodes {
+		if n.name == replica.Name {
+			disks = append(disks, n.disk)
+		}
+	}
+	if p := v.incarnations[replica.Incarnation]; p != nil && !p.isDead {
+		disks = append(disks, p.disk)
+	}
+	return disks
 }
 
 // checkSyncMarks asserts that the voters of each reconfiguration that has
@@ -147,12 +180,12 @@ func (v *invariants) checkSyncMarks(previous *clustermap.Map) {
 		if partition.CopiedConfigNumber == previous.Partitions[id].CopiedConfigNumber {
 			continue
 		}
-		for _, replica := range partition.Voters {
+		for _, replica := range partition.GetCopiedSet() {
 			p := v.incarnations[replica.Incarnation]
 			if p == nil || p.isDead {
 				continue
 			}
-			if mark := p.disk.clone(0).replicas.GetSyncMark(uint32(id)); mark < partition.CopiedConfigNumber {
+			if mark := p.disk.clone(0).replicas.GetSyncMark(uint32(id)); mark < partition.CopiedConfigNumber || mark&erasedFlag != 0 {
 				v.cluster.fail("R5: %s votes in partition %d with the durable sync mark %d, expected at least %d", replica.Name, id, mark, partition.CopiedConfigNumber)
 			}
 		}

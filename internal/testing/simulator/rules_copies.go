@@ -45,6 +45,14 @@ func (r *copyRules) checkStep(s *step) {
 	for _, mutation := range s.mutations {
 		configuration := s.after.installed.Partitions[mutation.partition]
 		switch {
+		case s.erasesPartition(mutation.partition) && (mutation.isRemoval || mutation.isErasure()):
+			if mutation.isErasure() && mutation.previousSyncMark&^erasedFlag >= configuration.PurgedConfigNumber {
+				r.failRule("R6", "erased partition %d, although it has missed no purge", mutation.partition)
+			}
+		case configuration.HasSets && mutation.key == "":
+			if mutation.syncMark != 0 && mutation.syncMark != mutation.previousSyncMark {
+				r.checkSetSources(configuration, &mutation)
+			}
 		case mutation.syncMark > mutation.previousSyncMark:
 			r.checkSyncMark(configuration, &mutation)
 		case mutation.isRemoval && !clustermap.HasReplica(configuration.Next, s.after.self):
@@ -88,16 +96,48 @@ func (r *copyRules) checkPageSources(s *step, exchange replication.Exchange) {
 			sources[reply.source] = true
 		}
 	}
-	if len(configuration.RecoverySources) == 0 && len(sources) < clustermap.ReadQuorumSize(len(configuration.Voters)) {
+	if !configuration.HasSets && len(configuration.RecoverySources) == 0 && len(sources) < clustermap.ReadQuorumSize(len(configuration.Voters)) {
 		r.failRule("R5", "copied a page of %+v from %d sources", *configuration, len(sources))
 	}
 }
 
+// checkSetSources asserts that a copy has read each set from a process that was its member, from two nodes, or from all that are not lost (R4).
+func (r *copyRules) checkSetSources(configuration *clustermap.Partition, mark *storeMutation) {
+	if configuration.IsNew || configuration.ConfigNumber != mark.syncMark {
+		return
+	}
+	sources := []*process{r.process}
+	for _, reply := range r.comparisons[configurationID{mark.partition, mark.syncMark}] {
+		sources = append(sources, r.cluster.invariants.incarnations[reply.source])
+	}
+	for _, set := range configuration.ListSets() {
+		continuousCount, diskCount, lostCount := 0, 0, 0
+		for _, replica := range set.Members {
+			switch {
+			case slices.Contains(sources, r.cluster.invariants.findContinuousProcess(replica)):
+				continuousCount++
+			case slices.ContainsFunc(sources, func(source *process) bool { return source != nil && source.node.name == replica.Name }):
+				diskCount++
+			case replica.DiskLost:
+				lostCount++
+			}
+		}
+		hasQuorum := continuousCount >= 1 || diskCount >= 2
+		if set.IsMajority {
+			hasQuorum = continuousCount >= clustermap.ReadQuorumSize(len(set.Members))
+		}
+		if !hasQuorum && continuousCount+diskCount+lostCount < len(set.Members) {
+			r.failRule("R4", "copied %+v from %d continuous members and %d disks", set, continuousCount, diskCount)
+		}
+	}
+}
+
+// checkSyncMark checks a copy in a configuration of format 5 (R7).
 func (r *copyRules) checkSyncMark(configuration *clustermap.Partition, mark *storeMutation) {
 	self, isRecovery := r.step.after.self, len(configuration.RecoverySources) > 0
 	replies := slices.Clone(r.comparisons[configurationID{mark.partition, mark.syncMark}])
 	if clustermap.HasReplica(configuration.Voters, self) || slices.Contains(configuration.RecoverySources, self) {
-		replies = append(replies, comparison{self, &replication.CompareReply{SyncMark: mark.previousSyncMark, Differs: []bool{false}}})
+		replies = append(replies, comparison{self, &replication.CompareReply{DiskMarks: clustermap.DiskMarks{SyncMark: mark.previousSyncMark}, Differs: []bool{false}}})
 	}
 	replies = slices.DeleteFunc(replies, func(reply comparison) bool { return isRecovery && reply.SyncMark < configuration.CopiedConfigNumber })
 
@@ -132,6 +172,9 @@ func (c comparison) mayHold(stored replication.KeyVersion) bool {
 func (r *copyRules) checkRemoval(configuration *clustermap.Partition, removal *storeMutation) {
 	c, self, header := r.cluster, r.step.after.self, removal.header
 	if !clustermap.HasReplica(configuration.Voters, self) {
+		if configuration.HasSets && configuration.NamesNode(r.node.name) {
+			r.failRule("R5", "discarded %q, although a set names the node", removal.key)
+		}
 		if mark := r.disk.replicas.GetSyncMark(uint32(removal.partition)); mark != 0 {
 			r.failRule("R8", "discarded %q, but keeps the sync mark %d", removal.key, mark)
 		}
@@ -143,6 +186,9 @@ func (r *copyRules) checkRemoval(configuration *clustermap.Partition, removal *s
 	}
 	if header.Deadline > configuration.PurgeCutoff && configuration.PurgeCutoff != 0 {
 		r.failRule("O19", "purged %q, whose deadline %d exceeds the cutoff %d", removal.key, header.Deadline, configuration.PurgeCutoff)
+	}
+	if configuration.HasSets && configuration.PurgedConfigNumber != configuration.CopiedConfigNumber {
+		r.failRule("R6", "purged %q after a copy that was no repair", removal.key)
 	}
 	listers := r.listers[numberedVersion{configuration.CopiedConfigNumber, replication.KeyVersion{Key: removal.key, Version: header.Version}}]
 	for _, voter := range configuration.Voters {

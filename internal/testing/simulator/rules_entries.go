@@ -33,8 +33,12 @@ func (r *entryRules) checkStep(s *step) {
 		r.hasEntries[keySequence{grant.Key, grant.Sequence}] = true
 	}
 	for _, load := range listSent[*replication.LoadRequest](s) {
-		storeIfAbsent(r.isLoaded, keySequence{load.Key, load.Sequence}, true)
-		r.loadNumbers[keySequence{load.Key, load.Sequence}] = load.ConfigNumber
+		// A request without values is a reload, or the fence of any write (R2).
+		id := keySequence{load.Key, load.Sequence}
+		if _, isDirect := r.loadNumbers[id]; isDirect || !load.OmitsValue {
+			storeIfAbsent(r.isLoaded, id, true)
+			r.loadNumbers[id] = load.ConfigNumber
+		}
 	}
 	r.batchMaps = slices.Compact(append(r.batchMaps, s.before.installed, s.after.installed))
 	r.hasLackedLease = r.hasLackedLease || !r.core.HasLease()
@@ -55,7 +59,7 @@ func (r *entryRules) checkStep(s *step) {
 	}
 	for request, write := range listSent[*replication.WriteRequest](s) {
 		r.checkLoadNumber(s, write)
-		if sent := (replication.KeyVersion{Key: write.Key, Version: write.Copy.Version}); r.cluster.settings.memoryDurability && !write.IsSpare && !write.Options.NeedsSync {
+		if sent := (replication.KeyVersion{Key: write.Key, Version: write.Copy.Version}); r.cluster.settings.memoryDurability && !write.Options.NeedsSync {
 			// A tick retransmits before it logs the blocked writes. quorumRules does not count the replies to that request.
 			precedesEntry := r.cluster.appends.earlyRequests[sent] && s.hasFirstEntryAfter(request, sent)
 			if r.cluster.appends.isLogged(sent) && !precedesEntry {
@@ -117,7 +121,9 @@ func (r *entryRules) checkLimits(added *sentEntry) {
 		hasRoom := copyBytes <= config.MaxLogBytes/3 && logBytes < config.MaxLogBytes
 		isAllowedBeyondLimit = hasRoom && (added.Patch.IsZero() || recordBytes <= copyBytes+config.MaxRecordBytes)
 	}
-	isExempt := mayLackQuorum && isAllowedBeyondLimit
+	// It also does if a late voter delays its direct write.
+	isLate := r.sent[added.Key].Compare(added.Copy.Version) >= 0 && copyBytes <= config.MaxRecordBytes
+	isExempt := (mayLackQuorum || isLate) && isAllowedBeyondLimit
 	maxLogBytes := config.MaxLogBytes
 	if mayLackQuorum {
 		maxLogBytes *= 2

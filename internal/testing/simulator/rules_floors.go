@@ -25,7 +25,9 @@ func (r floorRules) checkStep(s *step) {
 		}
 	}
 	for _, load := range listSent[*replication.LoadRequest](s) {
-		storeIfAbsent(r.cutoffs, keySequence{load.Key, load.Sequence}, s.after.getPartition(load.Key).PurgeCutoff)
+		if !load.OmitsValue {
+			storeIfAbsent(r.cutoffs, keySequence{load.Key, load.Sequence}, s.after.getPartition(load.Key).PurgeCutoff)
+		}
 	}
 	for key, copied := range s.listWrites() {
 		id := keySequence{key, copied.Version.Sequence}

@@ -12,7 +12,7 @@ import (
 )
 
 // flowRules checks when a process repeats a message, and when it holds one back
-// (B4, B5, B8, R11).
+// (B4, B8).
 type flowRules struct {
 	*process
 	links map[clustermap.Incarnation]*link
@@ -26,8 +26,6 @@ type flowRules struct {
 type link struct {
 	lastPingAt, lastAnsweredPingAt time.Duration
 	lastReplyStep                  int
-	// markerSentAt is when the first marker since the last reply was sent, or 0.
-	markerSentAt time.Duration
 }
 
 func newFlowRules(p *process) *flowRules {
@@ -47,11 +45,9 @@ func (r *flowRules) checkStep(s *step) {
 	}
 	if reply, isPing := s.getReceived().(*health.Ping); isPing && reply.IsReply && reply.SentAt != 0 {
 		state := r.getLink(s.received.getSender())
-		state.lastAnsweredPingAt, state.lastReplyStep, state.markerSentAt = max(state.lastAnsweredPingAt, reply.SentAt), s.index, 0
+		state.lastAnsweredPingAt, state.lastReplyStep = max(state.lastAnsweredPingAt, reply.SentAt), s.index
 	}
-	if refusal, isRefusal := s.getHandled().(*replication.BaseMissing); isRefusal {
-		r.checkRefusedPatch(s, refusal)
-	} else if !s.installsMap() {
+	if !s.installsMap() {
 		r.checkDemotedVoters(s)
 	}
 	for _, sent := range s.sent {
@@ -64,25 +60,10 @@ func (r *flowRules) checkFrame(s *step, sent *packet) {
 	switch message := sent.message.(type) {
 	case *health.Ping:
 		if state := r.getLink(sent.getRecipient()); !message.IsReply && message.SentAt != 0 {
-			// A tick also sends pings that are no markers (D2).
-			if state.lastPingAt = message.SentAt; state.markerSentAt == 0 && !s.isDataTick {
-				state.markerSentAt = message.SentAt
-			}
+			state.lastPingAt = message.SentAt
 		}
-	case *replication.WriteRequest:
-		if message.IsSpare {
-			r.checkCongestion(s, sent)
-		} else {
-			r.checkRetransmission(s, sent)
-		}
-	case *replication.ConfirmRequest, *ownership.Transfer:
+	case *replication.WriteRequest, *replication.ConfirmRequest, *ownership.Transfer:
 		r.checkRetransmission(s, sent)
-	}
-}
-
-func (r *flowRules) checkCongestion(s *step, sent *packet) {
-	if markerSentAt := r.getLink(sent.getRecipient()).markerSentAt; markerSentAt != 0 && s.now.Monotonic-markerSentAt >= r.cluster.settings.config.Membership.Health.PingInterval {
-		r.failRule("B5", "sent %s to the congested %s", getMessageName(sent.message), sent.toAddress)
 	}
 }
 
@@ -90,17 +71,6 @@ func (r *flowRules) checkRetransmission(s *step, sent *packet) {
 	firstStep := storeIfAbsent(r.firstSteps, xxh3.Hash(sent.frame), s.index)
 	if s.isDataTick && firstStep < s.index && r.getLink(sent.getRecipient()).lastReplyStep < firstStep {
 		r.failRule("B4", "repeated %s before %s answered a marker", getMessageName(sent.message), sent.toAddress)
-	}
-}
-
-// checkRefusedPatch asserts that the whole value follows at once (R11).
-func (r *flowRules) checkRefusedPatch(s *step, refusal *replication.BaseMissing) {
-	owned, _ := s.before.findOwned(refusal.Key)
-	state := r.getLink(s.received.getSender())
-	isCurrent := owned.Sequence == refusal.Version.Sequence && owned.Committed.Version == refusal.Version &&
-		s.before.getPartition(refusal.Key).ConfigNumber == refusal.ConfigNumber
-	if isCurrent && owned.IsIdle && state.lastAnsweredPingAt == state.lastPingAt && len(s.sent) == 0 {
-		r.failRule("R11", "did not answer %+v with a write", *refusal)
 	}
 }
 

@@ -17,7 +17,7 @@ type logOwnerRules struct {
 	*process
 	// live has the entries of the current incarnation that were not obsolete at the last step.
 	live []sentEntry
-	// sent has the highest version of each key that a voter was asked to acknowledge.
+	// sent has the highest version of each key that a voter was sent.
 	sent map[string]versioned.Version
 }
 
@@ -45,9 +45,6 @@ func (r *logOwnerRules) checkStep(s *step) {
 		}
 	}
 	for _, write := range listSent[*replication.WriteRequest](s) {
-		if write.IsSpare {
-			continue
-		}
 		if write.Copy.Version.Compare(r.sent[write.Key]) < 0 {
 			r.failRule("L4", "sent %+v of %q after %+v", write.Copy.Version, write.Key, r.sent[write.Key])
 		}
@@ -152,7 +149,7 @@ func (r purgeRules) checkStep(s *step) {
 		if !removed.isRemoval || !removed.header.Tombstone {
 			continue
 		}
-		if partition := s.after.getPartition(removed.key); len(partition.Next) > 0 || !clustermap.HasReplica(partition.Voters, s.after.self) {
+		if partition := s.after.getPartition(removed.key); len(partition.Next) > 0 || s.erasesPartition(removed.partition) || !clustermap.HasReplica(partition.Voters, s.after.self) {
 			continue // A merge (R6) or a former voter has discarded it.
 		}
 		if appends := &r.cluster.appends; len(appends.byKey[removed.key]) > 0 && removed.header.Version.Compare(appends.purged[removed.key]) > 0 {

@@ -88,7 +88,7 @@ func (r *quorumRules) checkStep(s *step) {
 // checkTrustedPage asserts that a page needs no owner only if every voter has listed its unsettled copies (R16).
 func (r *quorumRules) checkTrustedPage(s *step, last *replication.ScanReply) {
 	isOwnedHere := func(owned ownership.OwnedRecord) bool { return s.after.installed.HashKey(owned.Key) == last.Partition }
-	if len(last.Entries) == 0 || slices.ContainsFunc(s.before.owned, isOwnedHere) {
+	if len(last.Entries) == 0 || s.installsMap() || slices.ContainsFunc(s.before.owned, isOwnedHere) {
 		return
 	}
 	request := r.requests[quorumRequestID{owner: s.after.self, id: last.ID}]
@@ -160,13 +160,16 @@ func (r *quorumRules) addReply(id quorumRequestID, reply quorumReply) {
 	}
 	number, isWrite := reply.configNumber, id.id == 0
 	configuration := r.cluster.invariants.configurations[configurationID{request.partition, number}]
-	request.hasQuorum = request.hasMajority(configuration.Voters, number, isWrite) &&
-		(len(configuration.Next) == 0 || request.hasMajority(configuration.Next, number, isWrite)) &&
-		(!isWrite || countZones(request.listReplied(slices.Concat(configuration.Voters, configuration.Next), number)) >= min(2, countMemberZones(r.step.before.installed), countMemberZones(r.step.after.installed)))
-	if isWrite && r.cluster.settings.memoryDurability {
-		isLogged := r.cluster.appends.isLogged(replication.KeyVersion{Key: id.key, Version: id.version})
-		request.hasQuorum = request.hasQuorum && request.survivesCrashAndLostDisk(configuration.Voters, number, isLogged) &&
-			(len(configuration.Next) == 0 || request.survivesCrashAndLostDisk(configuration.Next, number, isLogged))
+	replied := request
+	if isWrite && r.cluster.settings.memoryDurability && (!configuration.HasSets || r.cluster.appends.isLogged(replication.KeyVersion{Key: id.key, Version: id.version})) {
+		// Only syncs count for a majority (R7), and for a write that makes a synced entry obsolete (L4).
+		replied = &quorumRequest{replies: request.synced}
+	}
+	zoneCount := min(2, countMemberZones(r.step.before.installed), countMemberZones(r.step.after.installed))
+	request.hasQuorum = replied.hasEnoughReplies(configuration, number, isWrite) &&
+		(!isWrite || countZones(request.listReplied(slices.Concat(configuration.Voters, configuration.Next), number)) >= zoneCount)
+	if request.hasQuorum && isWrite {
+		r.checkFence(request.partition, configuration)
 	}
 	switch {
 	case !request.hasQuorum:
@@ -180,11 +183,24 @@ func (r *quorumRules) addReply(id quorumRequestID, reply quorumReply) {
 	}
 }
 
-// survivesCrashAndLostDisk reports whether three of replicas have a write, or a majority has synced it (R3).
-// If isLogged is set, only syncs count, because the write makes a synced entry obsolete (L4).
-func (q *quorumRequest) survivesCrashAndLostDisk(replicas []clustermap.Replica, number uint64, isLogged bool) bool {
-	synced := quorumRequest{replies: q.synced}
-	return !isLogged && len(q.listReplied(replicas, number)) == fullCopyCount || synced.hasMajority(replicas, number, true)
+// hasEnoughReplies reports whether every member of the open set has replied (R3), or the majorities of format 5 (R7).
+func (q *quorumRequest) hasEnoughReplies(configuration *clustermap.Partition, number uint64, isWrite bool) bool {
+	if configuration.HasSets {
+		return len(q.listReplied(configuration.Voters, number)) == len(configuration.Voters)
+	}
+	return q.hasMajority(configuration.Voters, number, isWrite) && (len(configuration.Next) == 0 || q.hasMajority(configuration.Next, number, isWrite))
+}
+
+// checkFence asserts that no closed set can answer a scan under an earlier number, once a write has committed under configuration (R2).
+func (r *quorumRules) checkFence(id clustermap.PartitionID, configuration *clustermap.Partition) {
+	for _, set := range configuration.ClosedSets {
+		if !slices.ContainsFunc(set.Members, func(replica clustermap.Replica) bool {
+			p := r.cluster.invariants.incarnations[replica.Incarnation]
+			return p == nil || p.isDead || p.core.Self() != replica.Incarnation || p.core.Map().Partitions[id].ConfigNumber >= configuration.ConfigNumber
+		}) {
+			r.failRule("R2", "committed under number %d, which no member of %+v has installed", configuration.ConfigNumber, set)
+		}
+	}
 }
 
 func (q *quorumRequest) listReplied(replicas []clustermap.Replica, number uint64) []clustermap.Replica {

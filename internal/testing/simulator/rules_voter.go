@@ -68,7 +68,7 @@ func (r *voterRules) checkStep(s *step) {
 }
 
 func (r *voterRules) getStoredVersion(s *step, key string) versioned.Version {
-	header, _ := r.disk.replicas.GetHeader(uint32(s.after.installed.HashKey(key)), key)
+	header, _ := r.disk.getHeader(s.after.installed, key)
 	return header.Version
 }
 
@@ -106,7 +106,9 @@ func (r *voterRules) checkUnsettledKeys(s *step, reply *replication.ScanReply) {
 			continue
 		}
 		configuration := s.after.getPartition(entry.Key)
-		isReconfigured := len(configuration.Next) > 0 && r.writtenUnder[stored] == configuration.ConfigNumber
+		isBeingCopied := len(configuration.Next) > 0 ||
+			slices.ContainsFunc(configuration.ClosedSets, func(set clustermap.ReplicaSet) bool { return clustermap.HasReplica(set.Members, s.after.self) })
+		isReconfigured := isBeingCopied && r.writtenUnder[stored] == configuration.ConfigNumber
 		if r.isUnsynced(stored) && !r.cluster.settings.memoryDurability || isReconfigured || r.loadSequences[entry.Key] > stored.Version.Sequence {
 			r.failRule("R16", "reported %+v as settled", stored)
 		}
@@ -120,7 +122,7 @@ func (r *voterRules) isUnsynced(stored replication.KeyVersion) bool {
 func (r *voterRules) checkAcknowledgement(s *step, acknowledgement replication.Acknowledgement) {
 	c := r.cluster
 	configuration := c.invariants.configurations[configurationID{s.after.installed.HashKey(acknowledgement.Key), acknowledgement.ConfigNumber}]
-	needsSync := !c.settings.memoryDurability || len(configuration.Voters) == 1 || acknowledgement.IsSynced ||
+	needsSync := !c.settings.memoryDurability || len(configuration.Voters) < fullCopyCount || acknowledgement.IsSynced ||
 		c.appends.isLogged(acknowledgement.KeyVersion) && !c.appends.earlyRequests[acknowledgement.KeyVersion] ||
 		c.appends.writeBacks[acknowledgement.KeyVersion]
 	if needsSync && r.isUnsynced(acknowledgement.KeyVersion) {
@@ -137,7 +139,7 @@ func (r *voterRules) checkAcceptedWrite(s *step, key string) {
 		return
 	}
 	configuration, stored := s.after.getPartition(key), r.getStoredVersion(s, key)
-	if configuration.ConfigNumber == last.ConfigNumber && len(configuration.Next) > 0 && stored.Compare(last.Version) < 0 {
+	if configuration.ConfigNumber == last.ConfigNumber && len(configuration.Next)+len(configuration.ClosedSets) > 0 && stored.Compare(last.Version) < 0 {
 		r.failRule("R6", "stores %+v, although it has sent %+v", stored, last)
 	}
 }

@@ -58,7 +58,12 @@ func (j *injector) hideDeleteFromVoter(*node) {
 	k, lease := j.clients.drawKey(), j.settings.leaseDuration
 	listNext := func() (next []*node) {
 		if newest := j.invariants.newest; newest != nil {
-			for _, replica := range newest.Partitions[newest.HashKey(k.name)].Next {
+			partition := newest.Partitions[newest.HashKey(k.name)]
+			copying := partition.Next
+			if partition.IsCopying {
+				copying = partition.Voters
+			}
+			for _, replica := range copying {
 				next = append(next, j.findNode(replica.Incarnation))
 			}
 		}

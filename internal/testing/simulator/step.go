@@ -77,6 +77,17 @@ type storeMutation struct {
 	previousSyncMark, syncMark uint64
 }
 
+// erasedFlag is set in the sync mark that follows the erasure of stale data (R6).
+const erasedFlag = 1 << 62
+
+func (m *storeMutation) isErasure() bool {
+	return m.syncMark&erasedFlag != 0 && m.syncMark != m.previousSyncMark
+}
+
+func (s *step) erasesPartition(partition clustermap.PartitionID) bool {
+	return slices.ContainsFunc(s.mutations, func(mutation storeMutation) bool { return mutation.partition == partition && mutation.isErasure() })
+}
+
 func (s *processState) findOwned(key string) (owned ownership.OwnedRecord, found bool) {
 	if index := slices.IndexFunc(s.owned, func(owned ownership.OwnedRecord) bool { return owned.Key == key }); index >= 0 {
 		return s.owned[index], true

@@ -49,6 +49,12 @@ func (c *cluster) traceMap(current *clustermap.Map) {
 	for id, partition := range current.Partitions {
 		fmt.Fprintf(&text, " | p%d home=%d term=%d number=%d copied=%d voters=%s next=%s", id, partition.Home, partition.HomeTerm,
 			partition.ConfigNumber, partition.CopiedConfigNumber, formatReplicas(partition.Voters), formatReplicas(partition.Next))
+		for _, set := range partition.ClosedSets {
+			fmt.Fprintf(&text, " closed=%s", formatReplicas(set.Members))
+		}
+		if partition.HasSets {
+			fmt.Fprintf(&text, " purged=%d copying=%t", partition.PurgedConfigNumber, partition.IsCopying)
+		}
 		if len(partition.RecoverySources) > 0 {
 			fmt.Fprintf(&text, " sources=%v", partition.RecoverySources)
 		}

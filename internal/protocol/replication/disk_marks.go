@@ -1,0 +1,81 @@
+package replication
+
+import (
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+// The store's sync marks say how old its data is (R6, R8):
+//
+//	partition's mark    number                    the node has copied the partition under number
+//	                    number | erasedFlag       it has erased its stale data under number, and has not copied since
+//	one further mark    process                   the first process that ran on this disk
+
+const erasedFlag = 1 << 62
+
+// getFirstProcessIndex returns the index of the mark that follows those of the partitions.
+func (v *Voter) getFirstProcessIndex() uint32 { return uint32(len(v.partitions)) }
+
+func (v *Voter) getMarks(partition clustermap.PartitionID) clustermap.DiskMarks {
+	marks := clustermap.DiskMarks{FirstProcess: v.firstProcess}
+	if mark := v.store.GetSyncMark(uint32(partition)); mark&erasedFlag == 0 {
+		marks.SyncMark = mark
+	}
+	return marks
+}
+
+// updateFirstProcess marks a new disk. A failed disk that has nothing to keep loses
+// the mark, because a full store frees its space only once it is empty.
+func (v *Voter) updateFirstProcess() {
+	first := v.firstProcess
+	if v.isClearingFailedDisk() {
+		first = 0
+	} else if first == 0 && v.clusterMap.HasReplicaSets() {
+		first = v.member.GetProcess()
+	}
+	if first != v.firstProcess {
+		v.firstProcess = first
+		v.store.SetSyncMark(v.getFirstProcessIndex(), uint64(first))
+		v.awaitedPosition = v.store.Position()
+	}
+}
+
+// hasMissedPurge reports whether the store may have a record whose tombstone the others have purged (R6).
+func (v *Voter) hasMissedPurge(partition clustermap.PartitionID) bool {
+	configuration := v.clusterMap.Partitions[partition]
+	return configuration.HasSets && v.store.GetSyncMark(uint32(partition))&^erasedFlag < configuration.PurgedConfigNumber
+}
+
+// getHeader is Store.GetHeader, except that stale data counts as absent.
+func (v *Voter) getHeader(partition clustermap.PartitionID, key string) (header versioned.Header, found bool) {
+	if v.partitions[partition].isStale {
+		return header, false
+	}
+	return v.store.GetHeader(uint32(partition), key)
+}
+
+// eraseStaleData precedes every mutation of a partition. The mark is durable before whatever follows it.
+func (v *Voter) eraseStaleData(partition clustermap.PartitionID) {
+	state := &v.partitions[partition]
+	if !state.isStale {
+		return
+	}
+	budget := unlimitedBudget
+	v.removeCopies(partition, &budget)
+	v.store.SetSyncMark(uint32(partition), v.clusterMap.Partitions[partition].ConfigNumber|erasedFlag)
+	state.isStale, state.expiryCheckAt = false, 0
+}
+
+// reportEmptyDisk tells the leader if readers of partition count on this node's disk in vain (R8).
+func (v *Voter) reportEmptyDisk(partition clustermap.PartitionID) {
+	configuration := v.clusterMap.Partitions[partition]
+	// The report would replace that of a finished copy.
+	hasCopied := v.partitions[partition].copiedNumber == configuration.ConfigNumber
+	if configuration.HasSets && !hasCopied && v.servesReads(configuration) && v.clusterMap.HasUnreportedEmptyDisk(configuration, v.makeSource(partition)) {
+		v.host.ReportSync(partition, configuration.ConfigNumber, true)
+	}
+}
+
+func (v *Voter) makeSource(partition clustermap.PartitionID) clustermap.Source {
+	return clustermap.Source{Member: v.member, Marks: v.getMarks(partition)}
+}
