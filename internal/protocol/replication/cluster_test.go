@@ -31,6 +31,8 @@ type testCluster struct {
 	// sentCounts and sentBytes total the traffic.
 	sentCounts map[wire.Kind]int
 	sentBytes  int
+	// lastSequence is that of the last tryLoad.
+	lastSequence uint64
 }
 
 type packet struct {
@@ -58,12 +60,13 @@ type testNode struct {
 	client     *Client
 	voter      *Voter
 	crashed    bool
+	// isOnlyOwner is set once another incarnation has the disk.
+	isOnlyOwner bool
 	// holdsReads leaves the voter's reads for the test to perform.
 	holdsReads bool
 	// isCongested is set while the node answers no marker.
 	isCongested bool
 
-	written      map[string]versioned.Copy
 	committed    map[string]versioned.Version
 	loaded       map[string]loadResult
 	confirmed    map[string]uint64
@@ -114,10 +117,14 @@ func (c *testCluster) getNode(name string) *testNode {
 }
 
 func (c *testCluster) join(name, zone string, store *replicationtest.Store) {
-	member := clustermap.Member{Incarnation: c.getMap().LastIncarnation + 1, Name: name, Zone: zone}
+	c.addMember(clustermap.Member{Name: name, Zone: zone}, store)
+}
+
+func (c *testCluster) addMember(member clustermap.Member, store *replicationtest.Store) {
+	member.Incarnation = c.getMap().LastIncarnation + 1
 	c.applyDelta(clustermap.Delta{Members: []clustermap.Member{member}})
 	node := &testNode{
-		cluster: c, member: member, clusterMap: c.getMap(), store: store, written: map[string]versioned.Copy{},
+		cluster: c, member: member, clusterMap: c.getMap(), store: store,
 		committed: map[string]versioned.Version{}, loaded: map[string]loadResult{}, confirmed: map[string]uint64{},
 		superseded: map[string]uint64{}, reports: map[clustermap.PartitionID]syncReport{},
 	}
@@ -180,19 +187,31 @@ func (c *testCluster) beginRecovery(names string) {
 	})
 }
 
+// listCopyingReplicas returns those that must report their copies of configuration.
+func listCopyingReplicas(configuration *clustermap.Partition) []clustermap.Replica {
+	if configuration.IsCopying {
+		return configuration.Voters
+	}
+	return configuration.Next
+}
+
 func (c *testCluster) canCommit() bool {
 	for index, configuration := range c.getMap().Partitions {
-		for _, replica := range configuration.Next {
+		for _, replica := range listCopyingReplicas(configuration) {
 			if c.nodes[replica.Incarnation-1].reports[clustermap.PartitionID(index)] != (syncReport{number: configuration.ConfigNumber}) {
 				return false
 			}
 		}
 	}
-	return len(c.getMap().Partitions[0].Next) > 0
+	return len(listCopyingReplicas(c.getMap().Partitions[0])) > 0
 }
 
 func (c *testCluster) commit() {
-	require.True(c.t, c.canCommit(), "every member of Next has reported")
+	require.True(c.t, c.canCommit(), "every copying replica has reported")
+	if c.getMap().Partitions[0].HasSets {
+		c.changeSets((*clustermap.Partition).FinishCopy)
+		return
+	}
 	c.changePartitions(func(p *clustermap.Partition) {
 		p.Voters, p.Next, p.RecoverySources, p.CopiedConfigNumber = p.Next, nil, nil, p.ConfigNumber
 	})
@@ -278,7 +297,9 @@ func (c *testCluster) tick() {
 	for _, node := range c.nodes {
 		if !node.crashed {
 			node.client.Tick()
-			node.voter.Tick()
+			if !node.isOnlyOwner {
+				node.voter.Tick()
+			}
 		}
 	}
 }
@@ -319,19 +340,24 @@ func (c *testCluster) requireHeld(names, key string, expected versioned.Copy) {
 	}
 }
 
-// deliver applies M1, then hands the message to its receiver.
-func (p packet) deliver() {
-	node, c := p.to, p.to.cluster
-	header, body, err := wire.SplitFrame(p.frame)
-	message := NewMessage(header.Kind)
+func (p packet) decode() wire.Message {
+	_, body, err := wire.SplitFrame(p.frame)
+	message := NewMessage(p.kind)
 	if err == nil {
 		err = wire.Decode(body, message)
 	}
-	require.NoError(c.t, err)
+	require.NoError(p.to.cluster.t, err)
+	return message
+}
+
+// deliver applies M1, then hands the message to its receiver.
+func (p packet) deliver() {
+	node, c, message := p.to, p.to.cluster, p.decode()
+	header, _, _ := wire.SplitFrame(p.frame)
 	node.installMap(c.maps[header.Epoch])
 	from := clustermap.Incarnation(header.From)
 	switch {
-	case node.crashed:
+	case node.crashed || node.isOnlyOwner && IsVoterKind(header.Kind):
 	case IsVoterKind(header.Kind):
 		node.voter.Receive(from, message)
 		if !node.holdsReads {
@@ -349,13 +375,15 @@ func (n *testNode) installMap(clusterMap *clustermap.Map) {
 	}
 	if n.crashed = !clusterMap.IsMember(n.member.Incarnation); !n.crashed {
 		n.clusterMap = clusterMap
-		n.voter.InstallMap(clusterMap)
+		if !n.isOnlyOwner {
+			n.voter.InstallMap(clusterMap)
+		}
 		n.client.InstallMap(clusterMap)
 	}
 }
 
 func (n *testNode) sync() {
-	if !n.crashed {
+	if !n.crashed && !n.isOnlyOwner {
 		n.voter.OnSynced(n.store.Sync())
 	}
 }
@@ -366,7 +394,7 @@ func (n *testNode) beginRead() (complete func()) {
 	require.NotNil(n.cluster.t, read)
 	copied, found, err := n.store.Get(read.Partition, read.Key)
 	return func() {
-		if !n.crashed {
+		if !n.crashed && !n.isOnlyOwner {
 			n.voter.OnRead(read, copied, found, err)
 		}
 	}
@@ -422,15 +450,7 @@ func (n *testNode) OnConfirmed(key string, id uint64) { n.confirmed[key] = id }
 
 func (n *testNode) OnSuperseded(key string, sequence uint64) { n.superseded[key] = sequence }
 
-func (n *testNode) GetCommitted(key string) versioned.Copy {
-	if copied := n.written[key]; copied.Version == n.committed[key] {
-		return copied
-	}
-	return versioned.Copy{}
-}
-
 func (n *testNode) overwrite(key string, base, copied versioned.Copy) {
-	n.written[key] = copied
 	n.client.Overwrite(key, base, copied, WriteOptions{})
 }
 

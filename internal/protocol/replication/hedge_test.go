@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -10,101 +11,99 @@ import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
-func TestWriteReachesThreeVotersAndTwoAcknowledge(t *testing.T) {
-	c := newHedgingCluster(t, DefaultConfig())
-	written := makeCopy(1, 1, "value")
-	c.getNode("o").client.Write("key", written)
-	c.runUntilIdle(allPackets)
-
-	require.Equal(t, written.Version, c.getNode("o").committed["key"])
-	require.Equal(t, 2, c.sentCounts[KindWriteReply])
-	c.requireHeld("abc", "key", written)
+// startLateWrite starts a write that only the named voters receive, and returns the keys that OnLateWrite gets.
+func startLateWrite(t *testing.T, meanLatency time.Duration, voters string) (*testCluster, *[]string) {
+	c := startSetCluster(t, DefaultConfig(), clustermap.Settings{})
+	client, lateKeys := c.getNode("o").client, new([]string)
+	client.meanLatency, client.OnLateWrite = meanLatency, func(key string) { *lateKeys = append(*lateKeys, key) }
+	client.Write("key", makeCopy(1, 1, "value"))
+	c.runUntilIdle(matchNodes("o" + voters))
+	return c, lateKeys
 }
 
-func TestLateVoterIsHedgedAndThenAvoided(t *testing.T) {
-	c := newHedgingCluster(t, DefaultConfig())
-	owner := c.getNode("o")
-	owner.client.Write("first", makeCopy(1, 1, "value"))
-	c.runUntilIdle(matchNodes("obc"))
-	require.Empty(t, owner.committed)
+func TestLateVoterIsReportedAndThenForgotten(t *testing.T) {
+	c, lateKeys := startLateWrite(t, 0, "bc")
+	client := c.getNode("o").client
+	require.False(t, client.HasLateVoter("key"))
 
-	c.runFor(DefaultConfig().HedgeTimeout, matchNodes("obc"))
-	require.Contains(t, owner.committed, "first")
+	c.runFor(5*DefaultConfig().HedgeTimeout, matchNodes("obc"))
+	require.Equal(t, []string{"key"}, *lateKeys)
+	require.True(t, client.HasLateVoter("other"))
+	require.Equal(t, 3, c.sentCounts[KindWriteRequest])
 
-	owner.client.Write("second", makeCopy(1, 1, "value"))
-	c.runUntilIdle(matchNodes("obc"))
-	require.Contains(t, owner.committed, "second")
-	require.Equal(t, uint64(1), owner.client.Stats().Hedges)
+	c.runFor(DefaultConfig().LateVoterPenalty, allPackets)
+	require.False(t, client.HasLateVoter("other"))
 }
 
 func TestHedgeWaitsForMeanLatency(t *testing.T) {
-	c := newHedgingCluster(t, DefaultConfig())
-	owner, timeout := c.getNode("o"), DefaultConfig().HedgeTimeout
-	owner.client.meanLatency = 5 * timeout
-	owner.client.Write("key", makeCopy(1, 1, "value"))
-	c.runUntilIdle(matchNodes("obc"))
-
-	c.runFor(4*timeout, matchNodes("obc"))
-	require.Zero(t, owner.client.Stats().Hedges)
+	timeout := DefaultConfig().HedgeTimeout
+	c, lateKeys := startLateWrite(t, 3*timeout, "bc")
+	c.runFor((3*hedgeMargin-1)*timeout, matchNodes("obc"))
+	require.Empty(t, *lateKeys)
 	c.runFor(timeout, matchNodes("obc"))
-	require.Contains(t, owner.committed, "key")
+	require.NotEmpty(t, *lateKeys)
 }
 
 func TestWriteWithoutAnyAnswerIsNotHedged(t *testing.T) {
-	c := newHedgingCluster(t, DefaultConfig())
-	owner := c.getNode("o")
-	owner.client.Write("key", makeCopy(1, 1, "value"))
-	c.runFor(DefaultConfig().RetransmitTimeout-10*time.Millisecond, matchNodes("o"))
-	require.Equal(t, 3, c.sentCounts[KindWriteRequest])
-
-	c.runFor(10*time.Millisecond, matchNodes("obc"))
-	require.Contains(t, owner.committed, "key")
-	require.Zero(t, owner.client.Stats().Hedges)
+	c, lateKeys := startLateWrite(t, 0, "")
+	c.runFor(time.Second, matchNodes("o"))
+	require.Empty(t, *lateKeys)
 }
 
-func TestSpareGetsItsOwnWriteIfNoOtherVoterIsMember(t *testing.T) {
-	c := newHedgingCluster(t, DefaultConfig())
-	owner, written := c.getNode("o"), makeCopy(1, 1, "value")
-	owner.client.Write("first", written)
-	c.runUntilIdle(allPackets)
-	demoted := *c.getMap().FindMemberByName("c")
-	demoted.Demotion = clustermap.Slow
-	c.applyDelta(clustermap.Delta{Members: []clustermap.Member{demoted}})
-	c.expel("a")
-	c.expel("b")
-	c.install("oc")
-
-	owner.client.Write("second", written)
-	c.runUntilIdle(allPackets)
-	c.requireHeld("c", "second", written)
-}
-
-func (c *testCluster) markSaturated(name string) {
-	saturated := *c.getMap().FindMemberByName(name)
-	saturated.Demotion = clustermap.Saturated
-	c.applyDelta(clustermap.Delta{Members: []clustermap.Member{saturated}})
-	c.installEverywhere()
-}
-
-func TestSaturatedVoterBecomesSpare(t *testing.T) {
-	c := newHedgingCluster(t, DefaultConfig())
-	c.markSaturated("a")
-
-	c.getNode("o").client.Write("key", makeCopy(1, 1, "value"))
-	c.runUntilIdle(matchNodes("obc"))
-
-	require.Contains(t, c.getNode("o").committed, "key")
-}
-
-func TestSaturatedVoterGetsOnlyUrgentThirdCopies(t *testing.T) {
-	for isLazy, expectedCount := range map[bool]uint64{false: 1, true: 0} {
-		c := newHedgingCluster(t, DefaultConfig())
-		c.markSaturated("a")
-
-		c.getNode("o").client.Overwrite("key", versioned.Copy{}, makeCopy(1, 1, "value"), WriteOptions{IsLazy: isLazy})
-		c.runUntilIdle(allPackets)
-
-		require.Contains(t, c.getNode("o").committed, "key")
-		require.Equal(t, expectedCount, c.getNode("a").voter.Stats().AcceptedWrites)
+func (c *testCluster) storeCopy(names string, copied versioned.Copy) {
+	for _, name := range strings.Split(names, "") {
+		c.getNode(name).store.Put(0, "key", copied)
 	}
+}
+
+func TestLoadAsksOneSourceAndSpreadsReads(t *testing.T) {
+	c := startSetCluster(t, DefaultConfig(), clustermap.Settings{})
+	c.write("abc", "key", makeCopy(1, 1, "value"))
+	for index, source := range []string{"a", "b", "c"} {
+		require.Equal(t, "value", c.load(source, uint64(3+index)).copied.Value)
+	}
+	require.Equal(t, 3, c.sentCounts[KindLoadRequest])
+}
+
+func TestLoadAvoidsNewDrainingAndDemotedMembers(t *testing.T) {
+	for _, change := range []func(*clustermap.Member){
+		func(member *clustermap.Member) { member.Draining = true },
+		func(member *clustermap.Member) { member.Demotion = clustermap.Saturated },
+	} {
+		c := startSetCluster(t, DefaultConfig(), clustermap.Settings{})
+		c.write("abc", "key", makeCopy(1, 1, "value"))
+		avoided := *c.getMap().FindMemberByName("a")
+		change(&avoided)
+		c.applyDelta(clustermap.Delta{Members: []clustermap.Member{avoided}})
+		c.switchSet("abd")
+		for range 3 {
+			c.requireLoaded("b", "value")
+		}
+		require.Equal(t, 3, c.sentCounts[KindLoadRequest])
+	}
+}
+
+func TestLoadWithLateSourceAsksAnotherAndThenAvoidsIt(t *testing.T) {
+	c := startSetCluster(t, DefaultConfig(), clustermap.Settings{})
+	c.write("abc", "key", makeCopy(1, 1, "value"))
+	owner := c.getNode("p")
+	owner.client.Load("key", 3)
+	c.deliver(matchNodes("pbc"))
+	require.Empty(t, owner.loaded)
+
+	c.runFor(DefaultConfig().HedgeTimeout, matchNodes("pbc"))
+	require.Equal(t, "value", owner.loaded["key"].copied.Value)
+	require.Equal(t, 2, c.sentCounts[KindLoadRequest])
+	require.Equal(t, "value", c.load("bc", 6).copied.Value)
+}
+
+func TestRaceReloadReplyArrivesDuringLoad(t *testing.T) {
+	c := newSetCluster(t)
+	c.write("abc", "key", makeCopy(1, 1, "value"))
+	owner := c.getNode("p")
+	owner.client.Load("key", 2)
+	claim := owner.client.writesAndLoads["key"].makeClaim()
+	owner.client.Receive(c.getNode("a").member.Incarnation, &LoadReply{LoadRequest: LoadRequest{Claim: claim, OmitsValue: true}, Found: true, Copy: makeCopy(1, 1, "")})
+	c.deliver(allPackets)
+	require.Equal(t, "value", owner.loaded["key"].copied.Value)
 }

@@ -7,29 +7,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// R3: an acknowledgement without a sync must not count towards a quorum of synced copies.
+// L4: an acknowledgement without a sync must not count for a write that makes a synced entry obsolete.
 func TestRequireSyncDiscardsUnsyncedAcknowledgements(t *testing.T) {
-	c, owner := newMemoryCluster(t, "abc")
+	c, owner := newMemoryCluster(t)
 	owner.client.Write("key", makeCopy(1, 1, "value"))
-	c.deliver(matchNodes("oa"))
-	c.takePackets()
+	c.deliver(func(p packet) bool { return p.kind == KindWriteRequest })
+	earlierReplies := c.takePackets()
+	earlierReplies[0].deliver()
 	owner.client.RequireSync("key")
+	for _, duplicate := range earlierReplies {
+		duplicate.deliver()
+	}
 	c.now += 2 * DefaultConfig().RetransmitTimeout
 	owner.client.Tick()
-	c.deliver(matchNodes("oab"))
+	c.deliver(allPackets)
 	c.getNode("b").sync()
-	c.deliver(matchNodes("oab"))
+	c.getNode("c").sync()
+	c.deliver(allPackets)
 	require.NotZero(t, c.getNode("a").store.CountUnsynced())
-	require.Empty(t, owner.committed, "a crash of a and the loss of the disk of b would lose it")
-	c.runUntilIdle(matchNodes("oab"))
-	require.Len(t, owner.committed, 1)
-}
-
-func TestRequireSyncCompletesWithoutThirdVoter(t *testing.T) {
-	c, owner := newMemoryCluster(t, "abc")
-	owner.client.Write("key", makeCopy(1, 1, "value"))
-	c.deliver(matchNodes("oab"))
-	owner.client.RequireSync("key")
-	c.runFor(10*time.Second, matchNodes("oab"))
+	require.Empty(t, owner.committed)
+	c.runFor(time.Second, allPackets)
 	require.Len(t, owner.committed, 1)
 }

@@ -47,18 +47,21 @@ func TestReplicaWithoutBaseAcknowledgesOnlyWholeValue(t *testing.T) {
 	c.requireHeld("ac", "key", makeLargeCopy(1, 3))
 }
 
-func TestLaggingSpareGetsOnlyLatestWholeValueAfterCommit(t *testing.T) {
-	c := newHedgingCluster(t, DefaultConfig())
-	c.write("ab", "key", makeLargeCopy(1, 1))
+func TestNewMemberGetsOneWholeValueAlthoughEachRefusalIsLate(t *testing.T) {
+	c := newSetCluster(t)
+	c.write("abc", "key", makeLargeCopy(1, 1))
+	c.switchSet("abd")
 	owner := c.getNode("o")
 	for counter := range uint64(3) {
 		owner.overwrite("key", makeLargeCopy(1, counter+1), makeLargeCopy(1, counter+2))
-		c.runUntilIdle(matchNodes("abo"))
+		c.runUntilIdle(excludeKind(KindBaseMissing))
 	}
-	c.sentBytes = 0
+	refusals := c.takePackets()
+	require.Len(t, refusals, 3)
+	c.sentBytes, c.packets = 0, refusals[:2]
 	c.runUntilIdle(allPackets)
-	c.requireHeld("abc", "key", makeLargeCopy(1, 4))
-	require.EqualValues(t, 3, owner.client.Stats().RefusedPatches)
+	require.Equal(t, makeLargeCopy(1, 4).Version, owner.committed["key"])
+	c.requireHeld("abd", "key", makeLargeCopy(1, 4))
 	require.Less(t, c.sentBytes, 2*largeValueBytes)
 }
 
@@ -116,21 +119,6 @@ func TestOwnerDoesNotResendLongLog(t *testing.T) {
 	for counter := uint64(1); counter < 500; counter++ {
 		require.NotZero(t, client.makePatch(new(makeLogCopy(counter)), new(makeLogCopy(counter+1))))
 	}
-}
-
-func TestSpareOfLongLogCatchesUpAlthoughEachRefusalIsLate(t *testing.T) {
-	const lastCounter = 100
-	c := newHedgingCluster(t, DefaultConfig())
-	c.write("ab", "key", makeLogCopy(1))
-	for counter := uint64(2); counter <= lastCounter; counter++ {
-		refusals := c.takePackets()
-		c.getNode("o").overwrite("key", makeLogCopy(counter-1), makeLogCopy(counter))
-		c.packets = append(refusals, c.packets...)
-		c.deliver(func(p packet) bool { return p.kind == KindBaseMissing })
-		c.runUntilIdle(func(p packet) bool { return p.kind != KindBaseMissing })
-	}
-	require.Positive(t, c.getNode("o").client.Stats().RefusedPatches)
-	c.requireHeld("abc", "key", makeLogCopy(lastCounter))
 }
 
 // B4: a marker that was sent before the whole value does not show that the value is lost.

@@ -20,7 +20,10 @@ import (
 
 var seedCount = flag.Uint64("seeds", 100, "number of schedules that TestRandomSchedules runs")
 
-const randomNodeNames = "abcde"
+const (
+	randomNodeNames = "abcde"
+	stepCount       = 8000
+)
 
 // unchangedContents makes a value large enough to be patched.
 var unchangedContents = strings.Repeat("unchanged ", 100)
@@ -51,6 +54,8 @@ type schedule struct {
 	// bad only after a later reconfiguration commits.
 	badDiskNumber uint64
 	checksum      uint32
+	// conversionStep is the step at which the partitions get replica sets.
+	conversionStep int
 	// runningReads complete the reads that have begun.
 	runningReads []func()
 }
@@ -61,9 +66,11 @@ func newSchedule(t *testing.T, seed uint64) *schedule {
 	config.KeysPerDigest, config.MaxFetchKeys, config.MaxPageKeys, config.CopyWindow = 2, 2, 3, 1
 	config.DiscardDelay, config.WorkPerTick = 30*tickInterval, 200
 	s := &schedule{
-		testCluster: newEmptyCluster(t, config, clustermap.Settings{PartitionCount: 2}, randomNodeNames),
-		random:      rand.New(rand.NewPCG(seed, 0)),
-		oldDisks:    map[string]*replicationtest.Store{},
+		testCluster: newEmptyCluster(t, config, clustermap.Settings{PartitionCount: 2, FormatVersion: wire.Version}, randomNodeNames),
+		// A third of the schedules keep a configuration of format 5.
+		conversionStep: []int{0, stepCount / 3, stepCount}[seed%3],
+		random:         rand.New(rand.NewPCG(seed, 0)),
+		oldDisks:       map[string]*replicationtest.Store{},
 	}
 	s.reconfigure("abc")
 	for index := range 10 {
@@ -99,7 +106,7 @@ func (s *schedule) step() {
 			s.commit()
 		}
 	case choice < 994:
-		if len(s.getMap().Partitions[0].Next) == 0 || s.random.IntN(4) == 0 {
+		if len(listCopyingReplicas(s.getMap().Partitions[0])) == 0 || s.random.IntN(4) == 0 {
 			s.beginRandomReconfiguration()
 		}
 	case choice < 998:
@@ -183,6 +190,15 @@ func (s *schedule) beginRandomReconfiguration() {
 	s.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	next := strings.Join(names[:2+s.random.IntN(2)], "")
 	voters := s.getMap().Partitions[0].Voters
+	if s.getMap().Partitions[0].HasSets {
+		if s.random.IntN(3) > 0 || slices.ContainsFunc(voters, func(voter clustermap.Replica) bool { return !s.getMap().IsMember(voter.Incarnation) }) {
+			s.openSet(next)
+		}
+		if s.random.IntN(3) > 0 {
+			s.changeSets((*clustermap.Partition).StartCopy)
+		}
+		return
+	}
 	live := slices.DeleteFunc(slices.Clone(voters), func(replica clustermap.Replica) bool { return !s.getMap().IsMember(replica.Incarnation) })
 	if len(live) >= clustermap.ReadQuorumSize(len(voters)) {
 		s.setNext(next)
@@ -213,7 +229,7 @@ func (s *schedule) injectFault(faultyNode *testNode) {
 		s.join(name, name, disk)
 		// The new incarnation has the disk, so the old one is only an owner.
 		node.crashed = node.crashed || !keepsRunning
-		node.voter = NewVoter(s.config, 0, node.clusterMap, replicationtest.NewStore(), node)
+		node.isOnlyOwner = true
 	}
 	s.beginRandomReconfiguration()
 }
@@ -270,7 +286,9 @@ func (s *schedule) converge() {
 	for _, node := range s.nodes {
 		node.holdsReads = false
 	}
-	s.beginRandomReconfiguration()
+	if s.beginRandomReconfiguration(); s.getMap().Partitions[0].HasSets {
+		s.changeSets((*clustermap.Partition).StartCopy)
+	}
 	s.finishReconfiguration()
 	s.checkResults()
 	for _, model := range s.keys {
@@ -287,7 +305,10 @@ func (s *schedule) converge() {
 
 func runSchedule(t *testing.T, seed uint64) (checksum uint32) {
 	s := newSchedule(t, seed)
-	for range 8000 {
+	for index := range stepCount {
+		if index == s.conversionStep {
+			s.changeSets(s.getMap().ConvertToSets)
+		}
 		s.step()
 	}
 	s.converge()

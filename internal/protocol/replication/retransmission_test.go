@@ -27,21 +27,6 @@ func TestRequestIsRetransmittedOnlyToReplicasThatConsumedIt(t *testing.T) {
 	require.Len(t, owner.committed, 1)
 }
 
-func TestCongestedVoterGetsNoWrites(t *testing.T) {
-	for _, name := range []string{"a", "b", "c"} {
-		c := newHedgingCluster(t, DefaultConfig())
-		owner := c.getNode("o")
-		c.getNode(name).isCongested = true
-
-		owner.client.Write("key", makeCopy(1, 1, "value"))
-		c.runUntilIdle(allPackets)
-
-		require.Len(t, owner.committed, 1)
-		require.Zero(t, c.getNode(name).voter.Stats().AcceptedWrites)
-		require.EqualValues(t, 1, owner.client.Stats().SkippedCopies)
-	}
-}
-
 func TestSlowRepliesStopCausingRetransmissions(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	client := c.getNode("o").client

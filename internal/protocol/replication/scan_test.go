@@ -10,7 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
-func TestScanPagesThroughHighestVersionsAndDoubtsThoseOfOneVoter(t *testing.T) {
+func TestScanPagesThroughHighestVersionsAndDoubtsThoseThatOneVoterLacks(t *testing.T) {
 	config := DefaultConfig()
 	config.MaxPageKeys, config.MaxPageBytes = 5, 12
 	c := newCluster(t, config)
@@ -31,7 +31,7 @@ func TestScanPagesThroughHighestVersionsAndDoubtsThoseOfOneVoter(t *testing.T) {
 			expected = append(expected, Entry{Key: key, Copy: latest})
 		}
 		c.getNode("o").client.Write(key, latest)
-		c.runUntilIdle(matchNodes("o" + []string{"ab", "b", "c"}[index%3]))
+		c.runUntilIdle(matchNodes("o" + []string{"abc", "ab", "c"}[index%3]))
 		c.takePackets()
 	}
 	for _, withValues := range []bool{true, false} {

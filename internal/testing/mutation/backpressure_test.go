@@ -67,10 +67,6 @@ var backPressureMutations = []mutation{
 		forceTrue("protocol/ownership", "host.HasConsumed(receiver, t.sentAt)"),
 	},
 	{
-		"B5 a congested voter gets third copies", "replication.TestCongestedVoterGetsNoWrites",
-		forceFalse("protocol/replication", "c.sender.IsCongested(spare)"),
-	},
-	{
 		"B5 a write that fits the log's reserve waits for voters", "simulator.TestCongestedVotersBlockNoWriteThatFitsReserve",
 		replaceText("protocol/ownerlog", "return w.hasRoomFor(key) && !w.appender.isStalled()", "return w.IsLogging()"),
 	},
@@ -115,12 +111,8 @@ var backPressureMutations = []mutation{
 		forceFalse("protocol/replication", "queue.budget.isExhausted()"),
 	},
 	{
-		"B10 a saturated voter is not made the spare", "replication.TestSaturatedVoterBecomesSpare",
-		forceFalse("protocol/replication", "member.Demotion.Has(clustermap.Saturated)"),
-	},
-	{
-		"B10 a load reads the value from a saturated voter", "replication.TestLoadAvoidsSaturatedOneOfTwoVoters",
-		forceFalse("protocol/replication", "first != second"),
+		"B10 a load reads the value from a saturated voter", "replication.TestLoadAvoidsNewDrainingAndDemotedMembers",
+		forceFalse("protocol/replication", "delay < chosenDelay"),
 	},
 	{
 		"B10 a saturated member keeps its homes", "simulator.TestSaturatedMemberShedsWorkWithinOneSecondInOverload",

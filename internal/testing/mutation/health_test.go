@@ -224,7 +224,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"R16 a scan returns the copy without a value", "replication.TestScanTakesNoValuesFromDemotedVoter",
-		skipStatement("protocol/replication", "outstanding.scan.headerReply = reply"),
+		forceFalse("protocol/replication#finishScanWithPage", "index >= 0"),
 	},
 	{
 		"M14 old grants stop the heartbeats", "simulator.TestLateMemberWhoseGrantsAreQueuedStays",

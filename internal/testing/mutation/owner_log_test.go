@@ -72,7 +72,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"R3 unsynced acknowledgements count once a write needs a sync", "replication.TestRequireSyncDiscardsUnsyncedAcknowledgements",
-		forceFalse("protocol/replication#RequireSync", "c.needsEveryReplica(write)"),
+		skipStatement("protocol/replication#RequireSync", "write.replied = tally{}"),
 	},
 	{
 		"L2 a confirmation in flight waits for failed voters", "simulator.TestReadInFlightOutlastsFailureOfTwoVoters",

@@ -125,7 +125,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O7 a confirmation needs no majority of next", "replication.TestRaceLaggingFormerVotersConfirmExpelledOwnersRead",
-		replaceText("protocol/replication", "confirmation.replied.hasMajorities(", "func(p *clustermap.Partition) bool { return confirmation.replied.voters.isMajority(p.Voters) }("),
+		forceTrue("protocol/replication", "t.hasNextMajority(configuration)"),
 	},
 	{
 		"O7 ConfirmRead trusts the lease", "ownership.TestReadWithoutLeaseIsConfirmed",

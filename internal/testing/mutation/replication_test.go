@@ -21,8 +21,8 @@ var replicationMutations = []mutation{
 		forceTrue("protocol/replication", "position <= q.syncedPosition"),
 	},
 	{
-		"R1 a sole voter acknowledges from memory", "replication.TestSoleRaftVoterSyncsDespiteMemoryDurability",
-		append(forceFalse("protocol/replication", "len(configuration.Voters) <= 1"), forceTrue("protocol/replication", "len(configuration.Voters) == unsyncedCopyCount")...),
+		"R3 a set of two acknowledges from memory", "replication.TestMemoryDurabilitySyncsInSetOfTwo",
+		forceFalse("protocol/replication", "len(configuration.Voters) < clustermap.ReplicaCount"),
 	},
 	{
 		"R1 any fsync releases every acknowledgement", "replication.TestAcknowledgementWaitsForItsOwnSync",
@@ -30,7 +30,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R1 a load misses unsynced writes", "replication.TestRaceLoadWhileExpelledOwnersWriteAwaitsSync",
-		replaceText("protocol/replication#handleLoad", "v.store.GetHeader(uint32(partition), message.Key)", "v.store.GetHeader(uint32(partition), message.Key); if v.store.Position() > v.syncedPosition { held, found = versioned.Header{}, false }"),
+		replaceText("protocol/replication#handleLoad", "v.getHeader(partition, message.Key)", "v.getHeader(partition, message.Key); if v.store.Position() > v.syncedPosition { held, found = versioned.Header{}, false }"),
 	},
 	{
 		"R1 an acknowledgement of another version counts", "replication.TestAcknowledgementOfReplacedWriteDoesNotCount",
@@ -66,15 +66,15 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R2 a voter accepts any number", "replication.TestRaceWriteDelayedPastPurge",
-		forceFalse("protocol/replication", "number != configuration.ConfigNumber"),
+		forceFalse("protocol/replication#checkConfigNumber", "number != configuration.ConfigNumber"),
 	},
 	{
 		"R2 a reply under another number counts", "replication.TestRaceAcknowledgementsUnderDifferentNumbers",
-		forceFalse("protocol/replication", "number != outstanding.number"),
+		forceFalse("protocol/replication#countReply", "number != outstanding.number"),
 	},
 	{
 		"R2 replies outlive a change of number", "replication.TestRaceAcknowledgementsUnderDifferentNumbers",
-		skipStatement("protocol/replication", "outstanding.replied = tally{}"),
+		replaceText("protocol/replication#beginAttempt", "configuration.ConfigNumber, tally{},", "configuration.ConfigNumber, outstanding.replied,"),
 	},
 	{
 		"R2 copy data of an earlier exchange is applied", "replication.TestRaceCopyDataDelayedPastCommitAndPurge",
@@ -92,23 +92,23 @@ var replicationMutations = []mutation{
 		skipStatement("protocol/ownership", "l.replicator.Cancel(e.key)"),
 	},
 	{
-		"R3 one voter is a write quorum", "replication.TestDiskDurabilityNeedsTwoZones",
+		"R7 one next voter is a majority", "replication.TestWriteNeedsMajorityOfNext",
 		replaceText("model/clustermap", "len(subset) >= WriteQuorumSize(len(replicas)) && (CountZones(subset) >= 2 || CountZones(replicas) < 2)", "len(subset) >= 1"),
 	},
 	{
-		"R3 a write needs no majority of next", "replication.TestWriteNeedsMajorityOfNext",
+		"R7 a write needs no majority of next", "replication.TestWriteNeedsMajorityOfNext",
 		forceTrue("model/clustermap", "len(p.Next) == 0"),
 	},
 	{
 		"R3 a write commits in one zone", "replication.TestMemoryDurabilityNeedsTwoZones replication.TestDiskDurabilityNeedsTwoZones",
-		replaceText("protocol/replication", "hasWriteQuorum(c.getConfiguration(write), c.zoneRule)", "hasMajorities(c.getConfiguration(write))"),
+		replaceText("protocol/replication", "hasWriteQuorum(c.getConfiguration(write), c.zoneRule)", "isComplete(c.getConfiguration(write))"),
 	},
 	{
-		"R3 two unsynced copies commit a write", "replication.TestMemoryDurabilityCommitsOnThreeVotersWithoutSync",
-		forceFalse("protocol/replication#handleAcknowledgement", "c.needsEveryReplica(write)"),
+		"R7 two unsynced copies commit a write", "replication.TestMajorityOfFormat5SyncsDespiteMemoryDurability",
+		forceFalse("protocol/replication", "needsSyncedMajority(c.clusterMap, configuration)"),
 	},
 	{
-		"R3 an earlier acknowledgement stands for a sync", "replication.TestMemoryDurabilityNeedsSyncsWithoutThirdVoter",
+		"R3 an earlier acknowledgement stands for a sync", "replication.TestRequireSyncDiscardsUnsyncedAcknowledgements",
 		forceFalse("protocol/replication", "!acknowledgement.IsSynced"),
 	},
 	{
@@ -144,20 +144,16 @@ var replicationMutations = []mutation{
 		replaceText("protocol/ownership#failTask", "if t.inDoubt || t.hasEndedHandle {", "if false {"),
 	},
 	{
-		"R4 one voter is a read quorum", "replication.TestLoadReturnsHighestVersionOfReadQuorum",
-		replaceText("protocol/replication", ">= clustermap.ReadQuorumSize(len(configuration.Voters))", ">= 1"),
+		"R7 one voter of a majority set is a read quorum", "replication.TestLoadReturnsHighestVersionOfReadQuorum replication.TestConvertedVotersAreReadAsMajority",
+		replaceText("model/clustermap", "continuousCount >= quorumSize", "continuousCount >= 1"),
 	},
 	{
 		"R4 a load takes the first copy", "replication.TestLoadReturnsHighestVersionOfReadQuorum",
-		forceFalse("protocol/replication", "order > 0"),
+		forceFalse("protocol/replication", "reply.Copy.Version.Compare(load.copied.Version) > 0"),
 	},
 	{
-		"R4 a load returns a header without its value", "replication.TestLoadIsRepeatedIfWitnessHoldsHighestVersion",
-		replaceText("protocol/replication", "case load.lacksValue:", "case false:"),
-	},
-	{
-		"R4 a load ignores the witness's version", "replication.TestLoadIsRepeatedIfWitnessHoldsHighestVersion",
-		replaceText("protocol/replication", "reply.Found && (", "reply.Found && !reply.OmitsValue && ("),
+		"R4 a load returns a header without its value", "replication.TestRaceReloadReplyArrivesDuringLoad",
+		forceFalse("protocol/replication#handleLoadReply", "reply.OmitsValue"),
 	},
 	{
 		"R4 a reply to an earlier load counts", "replication.TestLoadIgnoresRepliesToEarlierSequenceAndBadDisks",
@@ -172,12 +168,12 @@ var replicationMutations = []mutation{
 		replaceText("protocol/ownership#OnLoaded", "p.markChanged()", "if found { p.markChanged() } else { l.setCommitted(p.entry, &copied) }"),
 	},
 	{
-		"R2 a scan needs only a read quorum", "replication.TestRaceLaggingFormerVotersAnswerScan",
-		replaceText("protocol/replication", "hasMajorities(c.getConfiguration(outstanding))", "hasReadQuorum(c.getConfiguration(outstanding))"),
+		"R2 a scan needs only a read quorum", "replication.TestRaceLaggingFormerVotersAnswerScan replication.TestScanNeedsEveryMemberOfOpenSet",
+		forceTrue("protocol/replication", "outstanding.replied.isComplete(c.getConfiguration(outstanding))"),
 	},
 	{
-		"R16 a scan trusts the copy of one voter", "simulator.TestScanOmitsWriteThatNeverCommits",
-		forceFalse("protocol/replication", "copyCount < clustermap.WriteQuorumSize(voterCount)"),
+		"R16 a scan trusts the copy of one voter", "simulator.TestScanOmitsWriteThatNeverCommits replication.TestScanDoubtsCopyThatOneMemberLacks",
+		replaceText("protocol/replication", "settledOn&set == set", "settledOn&set != 0"),
 	},
 	{
 		"R16 a scan trusts a copy that was replaced during its read", "simulator.TestRaceWriteBackArrivesWhilePageIsRead",
@@ -188,7 +184,7 @@ var replicationMutations = []mutation{
 		forceFalse("protocol/replication", "unsynced[key]"),
 	},
 	{
-		"R16 a scan trusts copies that the next voters may lack", "replication.TestRaceWriteReachesOnlyFormerVotersAfterTheirCopy",
+		"R16 a scan trusts copies that the open set may lack", "replication.TestRaceWriteReachesOnlyClosedMembersAfterCopy",
 		forceFalse("protocol/replication", "reconfigured[key]"),
 	},
 	{
@@ -200,12 +196,8 @@ var replicationMutations = []mutation{
 		skipStatement("protocol/replication", "highestLoad = max(highestLoad, loads.evictedSequence)"),
 	},
 	{
-		"R16 a scan trusts a quorum", "replication.TestScanDoubtsAllKeysWithoutThirdVoter",
-		forceTrue("protocol/replication", "len(c.listSilentVoters(finished)) == 0"),
-	},
-	{
-		"R16 a scan ignores the third voter", "replication.TestRaceCopySpreadsWriteThatLoadHasMissed",
-		forceTrue("protocol/replication#listSilentVoters", "outstanding.replied.voters.contains(index)"),
+		"R16 a scan trusts a quorum", "replication.TestScanDoubtsAllKeysWithoutThirdVoter replication.TestScanDoubtsAllKeysWithoutContinuousMemberOfClosedSet",
+		skipStatement("protocol/replication#listSettlingSets", "isComplete = false"),
 	},
 	{
 		"R18 a write-back outlasts the number of its load", "replication.TestRaceWriteBackOutlastsConfigurationOfItsLoad",
@@ -224,7 +216,7 @@ var replicationMutations = []mutation{
 		replaceText("protocol/core", "KeepsOwner: true", "KeepsOwner: false"),
 	},
 	{
-		"R5 a copy reads one source", "replication.TestCopyNeedsReadQuorumOfDistinctSources",
+		"R7 a copy reads one source", "replication.TestCopyNeedsReadQuorumOfDistinctSources",
 		replaceText("protocol/replication", "= clustermap.ReadQuorumSize(len(sources))", "= 1"),
 	},
 	{
@@ -252,24 +244,24 @@ var replicationMutations = []mutation{
 		forceFalse("protocol/placement", "!areAllLive(draft, partition.Next)"),
 	},
 	{
-		"R6 a key that no source holds is kept", "replication.TestRaceAbandonedMemberReturnsAfterDeleteAndPurge",
+		"R7 a key that no source holds is kept", "replication.TestRaceAbandonedMemberReturnsAfterDeleteAndPurge",
 		skipStatement("protocol/replication", "v.removeUnlistedKeys(task, highest, keepsLocal)"),
 	},
 	{
-		"R6 an old local copy above the sources' is kept", "replication.TestCopyRepairsLaggingVoterAndLowersUncommittedCopy",
+		"R7 an old local copy above the sources' is kept", "replication.TestCopyRepairsLaggingVoterAndLowersUncommittedCopy",
 		replaceText("protocol/replication", "candidate.Version != local.Version", "candidate.Version.Compare(local.Version) > 0"),
 	},
 	{
-		"R6 a copy undoes an accepted write", "replication.TestRaceWriteAcceptedDuringCopy",
+		"R7 a copy undoes an accepted write", "replication.TestRaceWriteAcceptedDuringCopy",
 		skipStatement("protocol/replication", "task.recordAcceptedWrite(message.Key)"),
 	},
 	{
-		"R6 a write equal to the old copy does not count", "replication.TestRaceWriteAcceptedDuringCopy",
+		"R7 a write equal to the old copy does not count", "replication.TestRaceWriteAcceptedDuringCopy",
 		replaceText("protocol/replication", ".copy; task != nil", ".copy; task != nil && held.Version != version"),
 	},
 	{
-		"R6 a next voter clears its disk first", "replication.TestRacePowerLossDuringCopyWithOneOldDisk",
-		replaceText("protocol/replication#newCopyTask", "return task\n", "if !task.isSource { budget := workBudget(1 << 30); v.discardBatch(partition, &budget) }; return task\n"),
+		"R7 a next voter clears its disk first", "replication.TestRacePowerLossDuringCopyWithOneOldDisk",
+		replaceText("protocol/replication#newCopyTask", "v.planMajorityCopy(task)", "if v.planMajorityCopy(task); task.distrustsLocal { v.discardBatch(partition, new(unlimitedBudget)) }"),
 	},
 	{
 		"R7 a partition falls to one voter", "placement.TestPartitionInOneZoneKeepsTwoVoters",
@@ -292,11 +284,11 @@ var replicationMutations = []mutation{
 		forceFalse("protocol/placement#listRecoverySources", "!replica.DiskLost"),
 	},
 	{
-		"R8 a recovery reads only a read quorum", "replication.TestRaceRecoveryWhileOnlyGoodCopyIsSlow",
-		forceTrue("protocol/replication#newCopyTask", "isServing(configuration)"),
+		"R7 a recovery reads only a read quorum", "replication.TestRaceRecoveryWhileOnlyGoodCopyIsSlow",
+		forceTrue("protocol/replication", "isServing(task.configuration)"),
 	},
 	{
-		"R8 a disk below the copied number is a source", "replication.TestRaceRecoveryWithDiskFromBeforePurge",
+		"R7 a disk below the copied number is a source", "replication.TestRaceRecoveryWithDiskFromBeforePurge",
 		forceTrue("protocol/replication", "syncMark >= configuration.CopiedConfigNumber"),
 	},
 	{
@@ -304,11 +296,11 @@ var replicationMutations = []mutation{
 		replaceText("protocol/replication", "v.store.SetSyncMark(uint32(task.partition), number)", "v.store.SetSyncMark(uint32(task.partition), number*uint64(min(1, len(task.configuration.Voters))))"),
 	},
 	{
-		"R8 a recovery without a qualified disk starts empty", "replication.TestRecoveryIsBlockedWithoutQualifiedDisk",
+		"R7 a recovery without a qualified disk starts empty", "replication.TestRecoveryIsBlockedWithoutQualifiedDisk",
 		forceFalse("protocol/replication", "!v.hasEnoughSources(task, replies)"),
 	},
 	{
-		"R8 quorums exist during a recovery", "replication.TestNoQuorumBeforePlacementOrDuringRecovery",
+		"R7 quorums exist during a recovery", "replication.TestNoQuorumBeforePlacementOrDuringRecovery",
 		forceTrue("protocol/replication#isServing", "!isRecovering(configuration)"),
 	},
 	{
@@ -317,7 +309,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R8 a restarted voter discards its former incarnation's data", "replication.TestDataIsKeptWhileNameHasReplica",
-		replaceText("protocol/replication", "replica.Name == member.Name", "replica.Incarnation == v.self"),
+		replaceText("protocol/replication#mustKeepData", "configuration.NamesNode(v.member.Name)", "v.servesWrites(configuration)"),
 	},
 	{
 		"R9 an abandoned reconfiguration purges", "replication.TestPurgeWaitsForCommitAndDeadline",
@@ -370,14 +362,6 @@ var replicationMutations = []mutation{
 	{
 		"R11 a refused patch counts as accepted", "replication.TestReplicaWithoutBaseAcknowledgesOnlyWholeValue replication.TestRaceRefusedPatchDoesNotCountAsAcceptedWrite",
 		replaceText("protocol/replication", "refused})\n\t\treturn false", "refused})\n\t\treturn true"),
-	},
-	{
-		"R11 a lagging spare gets no whole value", "replication.TestLaggingSpareGetsOnlyLatestWholeValueAfterCommit",
-		skipStatement("protocol/replication", "whole.Copy = c.listener.GetCommitted(refusal.Key)"),
-	},
-	{
-		"R11 the spare of a busy long log is never repaired", "replication.TestSpareOfLongLogCatchesUpAlthoughEachRefusalIsLate",
-		forceFalse("protocol/replication", "isRepairDue(&whole.Copy, refusal.Version)"),
 	},
 	{
 		"R11 a chain has no limit", "storage.TestChainLimitSurvivesRestart",
