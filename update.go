@@ -73,7 +73,7 @@ func (u *update) runAttempt(ctx context.Context, readTurn clientapi.Turn) (isCon
 		u.commitTurn = clientapi.EndTurn
 		defer u.abandonTurn()
 	}
-	if errors.Is(err, ErrFenced) || errors.Is(err, ErrLockNotHeld) {
+	if errors.Is(err, ErrFenced) || errors.Is(err, ErrLockNotHeld) || errors.Is(err, ErrTooLarge) {
 		return false, u.failUnlessCommitted(ctx, "", err)
 	} else if err != nil {
 		return false, err

@@ -1,6 +1,9 @@
 package ownership
 
-import "github.com/roamkv/roamkv/internal/model/clientapi"
+import (
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
 
 // This file answers the calls that only a node of the previous release forwards (O22).
 
@@ -27,3 +30,6 @@ func (l *Layer) getFormat5Floor(retention requestRetention) int64 {
 	}
 	return retention.requiredUntil
 }
+
+// ownersCheckKeySize reports whether every owner applies the key limit to a request with an id (O14).
+func ownersCheckKeySize(clusterMap *clustermap.Map) bool { return clusterMap.GetFormatVersion() > 5 }

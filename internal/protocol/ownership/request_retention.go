@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 )
@@ -10,7 +11,10 @@ import (
 // arrives after that (O22). All times are cluster times in Unix milliseconds.
 
 // dropExpiredRequests trims the latest request log of p.
-func (l *Layer) dropExpiredRequests(p *pipeline) {
+func (l *Layer) dropExpiredRequests(p *pipeline) { l.trimRequestLog(p, math.MaxUint64) }
+
+// trimRequestLog also drops the expired entries that would stay, while the log exceeds maxKeptBytes.
+func (l *Layer) trimRequestLog(p *pipeline, maxKeptBytes uint64) {
 	requests := p.entry.requests
 	if requests.isEmpty() {
 		return
@@ -30,7 +34,7 @@ func (l *Layer) dropExpiredRequests(p *pipeline) {
 		}
 		keptBytes := uncommittedBytes
 		if now < retention.preferredUntil {
-			keptBytes = max(keptBytes, l.getSpareLogBytes())
+			keptBytes = max(keptBytes, min(maxKeptBytes, l.getSpareLogBytes()))
 		}
 		if now < retention.requiredUntil || !requests.dropOldest(expiredBy, keptBytes) {
 			return

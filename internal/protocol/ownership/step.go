@@ -23,6 +23,9 @@ func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged b
 	if s.isFenced {
 		return statusFenced, false
 	}
+	if s.hasRequestID && l.failOversizedStep(p.entry.key, &s) {
+		return l.checkGrowth(p, &s, p.latest.record), false
+	}
 	if l.hasPrematureExpiry(s.operations) {
 		return statusTimeAhead, false
 	}
@@ -64,7 +67,11 @@ func (l *Layer) checkGrowth(p *pipeline, s *step, next record.Record) status {
 	addedBytes := len(next) - len(p.latest.record)
 	if s.hasRequestID && !record.HasFailedGuard(s.results) {
 		requests := p.entry.requests
-		logBytes, resultBytes := len(requests.getLatest().Data), record.MeasureResults(s.results)
+		resultBytes := record.MeasureResults(s.results)
+		if maxKeptBytes := l.getMaxLogBytes(p, next) - resultBytes; len(requests.getLatest().Data) > maxKeptBytes {
+			l.trimRequestLog(p, uint64(max(0, maxKeptBytes)))
+		}
+		logBytes := len(requests.getLatest().Data)
 		if logBytes > 0 && logBytes+resultBytes > l.getMaxLogBytes(p, next) {
 			return statusRequestLogFull
 		}

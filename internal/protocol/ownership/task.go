@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
 )
 
@@ -113,33 +111,6 @@ func (l *Layer) validateRequest(request *Request) error {
 		return fmt.Errorf("%w: the node is draining", clientapi.ErrUnavailable)
 	}
 	return nil
-}
-
-func (l *Layer) checkSizes(request *Request) error {
-	parameters := l.clusterMap.Settings.GetParameters()
-	if slices.ContainsFunc(request.Operations, carriesCurrentContents) {
-		// They may exceed a limit that was lowered. The owner checks that they do not grow.
-		parameters.MaxRecordBytes = clustermap.RecordBytesLimit
-	}
-	for _, limit := range [...]struct {
-		name      string
-		size, max int
-	}{
-		{"key", len(request.Key), parameters.MaxKeyBytes},
-		{"request id", len(request.RequestID), clientapi.MaxRequestIDBytes},
-		{"client id", len(request.Condition.ClientID), MaxClientIDBytes},
-		{"event data", len(request.Options.LossData), MaxEventDataBytes},
-		{"request", estimateSize(request.Operations), getMaxRequestBytes(parameters.MaxRecordBytes)},
-	} {
-		if limit.size > limit.max {
-			return fmt.Errorf("%w: the %s has %d bytes, and the limit is %d", clientapi.ErrTooLarge, limit.name, limit.size, limit.max)
-		}
-	}
-	return nil
-}
-
-func carriesCurrentContents(operation record.Operation) bool {
-	return operation.Kind == record.KindReplace || operation.Flags&record.IfEqual != 0
 }
 
 // dispatch runs t here if possible, and otherwise queues it for a slot or a lookup.

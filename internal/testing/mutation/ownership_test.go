@@ -261,6 +261,18 @@ var ownershipMutations = []mutation{
 		replaceText("protocol/ownership#applyOnce", "record.HasFailedGuard(s.results) {", "!p.isDirty {"),
 	},
 	{
+		"O14 an origin applies the record limit to a repeat", "ownership.TestRepeatReturnsFirstResultsUnderLowerLimits",
+		forceFalse("protocol/ownership#checkSizes", `request.RequestID != ""`),
+	},
+	{
+		"O14 no node applies the limits to a request with an id", "ownership.TestRefusalForSizeIsFinalForItsRequestID",
+		replaceText("protocol/ownership", "if s.hasRequestID && l.failOversizedStep(", "if false && l.failOversizedStep("),
+	},
+	{
+		"O20 an expired request id keeps out a new one", "ownership.TestExpiredRequestIDMakesSpaceForLargeResult",
+		replaceText("protocol/ownership", "uint64(max(0, maxKeptBytes))", "1<<40"),
+	},
+	{
 		"O15 a refusal applies to every token", "ownership.TestRaceRepeatOnOtherNodePrecedesFirstAttempt",
 		replaceText("protocol/ownership", "^token)", "^1)"),
 	},

@@ -1,0 +1,67 @@
+package ownership
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+// This file limits the size of a request. A cluster setting can change between a request and its
+// repeat, so only the owner applies the settings to a request with an id, after it has searched its log (O14).
+
+// checkSizes runs at the origin.
+func (l *Layer) checkSizes(request *Request) error {
+	parameters := l.clusterMap.Settings.GetParameters()
+	if request.RequestID != "" {
+		parameters.MaxRecordBytes = clustermap.RecordBytesLimit
+		if ownersCheckKeySize(l.clusterMap) {
+			parameters.MaxKeyBytes = clustermap.KeyBytesLimit
+		}
+	}
+	if excess := cmp.Or(
+		describeExcess("request id", len(request.RequestID), clientapi.MaxRequestIDBytes),
+		describeExcess("client id", len(request.Condition.ClientID), MaxClientIDBytes),
+		describeExcess("event data", len(request.Options.LossData), MaxEventDataBytes),
+		describeExcessOverSettings(request.Key, request.Operations, parameters),
+	); excess != "" {
+		return fmt.Errorf("%w: %s", clientapi.ErrTooLarge, excess)
+	}
+	return nil
+}
+
+// failOversizedStep reports whether s, which has a request id, exceeds a setting. It then fills its results with that failure.
+func (l *Layer) failOversizedStep(key string, s *step) bool {
+	excess := describeExcessOverSettings(key, s.operations, l.clusterMap.Settings.GetParameters())
+	for index := 0; excess != "" && index < len(s.results); index++ {
+		s.results[index] = record.Result{Failure: record.FailureTooLarge, Value: excess}
+	}
+	return excess != ""
+}
+
+// describeExcessOverSettings returns "" if key and operations are within parameters.
+func describeExcessOverSettings(key string, operations []record.Operation, parameters clustermap.Parameters) string {
+	if slices.ContainsFunc(operations, carriesCurrentContents) {
+		// They may exceed a limit that was lowered. The owner checks that they do not grow.
+		parameters.MaxRecordBytes = clustermap.RecordBytesLimit
+	}
+	return cmp.Or(
+		describeExcess("key", len(key), parameters.MaxKeyBytes),
+		describeExcess("request", estimateSize(operations), getMaxRequestBytes(parameters.MaxRecordBytes)),
+	)
+}
+
+// describeExcess returns "" if size is within limit.
+func describeExcess(name string, size, limit int) string {
+	if size <= limit {
+		return ""
+	}
+	return fmt.Sprintf("the %s has %d bytes, and the limit is %d", name, size, limit)
+}
+
+func carriesCurrentContents(operation record.Operation) bool {
+	return operation.Kind == record.KindReplace || operation.Flags&record.IfEqual != 0
+}
