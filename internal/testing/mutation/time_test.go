@@ -42,7 +42,7 @@ var timeMutations = []mutation{
 	},
 	{
 		"T3 a jump goes unnoticed", "membership.TestJumpUnsynchronizesUntilNextGrant simulator.TestRaceSuspendedOwnerWakesWithoutGrant",
-		forceFalse("model/clock", "max(jump, -jump) > MaxJump"),
+		forceFalse("model/clock", "max(jump, -jump) > MaxJump || jump-(i.Suspended-earlier.Suspended) > MaxUnreportedJump"),
 	},
 	{
 		"T3 a second jump hides the first", "membership.TestJumpUnsynchronizesUntilNextGrant",
