@@ -18,8 +18,9 @@ func TestRequireSyncDiscardsUnsyncedAcknowledgements(t *testing.T) {
 	for _, duplicate := range earlierReplies {
 		duplicate.deliver()
 	}
-	c.now += 2 * DefaultConfig().RetransmitTimeout
-	owner.client.Tick()
+	for range 2 * DefaultConfig().RetransmitTimeout / tickInterval {
+		c.tick()
+	}
 	c.deliver(allPackets)
 	c.getNode("b").sync()
 	c.getNode("c").sync()

@@ -3,7 +3,7 @@
 //
 // Client is the side of a record's owner: it writes, loads, confirms and scans
 // through quorums. Voter is the side of a replica: it answers those requests
-// from a Store, and copies a partition when the cluster map reconfigures it.
+// from a Store, and copies a partition when the cluster map says so.
 //
 // Both are deterministic state machines that do no I/O and live for one
 // incarnation. Neither is safe for concurrent use. Before Receive, the caller
