@@ -29,7 +29,7 @@ type Draft struct {
 func (r recordRef) newDraft(current record.Record) *Draft {
 	clusterMap := r.node.internal.Map()
 	queueID := versioned.Version{Sequence: rand.Uint64(), Counter: rand.Uint64()}
-	draft := &Draft{Record: Record{current}, pending: record.Draft{FormatVersion: clusterMap.GetFormatVersion(), QueueID: queueID}, maxBytes: clustermap.RecordBytesLimit}
+	draft := &Draft{Record: Record{current}, pending: record.Draft{QueueID: queueID}, maxBytes: clustermap.RecordBytesLimit}
 	if clusterMap != nil {
 		draft.maxBytes = clusterMap.Settings.GetParameters().MaxRecordBytes
 	}

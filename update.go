@@ -53,8 +53,6 @@ func (r recordRef) UpdateWithResult(ctx context.Context, modify func(*Draft) (re
 	}
 }
 
-var errEarlyIdleTimeout = fmt.Errorf("%w: until an upgrade has raised the format to 5, an Update by key cannot apply ExpireWhenIdle before it creates the record", ErrUnavailable)
-
 // update is one call of UpdateWithResult.
 type update struct {
 	recordRef
@@ -83,9 +81,6 @@ func (u *update) runAttempt(ctx context.Context, readTurn clientapi.Turn) (isCon
 	draft.output.Result, err = u.modify(draft)
 	if err = cmp.Or(err, draft.err); err != nil {
 		return false, u.failUnlessCommitted(ctx, current, err)
-	}
-	if u.handle == nil && draft.pending.WouldMisapplyIdleTimeout(draft.encoded) {
-		return false, u.failUnlessCommitted(ctx, current, errEarlyIdleTimeout)
 	}
 	var output string
 	if u.option.requestID != "" {

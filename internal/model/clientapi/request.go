@@ -61,7 +61,7 @@ type Location struct {
 	Sequence uint64
 	// Token is that of the owner's current handle, or 0.
 	Token uint64
-	// LiveToken is the owner's token that has not ended, even without a current handle. It is 0 before format 5.
+	// LiveToken is the owner's token that has not ended, even without a current handle.
 	LiveToken uint64
 	// AcquiredAt is when that handle was acquired, in Unix seconds.
 	AcquiredAt uint32

@@ -151,9 +151,6 @@ func (m *Map) GetFormatVersion() uint32 {
 	return max(m.Settings.FormatVersion, wire.MinVersion)
 }
 
-// HasPurgeCutoffs reports whether the format has Partition.PurgeCutoff.
-func (m *Map) HasPurgeCutoffs() bool { return m.GetFormatVersion() >= 4 }
-
 // HashKey returns the partition of key.
 func (m *Map) HashKey(key string) PartitionID {
 	return PartitionID(xxh3.HashString(key) % uint64(len(m.Partitions)))

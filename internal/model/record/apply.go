@@ -239,9 +239,6 @@ func (e *editor) runWrite(operation *Operation) Result {
 		if operation.hasFlag(orderedDraft) {
 			return e.commitDraft(operation)
 		}
-		if len(operation.Fields) > 0 {
-			return e.commitDraftOfFormat4(operation)
-		}
 		return e.replace(operation)
 	}
 	return newFailure(FailureInvalidOperation, "unknown kind %d", operation.Kind)

@@ -5,12 +5,8 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
-const (
-	// orderedDraftFormatVersion is the first format whose owners run commitDraft.
-	orderedDraftFormatVersion = 5
-	// maxDraftOperations bounds the work of one commit.
-	maxDraftOperations = 1024
-)
+// maxDraftOperations bounds the work of one commit.
+const maxDraftOperations = 1024
 
 // Draft collects operations away from the record's owner, and has the effect that they would
 // have in one step there. Apply decides both of its parts:
@@ -19,18 +15,11 @@ const (
 //   - The owner runs changes of expiries and locks, which need its time, version and token. It runs
 //     them in their order, between placeholders that create and delete empty contents.
 type Draft struct {
-	// FormatVersion is the cluster's format (M12).
-	FormatVersion uint32
 	// QueueID must be unique. It becomes the id of a queue that the draft creates (Q3).
 	QueueID versioned.Version
 
 	// ordered holds the operations for the owner.
 	ordered []Operation
-	// Before format 5, deferred holds them encoded, and expiry the last one on the expiry.
-	deferred []string
-	expiry   string
-	// hasEarlyIdleTimeout is set if the last of them on the idle timeout has found no contents.
-	hasEarlyIdleTimeout bool
 }
 
 // ApplyToContents runs operation, and leaves the committed record's expiry as it is.
@@ -48,9 +37,6 @@ func (d *Draft) ApplyToContents(current Record, operation Operation, maxBytes in
 
 // Apply runs operation on the contents, and defers its other effects. maxBytes is the cluster's size limit.
 func (d *Draft) Apply(current Record, operation Operation, maxBytes int) (next Record, result Result) {
-	if d.FormatVersion < orderedDraftFormatVersion {
-		return d.applyInFormat4(current, operation, maxBytes)
-	}
 	if operation.isDeferred() {
 		d.deferOperation(current, operation)
 		return current, result
@@ -88,17 +74,12 @@ func (d *Draft) appendOrdered(operation Operation) {
 }
 
 // HasDeferredOperations reports whether a commit changes more than the contents.
-func (d *Draft) HasDeferredOperations() bool {
-	return len(d.ordered) > 0 || len(d.deferred) > 0 || d.expiry != ""
-}
+func (d *Draft) HasDeferredOperations() bool { return len(d.ordered) > 0 }
 
 // BuildCommit returns a Replace that also runs the deferred operations, and returns result
 // in Value. It is one operation, so that all drafts look alike to a request id (O16).
 // Its step must require the revision from which the draft began.
 func (d *Draft) BuildCommit(source Record, result string) Operation {
-	if d.FormatVersion < orderedDraftFormatVersion {
-		return d.buildCommitInFormat4(source, result)
-	}
 	commit := ReplaceWithResult(source, result).With(orderedDraft)
 	for _, operation := range d.ordered {
 		commit.Fields = append(commit.Fields, operation.encode())

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/versioned"
-	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 // drawChange returns any operation that a Change of the Go API can have.
@@ -63,7 +62,7 @@ func TestDraftHasSameEffectAsApply(t *testing.T) {
 		}
 		o.context.MaxBytes, o.context.Version.Counter = 64*(1+random.IntN(2)), 100
 
-		draft, drafted, hasFailed := Draft{FormatVersion: wire.Version, QueueID: o.context.Version}, o.record, false
+		draft, drafted, hasFailed := Draft{QueueID: o.context.Version}, o.record, false
 		changes := make([]Operation, 1+random.IntN(6))
 		for index := range changes {
 			var result Result
@@ -83,7 +82,7 @@ func TestDraftHasSameEffectAsApply(t *testing.T) {
 
 func TestDraftWithLongLoopsCommits(t *testing.T) {
 	o := newOwner(t)
-	draft, drafted := Draft{FormatVersion: wire.Version}, o.record
+	draft, drafted := Draft{}, o.record
 	for _, change := range []Operation{Delete(), Set("value", 1000), SetExpiry(2000)} {
 		for range 2 * maxDraftOperations {
 			drafted, _ = draft.Apply(drafted, change, DefaultMaxBytes)
@@ -91,21 +90,4 @@ func TestDraftWithLongLoopsCommits(t *testing.T) {
 	}
 	require.NoError(t, o.run(draft.BuildCommit(drafted, "")).Err())
 	require.Equal(t, o.context.Now+2000, o.record.ExpiresAt())
-}
-
-func TestDraftOfFormat4ReportsIdleTimeoutThatPrecedesContents(t *testing.T) {
-	idle, write := SetIdleTimeout(1000), SetField("a", "1")
-	for _, test := range []struct {
-		changes      []Operation
-		isMisapplied bool
-	}{
-		{[]Operation{idle, write}, true}, {[]Operation{write, Delete(), idle, write}, true},
-		{[]Operation{write, idle}, false}, {[]Operation{idle, write, idle}, false}, {[]Operation{idle, write, Persist()}, false}, {[]Operation{idle}, false},
-	} {
-		draft, drafted := Draft{FormatVersion: 4}, Record("")
-		for _, change := range test.changes {
-			drafted, _ = draft.Apply(drafted, change, DefaultMaxBytes)
-		}
-		require.Equal(t, test.isMisapplied, draft.WouldMisapplyIdleTimeout(drafted), "%+v", test.changes)
-	}
 }

@@ -86,10 +86,9 @@ func (e *editor) setExpiry(operation *Operation) Result {
 
 func (e *editor) persist(operation *Operation) Result {
 	if e.expiresAt != 0 || e.idleTimeout != 0 || e.context.Suspension.hasTimeout() {
-		if e.expiresAt = 0; !operation.hasFlag(keepIdleTimeout) {
-			e.clearIdleTimeout()
-			e.context.Suspension.discard()
-		}
+		e.expiresAt = 0
+		e.clearIdleTimeout()
+		e.context.Suspension.discard()
 		e.commit(e.contents)
 	}
 	return e.describePrevious(operation)
@@ -99,13 +98,7 @@ func (e *editor) setIdleTimeout(operation *Operation) Result {
 	if operation.Number < 0 {
 		return newExpiryFailure(operation)
 	}
-	switch {
-	case operation.hasFlag(asDeletion):
-		if !e.context.HasHandle && e.idleTimeout != 0 {
-			e.suspendIdleTimeout()
-			e.commit(e.contents)
-		}
-	case e.exists() || e.context.HasHandle || operation.Number == 0 && e.context.Suspension.hasTimeout():
+	if e.exists() || e.context.HasHandle || operation.Number == 0 && e.context.Suspension.hasTimeout() {
 		e.context.Suspension.discard()
 		e.idleTimeout = operation.Number
 		e.resetIdleExpiry(&e.context)

@@ -85,10 +85,9 @@ const (
 	// MustSucceed makes a failure abort the whole step. An unmet IfEqual and a
 	// lock with another holder are then failures too.
 	MustSucceed
-	// keepIdleTimeout makes Persist remove only the expiry.
-	keepIdleTimeout
-	// asDeletion makes SetIdleTimeout apply only where Delete would remove an idle timeout.
-	asDeletion
+	// Request logs store the flags, so two unused bits remain.
+	_
+	_
 	// DropOldest makes EnqueueWithLimit remove the oldest entries instead of failing.
 	DropOldest
 	// returnsQueueID is set by WithQueueID.
@@ -96,7 +95,7 @@ const (
 	// IndependentArguments marks a RequireRevision whose client has not read the record at that
 	// revision, so that a repeat of its step must have the same arguments (O16).
 	IndependentArguments
-	// orderedDraft marks the Replace that commits a Draft of format 5.
+	// orderedDraft marks the Replace that commits a Draft.
 	orderedDraft
 )
 

@@ -240,13 +240,11 @@ func (r *eventRouter) handleSubscription(from clustermap.Incarnation, message *s
 
 // handleEventBatch passes the events on if this node's subscriber has gone. Each hop
 // uses up a credit, so no event circulates.
-func (r *eventRouter) handleEventBatch(from clustermap.Incarnation, message *eventBatch) {
+func (r *eventRouter) handleEventBatch(message *eventBatch) {
 	if r.hasSubscriber() {
 		r.config.EventSink.AddEvents(message.Events)
 		return
 	}
-	// A sender of format 3 keeps using a credit until it is asked for one itself.
-	r.host.Send(from, &subscription{})
 	for _, event := range message.Events {
 		r.addStray(event)
 	}

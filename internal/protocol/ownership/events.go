@@ -16,17 +16,12 @@ const (
 	MaxEventDataBytes = 4096
 	// maxPendingEvents bounds the events of one record. A further one replaces the oldest.
 	maxPendingEvents = 16
-	// eventOwnerFormatVersion is the first format whose headers name the owner of pending events (N11).
-	eventOwnerFormatVersion = 4
-	// eventDueFormatVersion is the first format with pendingEvent.DueAt and versioned.HolderEventsBit.
-	eventDueFormatVersion = 5
 )
 
 // pendingEvents is the stored list of events that no client has acknowledged.
 type pendingEvents struct {
 	List []pendingEvent
-	// DueAt stands in for that of each event before format 5.
-	// In format 3 it is also when the voters hint.
+	// DueAt is when the voters hint for a record that format 3 has stored.
 	DueAt int64
 }
 
@@ -94,27 +89,8 @@ func (l *Layer) addEvent(p *pipeline, id clientapi.EventID, data string) {
 
 // storeEvents follows each change of the events. Its commit starts the new deliveries.
 func (l *Layer) storeEvents(p *pipeline) {
-	if l.clusterMap.GetFormatVersion() < eventOwnerFormatVersion {
-		l.postponeDelivery(&p.latest.getEvents().DueAt)
-	}
 	l.updateHolder(p)
 	p.deliveryCounter = p.latest.version.Counter
-}
-
-// postponeDelivery never extends a delay, so that a record which keeps moving still repeats its events.
-func (l *Layer) postponeDelivery(dueAt *int64) {
-	if *dueAt <= l.now.UnixMilli() {
-		*dueAt = l.addMilliseconds(l.config.EventRetryInterval)
-	}
-}
-
-// encodeEventHolder returns the Holder of a record with events and without an attached
-// token. dueAt is when the voters must hint if they cannot follow its owner (N11).
-func (l *Layer) encodeEventHolder(dueAt int64) uint64 {
-	if l.clusterMap.GetFormatVersion() < eventOwnerFormatVersion {
-		return versioned.EncodeHolderDeadline(dueAt)
-	}
-	return versioned.EncodeEventOwner(uint64(l.self))
 }
 
 // updateHolderEventsBit makes the voters hint for the events of an attached token's record
@@ -124,7 +100,7 @@ func (l *Layer) updateHolderEventsBit(s *state) {
 		return
 	}
 	s.holder &^= versioned.HolderEventsBit
-	if isAttached(s.holder) && len(s.getEvents().List) > 0 && l.clusterMap.GetFormatVersion() >= eventDueFormatVersion {
+	if isAttached(s.holder) && len(s.getEvents().List) > 0 {
 		s.holder |= versioned.HolderEventsBit
 	}
 }
@@ -158,15 +134,12 @@ func (l *Layer) updateEvents(p *pipeline) {
 }
 
 // chooseAdoptionDelay leaves time for the acknowledgements of what the owner before a handover has sent.
+// It never extends a delay, so that a record which keeps moving still repeats its events.
 func (l *Layer) chooseAdoptionDelay(p *pipeline, event *pendingEvent) time.Duration {
-	dueAt := &event.DueAt
-	if l.clusterMap.GetFormatVersion() < eventDueFormatVersion && *dueAt == 0 {
-		dueAt = &p.latest.getEvents().DueAt
+	if p.loaded == nil && event.DueAt <= l.now.UnixMilli() {
+		event.DueAt = l.addMilliseconds(l.config.EventRetryInterval)
 	}
-	if p.loaded == nil {
-		l.postponeDelivery(dueAt)
-	}
-	remaining := max(0, *dueAt-l.now.UnixMilli())
+	remaining := max(0, event.DueAt-l.now.UnixMilli())
 	return min(time.Duration(remaining)*time.Millisecond, l.config.EventRetryInterval)
 }
 

@@ -219,9 +219,7 @@ func (c *testCluster) purge() {
 
 func (c *testCluster) commitReconfiguration() {
 	partition := *c.clusterMap.Partitions[0]
-	if c.clusterMap.HasPurgeCutoffs() {
-		partition.PurgeCutoff = c.now.UnixMilli()
-	}
+	partition.PurgeCutoff = c.now.UnixMilli()
 	partition.ConfigNumber, partition.CopiedConfigNumber = partition.ConfigNumber+2, partition.ConfigNumber+1
 	c.changeMap(clustermap.Delta{Partitions: []clustermap.PartitionChange{{Partition: partition}}})
 }

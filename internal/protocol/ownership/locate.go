@@ -140,7 +140,7 @@ type holderAnswer struct {
 	ID, Token   uint64
 	AcquiredAt  uint32
 	RecordBytes int
-	// IsVerified is set if the sender has no unverified handle of any key. It is false before format 5.
+	// IsVerified is set if the sender has no unverified handle of any key.
 	IsVerified bool
 	LiveToken  uint64
 }
@@ -150,12 +150,8 @@ func (*holderAnswer) Kind() wire.Kind { return kindHolderAnswer }
 func (m *holderAnswer) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ID)
 	wire.Uint(c, &m.Token)
-	if c.Version() >= 4 {
-		wire.Uint(c, &m.AcquiredAt)
-		wire.Int(c, &m.RecordBytes)
-	}
-	if c.Version() >= 5 {
-		wire.Bool(c, &m.IsVerified)
-		wire.Uint(c, &m.LiveToken)
-	}
+	wire.Uint(c, &m.AcquiredAt)
+	wire.Int(c, &m.RecordBytes)
+	wire.Bool(c, &m.IsVerified)
+	wire.Uint(c, &m.LiveToken)
 }

@@ -1,8 +1,6 @@
 package ownership
 
 import (
-	"cmp"
-
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
@@ -105,7 +103,7 @@ func (l *Layer) updateHolder(p *pipeline) {
 	case token.isLive() && token.GraceDeadline == 0:
 		// The token stays attached.
 	case p.entry.hasEvents:
-		p.latest.holder = l.encodeEventHolder(min(events.DueAt, cmp.Or(token.GraceDeadline, events.DueAt)))
+		p.latest.holder = versioned.EncodeEventOwner(uint64(l.self)) // N11
 	case token.isLive():
 		p.latest.holder = versioned.EncodeHolderDeadline(token.GraceDeadline)
 	default:

@@ -11,9 +11,6 @@ import (
 // duringTurn is the Turn of a forwarded batch of reads that its origin sends while it has a turn.
 const duringTurn = clientapi.EndTurn + 1
 
-// turnReadFormatVersion is the first format whose owners know duringTurn.
-const turnReadFormatVersion = 5
-
 // turnState says who may use a record during a turn. See Turn.
 type turnState struct {
 	// holder is 0 outside a turn.
@@ -43,7 +40,7 @@ func (t *task) mayRunDuringTurn() bool {
 
 // isTurnRead reports whether this node has a turn at the remote owner of o, during which it forwards t.
 func (l *Layer) isTurnRead(o *origin, t *task) bool {
-	return l.now.Monotonic < o.turnEndsAt && t.mayRunDuringTurn() && t.request.Token == 0 && l.clusterMap.GetFormatVersion() >= turnReadFormatVersion
+	return l.now.Monotonic < o.turnEndsAt && t.mayRunDuringTurn() && t.request.Token == 0
 }
 
 // awaitsEndOfTurn reports whether the next batch of o would wait at the owner, in front of the turn's end.

@@ -148,7 +148,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H11 voters do not see a pending event", "ownership.TestEventIsRepeatedUntilAcknowledged",
-		replaceText("protocol/ownership#encodeEventHolder", "versioned.EncodeEventOwner(uint64(l.self))", "0"),
+		replaceText("protocol/ownership#updateHolder", "versioned.EncodeEventOwner(uint64(l.self))", "0"),
 	},
 	{
 		"H12 only the first voter hints", "replication.TestOtherVotersHintIfFirstMissedWrite",

@@ -84,7 +84,8 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N11 each repeat is a write", "ownership.TestEventWithoutSubscriberCostsNoWrite",
-		replaceText("protocol/ownership", "eventOwnerFormatVersion = 4", "eventOwnerFormatVersion = 99"),
+		replaceText("protocol/ownership#updateHolder", "p.latest.holder = versioned.EncodeEventOwner(uint64(l.self))",
+			"events.DueAt = l.addMilliseconds(l.config.EventRetryInterval); p.latest.holder = versioned.EncodeHolderDeadline(events.DueAt)"),
 	},
 	{
 		"N11 a former owner does not hint", "ownership.TestEvictedRecordRepeatsItsEventElsewhere",
@@ -112,7 +113,7 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N11 the events of a record share a due time", "ownership.TestEachEventOfMovingRecordHasItsOwnDueTime",
-		forceTrue("protocol/ownership", "l.clusterMap.GetFormatVersion() < eventDueFormatVersion"),
+		replaceText("protocol/ownership", "if p.loaded == nil && event.DueAt", "if event = &p.latest.getEvents().List[0]; p.loaded == nil && event.DueAt"),
 	},
 	{
 		"N11 an attached token hides the events", "ownership.TestHeaderOfAttachedTokenShowsPendingEvents",

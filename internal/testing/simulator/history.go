@@ -25,10 +25,8 @@ type history struct {
 	acknowledged map[clientapi.Event]bool
 	// reportedAt has lastIndex at the first event of each token.
 	reportedAt map[keyToken]int64
-	// hasUsedFormat3 is set if a node had that format at any call.
-	hasUsedFormat3 bool
-	lastID         int64
-	lastIndex      int64
+	lastID     int64
+	lastIndex  int64
 }
 
 func (h *history) recordCall(o *operation) {
@@ -39,9 +37,6 @@ func (h *history) recordCall(o *operation) {
 	if o.idTime.IsZero() {
 		o.idTime = time.Unix(0, int64(wallOrigin+h.cluster.now))
 	}
-	h.hasUsedFormat3 = h.hasUsedFormat3 || slices.ContainsFunc(h.cluster.listProcesses(), func(p *process) bool {
-		return p.core.Map() != nil && p.core.Map().Settings.FormatVersion == 3
-	})
 	h.operations[o.key] = append(h.operations[o.key], o)
 }
 
@@ -54,7 +49,7 @@ func (h *history) recordReturn(o *operation) {
 // check asserts that each record's history is linearizable (P1 to P4).
 func (h *history) check() {
 	c := h.cluster
-	model := specification{c.invariants.time.getDeadlineError(), h.hasUsedFormat3}.buildModel()
+	model := specification{c.invariants.time.getDeadlineError()}.buildModel()
 	for _, key := range slices.Sorted(maps.Keys(h.operations)) {
 		operations := h.operations[key]
 		firstAcquire := slices.IndexFunc(operations, func(o *operation) bool { return o.action == actionAcquire })

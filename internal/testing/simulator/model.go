@@ -31,8 +31,6 @@ type recordState struct {
 // observed by everyone or no one, and is never undone.
 type specification struct {
 	clockError time.Duration
-	// hasUsedFormat3 also allows the behaviour of a queue without Q2 and Q3.
-	hasUsedFormat3 bool
 }
 
 func (s specification) buildModel() porcupine.Model {
@@ -85,9 +83,8 @@ func (s specification) listExpiries(state recordState, o *operation) []recordSta
 	for _, candidate := range candidates {
 		// The numbering can restart only if the token has ended.
 		if candidate.isQueueRemoved {
-			if candidate.queue, candidate.isQueueRemoved = (queueState{}), false; !s.hasUsedFormat3 {
-				candidate.endToken()
-			}
+			candidate.queue, candidate.isQueueRemoved = queueState{}, false
+			candidate.endToken()
 			candidates = append(candidates, candidate)
 		}
 	}

@@ -21,11 +21,3 @@ func (h *history) checkIdleTimeout(p *process, key string, previous, next *recor
 		p.failRule("Q1", "deleted %q without a handle, and kept its idle timeout", key)
 	}
 }
-
-// checkQueueFormat asserts that nodes of format 3 can decode each record that they may get (Q2).
-func (h *history) checkQueueFormat(p *process, key string, next *recordVersion) {
-	contents := getRecord(&next.Copy)
-	if h.cluster.invariants.newest.GetFormatVersion() < 4 && contents != contents.WithPortableQueue() {
-		p.failRule("Q2", "committed a removed queue or a queue id of %q in format 3", key)
-	}
-}

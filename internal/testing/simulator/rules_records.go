@@ -63,7 +63,6 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 	if contents.IdleTimeout() != 0 && (contents.IdleExpiresAt() == 0) != (next.getHolder() != 0) {
 		p.failRule("H9", "committed %q with the holder %d and the idle expiry %d", key, next.getHolder(), contents.IdleExpiresAt())
 	}
-	h.checkQueueFormat(p, key, next)
 	if len(next.listEventIDs()) > 0 && next.Holder == 0 {
 		p.failRule("H11", "committed an event of %q that its header does not show", key)
 	}
@@ -112,13 +111,11 @@ func checkTombstoneDeadline(p *process, key string, committed *recordVersion) {
 	}
 }
 
-// checkLimit asserts that the limit of a token with a handle covers the idle timeout, and
-// that format 3 has no limits (H14).
+// checkLimit asserts that the limit of a token with a handle covers the idle timeout (H14).
 func checkLimit(p *process, key string, committed *recordVersion) {
 	owned, _ := p.step.after.findOwned(key)
 	idleTimeout, limit := getRecord(&committed.Copy).IdleTimeout(), versioned.DecodeHolderLimit(committed.Holder)
-	if limit != 0 && p.cluster.invariants.newest.GetFormatVersion() < 4 ||
-		owned.Token != 0 && idleTimeout != 0 && limit > idleTimeout+p.cluster.settings.config.Ownership.IdleDelay.Milliseconds() {
+	if owned.Token != 0 && idleTimeout != 0 && limit > idleTimeout+p.cluster.settings.config.Ownership.IdleDelay.Milliseconds() {
 		p.failRule("H14", "committed %q with the idle timeout %d and the limit %d", key, idleTimeout, limit)
 	}
 }

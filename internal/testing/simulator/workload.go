@@ -286,7 +286,7 @@ func (w *workload) runAttempt(p *process, o *operation, attemptNumber int, then 
 	lease := w.settings.leaseDuration
 	timeout := drawOne(w.random, 0, lease, lease/4, time.Millisecond+w.drawSkewedDuration(lease))
 	if o.hasID && o.token != 0 && attemptNumber == 1 && w.drawChance(0.2) {
-		if other := w.drawProcess(); other != nil && other != p && other.step.before.installed.GetFormatVersion() >= 4 {
+		if other := w.drawProcess(); other != nil && other != p {
 			w.repeatWithoutHandle(other, o)
 		}
 	}
