@@ -58,6 +58,7 @@ func newRootCommand() *cobra.Command {
 		newRollCommand(),
 		newDrainCommand(),
 		newRemoveCommand(),
+		newAcknowledgeLossCommand(),
 		newStepTimeCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),

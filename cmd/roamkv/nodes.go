@@ -3,12 +3,14 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 )
 
 func newSafeToStopCommand() *cobra.Command {
@@ -99,25 +101,76 @@ func newRemoveCommand() *cobra.Command {
 		Long: `Remove a stopped node for good, through any other node. A running node is refused.
 
 --disk-lost also declares that the node's disk will never return, so that the partitions,
-owner logs and coordinators that wait for it recover from their other disks. That loses nothing
-as long as those are intact. It is also accepted for a node that runs on an empty or old disk
-and holds up a recovery; that node stays. Use it only when 'roamkv status' names this command.
-It takes 5 seconds, in which a node that is only cut off stops serving, and is refused while
-most members are absent.`,
+owner logs and coordinators that wait for it recover from their other disks. It is also accepted
+for a node that runs on an empty or old disk and holds up a recovery; that node stays. Use it only
+when 'roamkv status' names this command. It takes 5 seconds, in which a node that is only cut off
+stops serving, and is refused while most members are absent.
+
+It first prints whether acknowledged writes can be lost, and of how many partitions. If they can,
+it is refused without --accept-data-loss. The status then reports the loss, and is not healthy,
+until 'roamkv acknowledge-loss'.`,
 		Args: cobra.ExactArgs(1),
 	}
 	isDiskLost := command.Flags().Bool("disk-lost", false, "declare that the node's disk will never return")
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "with --disk-lost, go ahead even if acknowledged writes can be lost")
+	isDryRun := command.Flags().Bool("dry-run", false, "with --disk-lost, only print whether acknowledged writes can be lost")
 	flags := addClientFlags(command, actionTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
-		action, err := client.RemoveNode(ctx, arguments[0], *isDiskLost)
-		if err != nil {
-			return err
+		switch name := arguments[0]; {
+		case *isDiskLost:
+			return declareDiskLost(ctx, command, client, name, *acceptsDataLoss, *isDryRun)
+		case *acceptsDataLoss || *isDryRun:
+			return withExitCode(exitUsage, errors.New("--accept-data-loss and --dry-run need --disk-lost"))
+		default:
+			action, err := client.RemoveNode(ctx, name, clientapi.RemoveOnly)
+			if err != nil {
+				return err
+			}
+			return printMessage(command, action, "Removed %s.%s", action.Node, describeRemainingWait(ctx, client, action.Node))
 		}
-		if *isDiskLost {
-			return printMessage(command, action, "Declared the disk of %s lost.", action.Node)
-		}
-		return printMessage(command, action, "Removed %s.%s", action.Node, describeRemainingWait(ctx, client, action.Node))
 	})
 	command.ValidArgsFunction = flags.completeNodeNames
+	return command
+}
+
+func declareDiskLost(ctx context.Context, command *cobra.Command, client *admin.Client, name string, acceptsDataLoss, isDryRun bool) error {
+	risk, err := client.GetRemovalRisk(ctx, name)
+	switch {
+	case err != nil:
+		return fmt.Errorf("ask whether writes can be lost: %w", err)
+	case isDryRun:
+		return printMessage(command, risk, "%s", risk.Description)
+	}
+	command.PrintErrln(escapeLines(risk.Description))
+	kind := clientapi.DeclareDiskLost
+	if acceptsDataLoss {
+		kind = clientapi.AcceptDataLoss
+	}
+	action, err := client.RemoveNode(ctx, name, kind)
+	if err != nil {
+		return err
+	}
+	return printMessage(command, action, "Declared the disk of %s lost.", action.Node)
+}
+
+func newAcknowledgeLossCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "acknowledge-loss",
+		Short: "Clear the status's report of lost data",
+		Long: `After 'roamkv remove --disk-lost --accept-data-loss', the status reports what may have been lost,
+and is not healthy. This command removes that report. It recovers nothing.`,
+		Args: cobra.NoArgs,
+	}
+	addClientFlags(command, actionTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
+		loss, err := client.AcknowledgeDataLoss(ctx)
+		switch {
+		case err != nil:
+			return err
+		case loss == admin.DataLoss{}:
+			return printMessage(command, loss, "The cluster reports no loss of data.")
+		default:
+			return printMessage(command, loss, "Acknowledged the loss. The status no longer reports it.")
+		}
+	})
 	return command
 }
 

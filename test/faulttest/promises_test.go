@@ -156,19 +156,24 @@ func drawDuration() time.Duration {
 	return pickOne([]time.Duration{rand.N(faultDuration), rand.N(5 * faultDuration)})
 }
 
-// stopNodes kills nodes, and may change the disk or the address of one. Their syncs hang
-// a little earlier, so that a write is lost if it is acknowledged before its sync.
+// cutPower kills nodes, which must run with dropUnsyncedWrites. The syncs of hanging stop lead
+// earlier, so that a write is lost if it is acknowledged before its sync there.
+func (c *cluster) cutPower(nodes, hanging []*node, lead time.Duration) {
+	for _, n := range hanging {
+		require.NoError(c.t, os.WriteFile(n.getDataDirectory()+hangSuffix, nil, 0o600))
+	}
+	time.Sleep(lead)
+	c.killTogether(nodes...)
+	for _, n := range hanging {
+		n.waitForExit()
+		require.NoError(c.t, os.Remove(n.getDataDirectory()+hangSuffix))
+	}
+}
+
+// stopNodes cuts the power of nodes, and may change the disk or the address of one.
 func (p *promiseRun) stopNodes(kind promises.FaultKind, nodes ...*node) {
 	p.run.BeginFault(kind, listProcessNames(nodes...)...)
-	for _, n := range nodes {
-		require.NoError(p.t, os.WriteFile(n.getDataDirectory()+hangSuffix, nil, 0o600))
-	}
-	time.Sleep(rand.N(toleratedPause))
-	p.killTogether(nodes...)
-	for _, n := range nodes {
-		n.waitForExit()
-		require.NoError(p.t, os.Remove(n.getDataDirectory()+hangSuffix))
-	}
+	p.cutPower(nodes, nodes, rand.N(toleratedPause))
 	if !p.hasBadDisk {
 		pickOne(restartChanges).inject(pickOne(nodes))
 		p.hasBadDisk = true

@@ -277,7 +277,7 @@ func TestAddAndRemoveNodes(t *testing.T) {
 // removeNode repeats the operator's command while it is refused, as it is until the target's lease ends.
 func (c *cluster) removeNode(target *node, flags ...string) {
 	c.waitUntil("the removal of "+target.name+" succeeds", func() bool {
-		err := runBinary(append([]string{"remove", target.name, "--address", c.pickNode().process.Load().httpAddress}, flags...)...)
+		err := c.pickNode().runBinary(append([]string{"remove", target.name}, flags...)...)
 		c.logEvent("remove %s %q: %v", target, flags, err)
 		return err == nil
 	})

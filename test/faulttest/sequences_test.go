@@ -80,7 +80,7 @@ func TestDeclarationDuringSplitLeavesOneOwner(t *testing.T) {
 	c.network.isolateNodes(pickOne([]linkState{linkDropping, linkDelaying}), group...)
 	for _, n := range group {
 		c.waitUntil("the declaration for "+n.name+" succeeds", func() bool {
-			err := runBinary("remove", n.name, "--disk-lost", "--address", others[0].process.Load().httpAddress)
+			err := others[0].runBinary("remove", n.name, "--disk-lost", "--accept-data-loss")
 			c.logEvent("remove %s: %v", n, err)
 			return err == nil
 		})
@@ -91,6 +91,7 @@ func TestDeclarationDuringSplitLeavesOneOwner(t *testing.T) {
 		require.NotEqual(t, call.Succeeded, reply.Outcome, "%s on %s, which is declared lost", action, former.node)
 	}
 	others[0].openSession(key)
+	c.waitUntil("any loss is acknowledged", func() bool { return others[0].runBinary("acknowledge-loss") == nil })
 	c.repairAll()
 	c.runRound(func(*cluster) {})
 }

@@ -113,12 +113,6 @@ func (c *Client) DeleteRecord(ctx context.Context, query url.Values) (Record, er
 	return callEndpoint[Record](ctx, c, http.MethodDelete, "/v1/record", query, "")
 }
 
-// RemoveNode removes a stopped node for good.
-func (c *Client) RemoveNode(ctx context.Context, name string, isDiskLost bool) (Action, error) {
-	query := url.Values{"node": {name}, "disk_lost": {strconv.FormatBool(isDiskLost)}}
-	return callEndpoint[Action](ctx, c, http.MethodPost, "/v1/remove", query, "")
-}
-
 func callEndpoint[T any](ctx context.Context, c *Client, method, path string, query url.Values, body string) (result T, err error) {
 	var isConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})

@@ -64,7 +64,8 @@ func classifyError(err error) Code {
 		return CodeOutcomeUnknown
 	case errors.Is(err, roamkv.ErrTooLarge), errors.Is(err, roamkv.ErrInvalidExpiry), errors.Is(err, roamkv.ErrInvalidRequestID):
 		return CodeInvalid
-	case errors.Is(err, roamkv.ErrWrongType), errors.Is(err, roamkv.ErrRequestIDReused), errors.Is(err, clientapi.ErrNodeRunning), errors.Is(err, clientapi.ErrNodeMayRun):
+	case errors.Is(err, roamkv.ErrWrongType), errors.Is(err, roamkv.ErrRequestIDReused), errors.Is(err, clientapi.ErrNodeRunning), errors.Is(err, clientapi.ErrNodeMayRun),
+		errors.Is(err, clientapi.ErrDataLoss):
 		return CodeRefused
 	}
 	return CodeInternal

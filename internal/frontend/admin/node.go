@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/runtime/node"
@@ -43,7 +44,9 @@ type clusterController interface {
 	SetAwaitsThirdCopies(isAwaiting bool)
 	ReportRemoval(name string) (isRecorded bool)
 	ReportAbsences(absentSince map[string]time.Time)
-	RemoveNode(ctx context.Context, name string, isDiskLost bool) error
+	RemoveNode(ctx context.Context, name string, kind clientapi.RemovalKind) error
+	AssessDeclaration(name string) node.DeclarationRisk
+	AcknowledgeDataLoss(ctx context.Context) (clustermap.DataLoss, error)
 	EndRestore(ctx context.Context) error
 	PlanTimeStep() (time.Duration, error)
 	StepClusterTime(ctx context.Context, step time.Duration) error

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/runtime/node"
@@ -69,21 +70,19 @@ func (s *Server) checkCoordinatorQuorum(current *clustermap.Map, reports map[str
 
 func (s *Server) removeNode(request *http.Request) (any, error) {
 	query := request.URL.Query()
-	name := query.Get("node")
-	if name == "" {
-		return nil, newError(CodeInvalid, "the parameter node is required")
-	}
-	isDiskLost, err := parseParameter(query, "disk_lost", false, strconv.ParseBool)
+	kind, err := parseRemovalKind(query)
 	if err != nil {
 		return nil, err
 	}
-	if !s.isKnownNode(name) {
-		return nil, newError(CodeNotFound, "the cluster has no member, coordinator, replica or recent departure named %q", name)
+	name, err := s.parseRemovedNode(query)
+	if err != nil {
+		return nil, err
 	}
-	s.config.Logger.Warn("an operator requested a removal", "removed_node", name, "disk_lost", isDiskLost, "remote_address", request.RemoteAddr)
+	s.config.Logger.Warn("an operator requested a removal", "removed_node", name, "disk_lost", kind != clientapi.RemoveOnly,
+		"accept_data_loss", kind == clientapi.AcceptDataLoss, "remote_address", request.RemoteAddr)
 	ctx, cancel := context.WithTimeout(request.Context(), RemovalTimeout)
 	defer cancel()
-	if err := s.controller.RemoveNode(ctx, name, isDiskLost); err != nil {
+	if err := s.controller.RemoveNode(ctx, name, kind); err != nil {
 		return nil, err
 	}
 	s.forgetNode(name)
@@ -103,19 +102,15 @@ func (s *Server) forgetNode(name string) any {
 	return Action{name}
 }
 
-// isKnownNode keeps a mistyped name from looking like a successful removal.
 func (s *Server) isKnownNode(name string) bool {
 	current, status := s.node.Map(), s.node.Status()
 	if current == nil {
 		return true // RemoveNode reports the missing map
 	}
-	hasName := func(replica clustermap.Replica) bool { return replica.Name == name }
 	return current.FindMemberByName(name) != nil ||
 		slices.ContainsFunc(current.Settings.AbsentZones.List(), func(absent clustermap.AbsentZone) bool { return slices.Contains(absent.ListNodes(), name) }) ||
 		slices.ContainsFunc(status.Coordinators, func(c clustermap.Coordinator) bool { return c.Name == name }) ||
 		slices.ContainsFunc(status.Expulsions, func(e clustermap.Expulsion) bool { return e.Name == name }) ||
-		slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
-			return slices.ContainsFunc(partition.Voters, hasName) || slices.ContainsFunc(partition.Next, hasName)
-		}) ||
+		slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool { return partition.NamesNode(name) }) ||
 		new(s.buildOverview().Status).isAbsent(name)
 }

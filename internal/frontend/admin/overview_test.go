@@ -17,6 +17,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 	"github.com/roamkv/roamkv/server"
@@ -210,7 +211,7 @@ func TestNodeWithoutReplicasIsAbsentUntilRemoved(t *testing.T) {
 	require.NotEmpty(t, recoveries)
 	require.Contains(t, recoveries[len(recoveries)-1].Nodes, members[stopped].Name)
 
-	_, err := c.getClient(first).RemoveNode(t.Context(), members[stopped].Name, false)
+	_, err := c.getClient(first).RemoveNode(t.Context(), members[stopped].Name, clientapi.RemoveOnly)
 	require.NoError(t, err)
 	overview, err := c.getClient(second).GetOverview(t.Context())
 	require.NoError(t, err)

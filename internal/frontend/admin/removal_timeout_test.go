@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
@@ -20,7 +21,7 @@ type timeoutRecorder struct {
 	timeout time.Duration
 }
 
-func (r *timeoutRecorder) RemoveNode(ctx context.Context, _ string, _ bool) error {
+func (r *timeoutRecorder) RemoveNode(ctx context.Context, _ string, _ clientapi.RemovalKind) error {
 	deadline, _ := ctx.Deadline()
 	r.timeout = time.Until(deadline)
 	return errors.ErrUnsupported

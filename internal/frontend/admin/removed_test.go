@@ -9,6 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -31,7 +32,7 @@ func TestStatusTellsRemovalFromOrderlyStop(t *testing.T) {
 	require.NoError(t, c.Node(3).Drain(t.Context()))
 	c.Stop(3)
 	require.False(t, new(waitForRemoved(3, "node-4")).IsRemoved("node-3"))
-	_, err = c.getClient(1).RemoveNode(t.Context(), "node-3", false)
+	_, err = c.getClient(1).RemoveNode(t.Context(), "node-3", clientapi.RemoveOnly)
 	require.NoError(t, err)
 	waitForRemoved(3, "node-3", "node-4")
 
@@ -70,7 +71,7 @@ func TestMemberWhoseDiskIsDeclaredLostIsNotRemoved(t *testing.T) {
 		return len(status.Nodes) == c.Len() && declaredName != ""
 	})
 
-	_, err := client.RemoveNode(t.Context(), declaredName, true)
+	_, err := client.RemoveNode(t.Context(), declaredName, clientapi.AcceptDataLoss)
 	require.NoError(t, err)
 	status, err := client.GetStatus(t.Context())
 	require.NoError(t, err)

@@ -143,7 +143,9 @@ func (s *Server) newHandler() http.Handler {
 	handle("POST /v1/bulk/end-restore", access.RoleReadWrite, withParameters(s.endRestore, "backup_id"))
 	handle("POST /v1/settings", access.RoleReadWrite, withParameters(s.updateSettings, "lease_duration", "max_key_bytes", "max_record_bytes"))
 	handle("POST /v1/drain", access.RoleReadWrite, withoutDeadlines(withParameters(s.afterLateRenewal(s.drainNode), "node", "force")))
-	handle("POST /v1/remove", access.RoleReadWrite, withoutDeadlines(withParameters(s.removeNode, "node", "disk_lost")))
+	handle("POST /v1/remove", access.RoleReadWrite, withoutDeadlines(withParameters(s.removeNode, "node", "disk_lost", "accept_data_loss")))
+	handle("GET /v1/removal-risk", access.RoleReadOnly, withParameters(s.getRemovalRisk, "node"))
+	handle("POST /v1/acknowledge-loss", access.RoleReadWrite, withParameters(s.afterLateRenewal(s.acknowledgeDataLoss)))
 	handle("POST /v1/step-time", access.RoleReadWrite, withParameters(s.afterLateRenewal(s.stepTime), "apply"))
 	if s.config.EnablePprof {
 		handle("GET /debug/pprof/", access.RoleReadWrite, http.HandlerFunc(pprof.Index))

@@ -20,6 +20,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/resp"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -218,9 +219,9 @@ func TestOperatorActionsProtectQuorums(t *testing.T) {
 	require.False(t, isSafeToStop("node-1", "node-2"))
 	require.False(t, isSafeToStop("mistyped"))
 
-	_, err := client.RemoveNode(ctx, "node-2", true)
+	_, err := client.RemoveNode(ctx, "node-2", clientapi.DeclareDiskLost)
 	requireCode(t, admin.CodeRefused, err)
-	_, err = client.RemoveNode(ctx, "mistyped", true)
+	_, err = client.RemoveNode(ctx, "mistyped", clientapi.DeclareDiskLost)
 	requireCode(t, admin.CodeNotFound, err)
 	_, err = client.DrainNode(ctx, "node-1", true)
 	requireCode(t, admin.CodeRefused, err)
@@ -232,7 +233,7 @@ func TestOperatorActionsProtectQuorums(t *testing.T) {
 	require.NotEqual(t, admin.StateHealthy, status.State)
 	_, err = client.DrainNode(ctx, "", true)
 	requireCode(t, admin.CodeRefused, err)
-	_, err = client.RemoveNode(ctx, "node-2", false)
+	_, err = client.RemoveNode(ctx, "node-2", clientapi.RemoveOnly)
 	require.NoError(t, err)
 	waitForStatus(t, client, func(admin.Status) bool { return len(cluster.Internal(0).Status().Coordinators) == 2 })
 
@@ -267,7 +268,7 @@ func TestDeclaringDiskLostEndsWaitAfterFullOutage(t *testing.T) {
 	})
 	require.Equal(t, lostName, status.Health.Waiting[0].Node)
 
-	_, err := client.RemoveNode(t.Context(), lostName, true)
+	_, err := client.RemoveNode(t.Context(), lostName, clientapi.DeclareDiskLost)
 	require.NoError(t, err)
 	waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateHealthy })
 	record, err := client.GetRecord(t.Context(), url.Values{"key": {"key"}})

@@ -57,6 +57,8 @@ type Status struct {
 	Health node.Health `json:"health"`
 	// FailingPartitions adds to Health.UnavailablePartitions those whose home does not answer or awaits a blocked log.
 	FailingPartitions int `json:"failing_partitions"`
+	// DataLoss is present from a declaration that may have lost writes until an operator acknowledges that.
+	DataLoss DataLoss `json:"data_loss,omitzero"`
 	// Clocks is absent while the node has no cluster time.
 	Clocks Clocks `json:"clocks,omitzero"`
 	// Problems lists the critical ones first.
@@ -239,7 +241,7 @@ func (s *Status) describeMap(current *clustermap.Map, coordinators []clustermap.
 	if current.Settings.MemoryDurability {
 		s.Durability = roamkv.MemoryDurability
 	}
-	s.Nodes = listMembers(current, coordinators)
+	s.Nodes, s.DataLoss = listMembers(current, coordinators), describeDataLoss(current.Settings.DataLoss)
 }
 
 func listMembers(current *clustermap.Map, coordinators []clustermap.Coordinator) []Member {

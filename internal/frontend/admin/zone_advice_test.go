@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -26,7 +27,7 @@ func TestAdviceForLostZoneRestoresWrites(t *testing.T) {
 	require.NotEqual(t, -1, index)
 
 	for _, match := range regexp.MustCompile(`'roamkv remove (\S+) --disk-lost'`).FindAllStringSubmatch(status.Health.Warnings[index], -1) {
-		_, err := client.RemoveNode(t.Context(), match[1], true)
+		_, err := client.RemoveNode(t.Context(), match[1], clientapi.DeclareDiskLost)
 		require.NoError(t, err)
 	}
 
@@ -40,7 +41,7 @@ func TestZoneDoesNotAwaitNodeThatWasRemovedEarlier(t *testing.T) {
 	for _, index := range []int{5, 4} {
 		cluster.Stop(index)
 		waitForStatus(t, client, func(status admin.Status) bool { return len(status.Nodes) == index && status.Health.IsSettled })
-		_, err := client.RemoveNode(t.Context(), cluster.Config(index).Name, false)
+		_, err := client.RemoveNode(t.Context(), cluster.Config(index).Name, clientapi.RemoveOnly)
 		require.NoError(t, err)
 		waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateHealthy })
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
@@ -46,7 +47,7 @@ func TestStatusIsDegradedUntilEveryZoneHasCopies(t *testing.T) {
 	}
 
 	stopZoneUntilSettled()
-	_, err := client.RemoveNode(t.Context(), "node-2", false)
+	_, err := client.RemoveNode(t.Context(), "node-2", clientapi.RemoveOnly)
 	require.NoError(t, err)
 	waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateHealthy })
 }

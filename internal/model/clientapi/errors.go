@@ -33,5 +33,6 @@ var (
 var (
 	ErrNodeRunning    = errors.New("node is still running")
 	ErrNodeMayRun     = errors.New("node may still be running")
+	ErrDataLoss       = errors.New("acknowledged writes can be lost")
 	ErrRemovalTimeout = errors.New("removal timed out")
 )

@@ -33,6 +33,7 @@ func (s *Settings) Code(c *wire.Codec) {
 	if c.Version() >= 6 {
 		wire.Uint(c, &s.CounterBits)
 		wire.Uint(c, &s.TermCeiling)
+		s.DataLoss.Code(c)
 	}
 }
 

@@ -67,6 +67,8 @@ type Settings struct {
 	// RepairStep is the next batch of the periodic repairs, at which a new leader continues (R9).
 	// It is 0 before format 5.
 	RepairStep uint32
+	// DataLoss has what declarations may have lost, until an operator acknowledges it (M22).
+	DataLoss DataLoss
 }
 
 // Member is one incarnation of a node.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -144,16 +145,23 @@ func (c *Core) requestMap(address string, epoch uint64) {
 // it is, the node is demoted (D2). It never blocks.
 func (c *Core) SetDiskFailed(isFailed bool) { c.control.diskFailed.Store(&isFailed) }
 
-// RemoveNode removes a node for good, and if isDiskLost is set declares that
+// RemoveNode removes a node for good, and according to kind declares that
 // its disk will not return (R8). done must not block or call the Core.
-func (c *Core) RemoveNode(name string, isDiskLost bool, done func(error)) {
+func (c *Core) RemoveNode(name string, kind clientapi.RemovalKind, done func(error)) {
 	c.control.mutex.Lock()
 	defer c.control.mutex.Unlock()
 	if c.isClosed.Load() {
 		done(errClosed)
 		return
 	}
-	c.control.layer.RemoveNode(name, isDiskLost, done)
+	c.control.layer.RemoveNode(name, kind, done)
+}
+
+// AssessDeclaration is membership.Layer.AssessDeclaration.
+func (c *Core) AssessDeclaration(name string) membership.DeclarationRisk {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	return c.control.layer.AssessDeclaration(name)
 }
 
 // RequestSettings asks the leader to change the cluster's settings. The caller

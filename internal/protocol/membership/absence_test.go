@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
@@ -269,9 +270,9 @@ func TestDeclarationEndsWaitForAbsentCoordinator(t *testing.T) {
 			c.run(3 * time.Second)
 			require.Nil(t, c.findLeader())
 			caller := c.nodes[len(c.nodes)-1]
-			require.Error(t, removeNode(c, caller, c.nodes[1].name, false))
+			require.Error(t, removeNode(c, caller, c.nodes[1].name, clientapi.RemoveOnly))
 			require.Nil(t, c.findLeader())
-			require.NoError(t, removeNode(c, caller, c.nodes[1].name, true))
+			require.NoError(t, removeNode(c, caller, c.nodes[1].name, clientapi.DeclareDiskLost))
 			c.waitUntilStable()
 			c.startAll()
 			c.waitUntilStable()
@@ -292,9 +293,9 @@ func TestThreeCoordinatorsElectLeaderAfterCrashDuringRoll(t *testing.T) {
 func TestRecoveryNeedsDeclarationForEachAbsentCoordinator(t *testing.T) {
 	c := startZonedCluster(t, "abcab")
 	c.restartAllExcept(c.nodes[3], c.nodes[4])
-	require.Error(t, removeNode(c, c.nodes[0], c.nodes[3].name, true))
+	require.Error(t, removeNode(c, c.nodes[0], c.nodes[3].name, clientapi.DeclareDiskLost))
 	require.Nil(t, c.findLeader())
-	require.NoError(t, removeNode(c, c.nodes[0], c.nodes[4].name, true))
+	require.NoError(t, removeNode(c, c.nodes[0], c.nodes[4].name, clientapi.DeclareDiskLost))
 	c.waitUntilStable()
 }
 
@@ -310,7 +311,7 @@ func TestDeclarationsMakeNoSecondLeader(t *testing.T) {
 	c.run(3 * time.Second)
 	require.NotNil(t, replacement.layer.coordinator)
 	for _, name := range []string{leader.name, replaced.name, leader.name} {
-		_ = removeNode(c, restarted, name, true)
+		_ = removeNode(c, restarted, name, clientapi.DeclareDiskLost)
 	}
 	require.NotNil(t, restarted.layer.coordinator.recovery)
 	require.NotNil(t, replacement.layer.coordinator.recovery)
@@ -329,7 +330,7 @@ func TestRaceDeclarationArrivesInLaterRecovery(t *testing.T) {
 	}
 	c.restartAllExcept(absent)
 	c.run(time.Second)
-	require.NoError(t, removeNode(c, c.nodes[0], absent.name, true))
+	require.NoError(t, removeNode(c, c.nodes[0], absent.name, clientapi.DeclareDiskLost))
 	c.heal()
 	c.startAll()
 	c.waitUntilPlacedAndStable()
@@ -352,7 +353,7 @@ func TestDeclarationAwaitsReportOfRunningCoordinator(t *testing.T) {
 		message, isValid := sent.decode(t).(*coordinatorMessage)
 		return isValid && sent.from == declared && message.IsLogReport()
 	}
-	c.nodes[0].layer.RemoveNode(declared.name, true, func(error) {})
+	c.nodes[0].layer.RemoveNode(declared.name, clientapi.DeclareDiskLost, func(error) {})
 	c.run(3 * time.Second)
 	require.NotNil(t, c.nodes[0].layer.coordinator.recovery)
 }
@@ -369,7 +370,7 @@ func TestThirdCoordinatorIsRemovedForGood(t *testing.T) {
 		},
 		"removal": func(c *cluster, node *testNode) {
 			node.crash()
-			require.NoError(c.t, removeNode(c, c.nodes[1], node.name, false))
+			require.NoError(c.t, removeNode(c, c.nodes[1], node.name, clientapi.RemoveOnly))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

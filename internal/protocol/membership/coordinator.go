@@ -206,7 +206,7 @@ func (c *coordinator) sendTo(recipient *clustermap.Coordinator, kind payloadKind
 func (c *coordinator) sendToAddress(id uint64, address string, kind payloadKind, payload []byte) {
 	l := c.layer
 	l.host.Send(address, &coordinatorMessage{
-		From: c.identity.ID, To: id, Name: l.config.Name, Resigning: l.departure.draining, IsDiskLost: l.member.isDiskLost, WallTime: l.now.Wall,
+		From: c.identity.ID, To: id, Name: l.config.Name, Resigning: l.departure.draining, IsDiskLost: l.hasUnrecordedDeclaration(), WallTime: l.now.Wall,
 		IsRunning: c.recovery == nil, Starts: c.identity.Starts, PayloadKind: kind, Payload: payload,
 	})
 }

@@ -188,9 +188,9 @@ func TestWholeClusterLeaves(t *testing.T) {
 	}
 }
 
-func removeNode(c *cluster, caller *testNode, name string, diskLost bool) error {
+func removeNode(c *cluster, caller *testNode, name string, kind clientapi.RemovalKind) error {
 	var results []error
-	caller.layer.RemoveNode(name, diskLost, func(err error) { results = append(results, err) })
+	caller.layer.RemoveNode(name, kind, func(err error) { results = append(results, err) })
 	c.waitUntil("the removal ends", func() bool { return len(results) > 0 })
 	c.run(time.Second)
 	require.Len(c.t, results, 1)
@@ -200,13 +200,13 @@ func removeNode(c *cluster, caller *testNode, name string, diskLost bool) error 
 func TestRemoveNode(t *testing.T) {
 	c := startCluster(t, 7)
 	caller, target := c.listPlainMembers()[0], c.listFollowers()[0]
-	require.ErrorContains(t, removeNode(c, caller, "", false), "name has 0 bytes")
-	require.ErrorIs(t, removeNode(c, caller, target.name, true), clientapi.ErrNodeRunning)
+	require.ErrorContains(t, removeNode(c, caller, "", clientapi.RemoveOnly), "name has 0 bytes")
+	require.ErrorIs(t, removeNode(c, caller, target.name, clientapi.DeclareDiskLost), clientapi.ErrNodeRunning)
 	target.crash()
-	require.NoError(t, removeNode(c, caller, target.name, false))
+	require.NoError(t, removeNode(c, caller, target.name, clientapi.RemoveOnly))
 	require.Nil(t, c.latestMap.FindMemberByName(target.name))
 	c.isolate(caller)
-	require.ErrorIs(t, removeNode(c, caller, target.name, false), clientapi.ErrRemovalTimeout)
+	require.ErrorIs(t, removeNode(c, caller, target.name, clientapi.RemoveOnly), clientapi.ErrRemovalTimeout)
 }
 
 func TestLostDiskUnblocksPartition(t *testing.T) {
@@ -228,7 +228,7 @@ func TestLostDiskUnblocksPartition(t *testing.T) {
 	c.run(5 * time.Second)
 	hasReplica, _ := inspectReplicas(c.latestMap, &removalRequest{Name: lost.name})
 	require.True(t, hasReplica)
-	require.NoError(t, removeNode(c, c.listRunning()[0], lost.name, true))
+	require.NoError(t, removeNode(c, c.listRunning()[0], lost.name, clientapi.DeclareDiskLost))
 	c.waitUntilPlaced()
 }
 

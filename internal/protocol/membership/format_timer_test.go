@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
@@ -52,7 +53,7 @@ func TestFormatAwaitsAbsentNode(t *testing.T) {
 func TestFormatRisesWithoutNodeThatWillNotReturn(t *testing.T) {
 	for name, endAbsence := range map[string]func(*cluster, *testNode){
 		"removed": func(c *cluster, last *testNode) {
-			c.findLeader().layer.RemoveNode(last.name, false, func(err error) { require.NoError(t, err) })
+			c.findLeader().layer.RemoveNode(last.name, clientapi.RemoveOnly, func(err error) { require.NoError(t, err) })
 		},
 		"absent for a day": func(c *cluster, _ *testNode) { setWallErrors(c.nodes, maxAbsenceForFormat) },
 	} {

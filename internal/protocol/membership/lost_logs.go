@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
@@ -109,7 +110,7 @@ func (l *Layer) acceptDeclaration(fromAddress string, request *removalRequest) b
 	if !request.DiskLost || request.Name != l.config.Name {
 		return false
 	}
-	if l.awaitsDeclaration() {
+	if l.awaitsDeclaration() && request.AcceptsDataLoss {
 		l.member.isDiskLost = true
 	}
 	if l.member.isDiskLost && l.member.incarnation == 0 {
@@ -123,7 +124,7 @@ func (l *Layer) acceptDeclaration(fromAddress string, request *removalRequest) b
 // partitions wait for it (R8).
 func (l *Layer) repeatDeclaration() {
 	if l.member.isDiskLost && len(l.removals) == 0 && l.maps.current != nil && placement.BlocksRecovery(l.maps.current, l.config.Name) {
-		l.RemoveNode(l.config.Name, true, func(error) {})
+		l.RemoveNode(l.config.Name, clientapi.AcceptDataLoss, func(error) {})
 	}
 }
 

@@ -20,6 +20,8 @@ type member struct {
 	joinError error
 	// isDiskLost is set if an operator has declared so before this join (M6).
 	isDiskLost bool
+	// isLossRecorded is set once a map has recorded that (M22).
+	isLossRecorded bool
 	// incarnation is 0 until the leader accepts the join.
 	incarnation   clustermap.Incarnation
 	nextRequestAt time.Duration
@@ -269,6 +271,7 @@ func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
 // removed it, the node starts to join again (M5).
 func (l *Layer) updateSelf(current *clustermap.Map) clustermap.Incarnation {
 	m := &l.member
+	m.isLossRecorded = m.isLossRecorded || m.isDiskLost && current.Settings.DataLoss.HasCoordinatorLog
 	if m.incarnation == 0 || m.incarnation > current.LastIncarnation {
 		return 0
 	}

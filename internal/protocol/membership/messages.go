@@ -321,6 +321,8 @@ type removalRequest struct {
 	ID       uint64
 	Name     string
 	DiskLost bool
+	// AcceptsDataLoss lets DiskLost take effect although it can lose writes (M22).
+	AcceptsDataLoss bool
 	// LastIncarnation keeps a delayed request from affecting a node that
 	// returned after the operator decided (M1).
 	LastIncarnation clustermap.Incarnation
@@ -333,6 +335,11 @@ func (m *removalRequest) Code(c *wire.Codec) {
 	wire.String(c, &m.Name)
 	wire.Bool(c, &m.DiskLost)
 	wire.Uint(c, &m.LastIncarnation)
+	if c.Version() >= 6 {
+		wire.Bool(c, &m.AcceptsDataLoss)
+	} else if c.Decoding() {
+		m.AcceptsDataLoss = isAcceptingID(m.ID)
+	}
 }
 
 // removalReply completes a removalRequest, or refuses it with IsRunning.

@@ -22,13 +22,14 @@ type pendingRemoval struct {
 }
 
 // RemoveNode waits until a stopped node is neither a member nor a coordinator.
-// With diskLost, it also declares that the node's disk will never return, so that
+// Any kind but RemoveOnly also declares that the node's disk will never return, so that
 // partitions recover without it (R8). It refuses a node that is still running,
 // unless a recovery waits because its disk is empty or old.
 //
 // done is called exactly once, possibly before RemoveNode returns. It must not
 // call into the Layer.
-func (l *Layer) RemoveNode(name string, diskLost bool, done func(error)) {
+func (l *Layer) RemoveNode(name string, kind clientapi.RemovalKind, done func(error)) {
+	diskLost := kind != clientapi.RemoveOnly
 	switch err := validateName("name", name); {
 	case err != nil:
 		done(err)
@@ -39,6 +40,9 @@ func (l *Layer) RemoveNode(name string, diskLost bool, done func(error)) {
 	default:
 		now := l.host.Now().Monotonic
 		request := removalRequest{ID: l.config.Random.Uint64(), Name: name, DiskLost: diskLost}
+		if kind == clientapi.AcceptDataLoss {
+			request.ID, request.AcceptsDataLoss = markAcceptingID(request.ID), true
+		}
 		if l.maps.current != nil {
 			request.LastIncarnation = l.maps.current.LastIncarnation
 		}
@@ -68,6 +72,10 @@ func (l *Layer) tickRemovals() {
 				clientapi.ErrRemovalTimeout, removal.request.Name, removal.deadline-removal.startedAt))
 		} else if l.now.Monotonic >= removal.nextAttemptAt {
 			removal.nextAttemptAt = l.now.Monotonic + l.config.retryInterval()
+			if err := l.checkDataLoss(&removal.request); err != nil {
+				l.finishRemoval(index, err)
+				continue
+			}
 			l.sendDeclaration(&removal.request)
 			// A call without a map refers to the first one, or every replica would seem to have returned since.
 			if removal.request.LastIncarnation == 0 && l.maps.current != nil {
@@ -152,23 +160,6 @@ func (d *leader) expireRemovals() {
 	})
 }
 
-// listLostDisks returns the names of the nodes whose disks the map should mark as lost.
-func (d *leader) listLostDisks() []string {
-	d.expireRemovals()
-	var names []string
-	for index := range d.removals {
-		request, wait := &d.removals[index].request, &d.removals[index].contactWait
-		isRunning := d.getMap().FindMemberByName(request.Name) != nil
-		if !request.DiskLost || slices.Contains(names, request.Name) || isRunning && !placement.BlocksRecovery(d.getMap(), request.Name) {
-			continue
-		}
-		if hasReplica, hasReturned := inspectReplicas(d.getMap(), request); hasReplica && !hasReturned && d.hasLostContact(request.Name, wait) {
-			names = append(names, request.Name)
-		}
-	}
-	return names
-}
-
 // inspectReplicas reports whether the node of request is an expelled voter or holder whose disk is
 // not marked as lost, and whether it became one after the request was made.
 func inspectReplicas(current *clustermap.Map, request *removalRequest) (hasReplica, hasReturned bool) {
@@ -181,13 +172,15 @@ func inspectReplicas(current *clustermap.Map, request *removalRequest) (hasRepli
 	return hasReplica, hasReturned
 }
 
-// iterateReplicas yields the voters of all partitions and the holders of all logs.
+// iterateReplicas yields the members of all sets of all partitions, and the holders of all logs.
 func iterateReplicas(current *clustermap.Map) iter.Seq[clustermap.Replica] {
 	return func(yield func(clustermap.Replica) bool) {
 		for _, partition := range current.Partitions {
-			for _, replica := range partition.Voters {
-				if !yield(replica) {
-					return
+			for _, set := range partition.ListSets() {
+				for _, replica := range set.Members {
+					if !yield(replica) {
+						return
+					}
 				}
 			}
 		}

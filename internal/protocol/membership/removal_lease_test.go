@@ -16,7 +16,7 @@ func TestRemovalOutlastsLongLease(t *testing.T) {
 	c.updateParameters(clustermap.Parameters{LeaseDuration: leaseDuration})
 	c.run(leaseDuration)
 	var results []error
-	c.findLeader().layer.RemoveNode(c.listPlainMembers()[0].name, false, func(err error) { results = append(results, err) })
+	c.findLeader().layer.RemoveNode(c.listPlainMembers()[0].name, clientapi.RemoveOnly, func(err error) { results = append(results, err) })
 	c.run(4 * leaseDuration)
 
 	require.Len(t, results, 1)

@@ -19,6 +19,8 @@ type SettingsRequest struct {
 	// EndsRestore says that every record of the awaited backup has committed, which
 	// remains true however late it arrives (M10).
 	EndsRestore bool
+	// AcknowledgedLossEpoch, unless it is 0, removes the Settings.DataLoss that has this epoch (M22).
+	AcknowledgedLossEpoch uint64
 }
 
 // Kind implements wire.Message.
@@ -29,6 +31,9 @@ func (m *SettingsRequest) Code(c *wire.Codec) {
 	m.Parameters.Code(c)
 	wire.Uint(c, &m.Epoch)
 	wire.Bool(c, &m.EndsRestore)
+	if c.Version() >= 6 {
+		wire.Uint(c, &m.AcknowledgedLossEpoch)
+	}
 }
 
 // RequestSettings sends request to the leader. The caller repeats it until the map
@@ -44,15 +49,21 @@ func (l *Layer) RequestSettings(request SettingsRequest) {
 type settingsPlan struct {
 	request           SettingsRequest
 	isRestoreComplete bool
+	// unrecordedLoss awaits Settings.DataLoss, and acknowledgedLossEpoch is the highest of the requests (M22).
+	unrecordedLoss        clustermap.DataLoss
+	acknowledgedLossEpoch uint64
 	// observedEpoch is the latest Settings.ConfiguredEpoch, first seen at observedAt.
 	observedEpoch uint64
 	observedAt    time.Duration
 }
 
 func (d *leader) handleSettingsRequest(request *SettingsRequest) {
-	if request.EndsRestore {
+	switch {
+	case request.EndsRestore:
 		d.settings.isRestoreComplete = true
-	} else {
+	case request.AcknowledgedLossEpoch != 0:
+		d.settings.acknowledgedLossEpoch = max(d.settings.acknowledgedLossEpoch, request.AcknowledgedLossEpoch)
+	default:
 		d.settings.request = *request
 	}
 }
@@ -87,6 +98,7 @@ func (d *leader) addSettingsChange(planned *clustermap.Delta, absentNodes []clus
 	d.expireFormerLeases(&next)
 	d.updatePeakMemberCount(&next, planned)
 	d.applyRequest(&next)
+	d.updateDataLoss(&next)
 	d.raiseFormatVersion(&next, delta.Members)
 	if next == current.Settings {
 		return planned

@@ -50,6 +50,12 @@ func (r *Reporter) ListClusterProblems(view *ClusterView) (problems []Problem) {
 			Repair: "if this lasts, check the hosts' CPU and network, and add capacity",
 		})
 	}
+	if loss := view.Map.Settings.DataLoss; !loss.IsZero() {
+		problems = append(problems, Problem{
+			IsCritical: true, Cause: fmt.Sprint("disks were declared lost with --accept-data-loss, so the cluster may have lost ", loss),
+			Repair: "check the records, or restore a backup into a new cluster; then run 'roamkv acknowledge-loss'",
+		})
+	}
 	if backupID := view.Map.Settings.AwaitedBackup; backupID != "" {
 		problems = append(problems, Problem{Cause: "the cluster serves no client until all of backup " + backupID + " is restored", Repair: "run 'roamkv restore FILE'"})
 	}

@@ -70,13 +70,13 @@ func (n *Node) IsDraining() bool { return n.monitor.IsDraining() }
 // HasLeft reports whether a drain has finished.
 func (n *Node) HasLeft() bool { return n.core.HasLeft() }
 
-// RemoveNode removes the named node for good. If isDiskLost is set, partitions
+// RemoveNode removes the named node for good. Unless kind is RemoveOnly, partitions
 // stop waiting for its disk (R8).
-func (n *Node) RemoveNode(ctx context.Context, name string, isDiskLost bool) error {
+func (n *Node) RemoveNode(ctx context.Context, name string, kind clientapi.RemovalKind) error {
 	ctx, cancel := n.WithDefaultTimeout(ctx)
 	defer cancel()
 	done := make(chan error, 1)
-	n.core.RemoveNode(name, isDiskLost, func(err error) { done <- err })
+	n.core.RemoveNode(name, kind, func(err error) { done <- err })
 	n.flushOutput()
 	select {
 	case err := <-done:

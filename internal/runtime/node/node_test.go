@@ -12,6 +12,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/runtime/node"
@@ -159,6 +160,6 @@ func TestClusterSettlesAfterRemoveNode(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4})
 	cluster.Stop(0)
 	waitForMemberCount(t, cluster.Node(1), 3)
-	require.NoError(t, cluster.Internal(1).RemoveNode(t.Context(), cluster.Config(0).Name, true))
+	require.NoError(t, cluster.Internal(1).RemoveNode(t.Context(), cluster.Config(0).Name, clientapi.DeclareDiskLost))
 	cluster.WaitUntilSettled()
 }

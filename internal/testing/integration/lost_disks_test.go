@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -54,8 +55,11 @@ func TestRecoveryFromOneOfThreeDisksWaitsForAnother(t *testing.T) {
 func TestRecoveryFromOneOfThreeDisksFollowsDeclarations(t *testing.T) {
 	cluster := startWithTwoUnmountedDisks(t)
 	for index := range 2 {
-		require.NoError(t, cluster.Internal(0).RemoveNode(t.Context(), cluster.Config(index).Name, true))
+		name := cluster.Config(index).Name
+		require.ErrorIs(t, cluster.Internal(0).RemoveNode(t.Context(), name, clientapi.DeclareDiskLost), clientapi.ErrDataLoss)
+		require.NoError(t, cluster.Internal(0).RemoveNode(t.Context(), name, clientapi.AcceptDataLoss))
 	}
 	cluster.WaitUntilSettled()
 	require.Equal(t, "old", getRecord(t, cluster.Node(0), "key").Value())
+	require.Contains(t, strings.Join(cluster.Node(2).Status().Warnings, "\n"), "may have lost acknowledged writes")
 }

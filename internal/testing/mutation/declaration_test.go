@@ -1,7 +1,31 @@
 package mutation
 
-// declarationMutations remove the parts of M20.
+// declarationMutations remove the parts of M20 and M22.
 var declarationMutations = []mutation{
+	{
+		"M22 the leader applies a declaration that loses data", "membership.TestConcurrentDeclarationsLoseNoDataWithoutAcceptance",
+		forceTrue("protocol/membership", "extendedLoss == loss"),
+	},
+	{
+		"M22 the leader assesses each declaration alone", "membership.TestConcurrentDeclarationsLoseNoDataWithoutAcceptance",
+		replaceText("protocol/membership", "AssessDeclaration(extended,", "AssessDeclaration([]string{request.Name},"),
+	},
+	{
+		"M22 the caller does not refuse", "membership.TestDeclarationThatLosesDataNeedsAcceptance",
+		replaceText("protocol/membership", "if !request.DiskLost || request.AcceptsDataLoss {", "if true {"),
+	},
+	{
+		"M22 an empty coordinator needs no acceptance", "membership.TestDeclarationOfEmptyCoordinatorNeedsAcceptance",
+		replaceText("protocol/membership", "l.awaitsDeclaration() && request.AcceptsDataLoss", "l.awaitsDeclaration()"),
+	},
+	{
+		"M22 the loss of the coordinators' log is not recorded", "membership.TestDeclarationOfEmptyCoordinatorNeedsAcceptance",
+		forceFalse("protocol/membership", "d.coordinator.hasDeclaredVoter()"),
+	},
+	{
+		"M22 an acknowledgement clears a later loss", "membership.TestDeclarationThatLosesDataNeedsAcceptance",
+		replaceText("protocol/membership", "next.DataLoss.Epoch == plan.acknowledgedLossEpoch", "plan.acknowledgedLossEpoch != 0"),
+	},
 	{
 		"M20 a node without contact takes data messages", "simulator.TestCutOffVotersCommitNothingAfterDeclaration simulator.TestCutOffHoldersCommitNothingAfterDeclaration",
 		forceTrue("protocol/membership", "now.Before(deadline.expiresAt)"),

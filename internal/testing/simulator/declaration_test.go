@@ -29,7 +29,7 @@ func (s *script) requireNoCommitAfterDeclaration(group []*node, key string, toke
 	clear(s.invariants.commits) // The check of the voters' disks assumes at most one bad one.
 	var results []error
 	for _, n := range group {
-		others[0].process.core.RemoveNode(n.name, true, func(err error) { results = append(results, err) })
+		others[0].process.runDeclaration(n.name, func(err error) { results = append(results, err) })
 	}
 	s.await("the declarations", func() bool { return len(results) == len(group) })
 	require.Equal(s.t, make([]error, len(group)), results)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 )
 
@@ -62,7 +63,7 @@ func (e *experiment) declareAbsentCoordinator() {
 	e.restartAllExcept(absent)
 	e.expectThroughout(4*e.lease, "M6: the wait for the third coordinator", func() bool { return e.findLeader() == nil })
 	caller := e.shuffleNodes(func(n *node) bool { return n == absent })[0].process
-	caller.runStep(func() { caller.core.RemoveNode(absent.name, true, func(error) {}) })
+	caller.runStep(func() { caller.core.RemoveNode(absent.name, clientapi.DeclareDiskLost, func(error) {}) })
 	e.expectLeasesWithout(absent, "M19: a leader after a declaration")
 	e.runFor(e.settings.config.Membership.RemovalTimeout)
 	e.startNode(absent)

@@ -49,12 +49,10 @@ func (e *experiment) declareDuringSplit() {
 
 	declaredCount, caller := 0, others[0].process
 	for _, n := range group {
-		caller.runStep(func() {
-			caller.core.RemoveNode(n.name, true, func(err error) {
-				if declaredCount++; err != nil {
-					e.fail("M20: the declaration of %s failed: %v", n.name, err)
-				}
-			})
+		caller.runDeclaration(n.name, func(err error) {
+			if declaredCount++; err != nil {
+				e.fail("M20: the declaration of %s failed: %v", n.name, err)
+			}
 		})
 	}
 	e.expectWithin(convergenceTimeout, "M20: the end of the declarations", func() bool { return declaredCount == len(group) })

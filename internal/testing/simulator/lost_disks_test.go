@@ -84,7 +84,7 @@ func (s *script) requireAwaitedDisks(observer *node, expected ...*node) {
 
 func (s *script) declareDiskLost(caller, lost *node) error {
 	var results []error
-	caller.process.core.RemoveNode(lost.name, true, func(err error) { results = append(results, err) })
+	caller.process.runDeclaration(lost.name, func(err error) { results = append(results, err) })
 	s.await("the declaration", func() bool { return len(results) > 0 })
 	return results[0]
 }

@@ -27,6 +27,7 @@ type logScript struct {
 // newLogSettings delays flushes and hints, so that a script can act before them.
 func newLogSettings() settings {
 	chosen := newStaticSettings(fullCopyCount)
+	chosen.keepThreeCoordinators()
 	chosen.nodesPerVoter = 4
 	chosen.config.Membership.Placement.MinLogMemberCount, chosen.config.Membership.Placement.MinVoterNodeCount = fullCopyCount, fullCopyCount
 	chosen.config.OwnerLog.FlushInterval = 10 * chosen.leaseDuration
