@@ -131,6 +131,7 @@ func WithHolderLossEvent(data string) AcquireOption {
 
 // WithExpiryEvent asks for one [RecordExpired] event, at the record's next expiry, even
 // after the handle has ended. The next acquire replaces the request.
+// A record without contents or a session remembers it for 10 minutes.
 func WithExpiryEvent() AcquireOption { return AcquireOption{kind: expiryOption} }
 
 var errInvalidAttempt = errors.New("WithAttempt requires IfToken and a clientID that is not empty")

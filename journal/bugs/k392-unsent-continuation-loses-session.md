@@ -1,6 +1,6 @@
 # K392: a continuation that never leaves its node does not restart the grace period
 
-State: open
+State: fixed
 
 **Found** by a model, as the rest of K9. A conditional acquire arrives in time, but times out in its node's queue or on its links. Another node then ends the session and publishes its event.
 
@@ -9,4 +9,7 @@ delay all events, and that node is the one with the evidence. A later report can
 
 The crash of 200 nodes that ended 84 sessions was not repeated.
 
-**Test.** `TestContinuationThatReachesNoOtherNodeRestartsGracePeriod`, expected to fail.
+**Fix of what can be fixed.** An isolated node (N9) now fails its acquires at once, including those in progress when it notices. They used to wait for their timeout, which could use up the grace period.
+The client thus learns within 3 s of the cut that it needs another node. The rest holds for any system, so the manual states it as an assumption: a continuation counts only when it reaches the cluster.
+
+**Test.** `TestIsolatedNodeFailsAcquiresAtOnce` replaces the expected failure, which asserted the impossible rest.

@@ -94,5 +94,6 @@ func (c *connection) endIfAbandoned() {
 // protectRetries keeps an acquire from fencing a retry that its client has sent meanwhile.
 func (c *connection) protectRetries(request *node.Request) {
 	request.IsCancelled = c.socket.isDisconnected
+	request.ConnectionID, request.SubmittedAt = c.id, c.server.node.ReadMonotonicTime()
 	request.MaxInputAge = time.Since(c.socket.sentAfter)
 }

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -34,6 +35,8 @@ const (
 	refusedWithoutLease
 	// refusedForRepeat answers a copy of the attempt that created the record's token (H5).
 	refusedForRepeat
+	// refusedForLateness answers an acquire that may have been abandoned and retried (H24).
+	refusedForLateness
 )
 
 func (r *refusal) Code(c *wire.Codec) {
@@ -41,8 +44,11 @@ func (r *refusal) Code(c *wire.Codec) {
 	wire.Uint(c, &r.Reason)
 }
 
-// makeError returns the error of an acquire that was refused for its generation or its token.
+// makeError returns the error of an acquire that was refused.
 func (r refusal) makeError(request *Request) error {
+	if r.Cause == refusedForLateness {
+		return errLateAcquire
+	}
 	if r.Cause == refusedForRepeat {
 		return fmt.Errorf("%w: attempt %d has run already; repeat the acquire with a higher attempt number", clientapi.ErrOutcomeUnknown, request.Condition.Attempt)
 	}
@@ -98,6 +104,9 @@ func (l *Layer) checkTransfer(e *entry, message *transfer) refusal {
 	if committed.getMetadata().isRevocable {
 		return refusal{} // The next owner decides, since the refusal might not be final (H21).
 	}
+	if refused.Cause == notRefused && l.isLateTransfer(&committed, message) {
+		return refusal{Cause: refusedForLateness}
+	}
 	if refused.Cause == refusedForToken && committed.getToken().Token < message.Condition.Token && !l.disproveToken(e, message.Condition.Token) {
 		return refusal{Cause: refusedWithoutLease}
 	}
@@ -129,7 +138,14 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 	if refused := p.latest.checkAcquire(request.Condition, request.Generation); refused.Cause != notRefused {
 		return refused.makeError(request)
 	}
+	if l.isLateAcquire(p, t) {
+		return errLateAcquire
+	}
 	token := tokenState{Token: p.entry.sequence, Options: request.Options}
+	token.Options.GracePeriod = cmp.Or(token.Options.GracePeriod, l.config.GracePeriod)
+	if l.clusterMap.GetFormatVersion() >= finalFormatVersion {
+		token.ArrivedAt = l.convertToClusterTime(t.getArrivalTime())
+	}
 	if request.resumed != nil {
 		token = *p.latest.getToken()
 		token.GraceDeadline, token.SuspendedIdleTimeout = 0, 0
@@ -166,7 +182,7 @@ func (l *Layer) finishAcquire(e *entry, request *Request) {
 		if request.Handle = request.HandleBuffer; request.Handle == nil {
 			request.Handle = new(Handle)
 		}
-		*request.Handle = Handle{key: e.key, token: e.sequence, onLost: request.OnLost, onChange: request.OnChange}
+		*request.Handle = Handle{key: e.key, token: e.sequence, connectionID: request.ConnectionID, onLost: request.OnLost, onChange: request.OnChange}
 		request.Handle.awaitsFirstWrite = isReadOnly(request.Operations)
 		request.Handle.isUndelivered.Store(request.AwaitsDelivery)
 		request.Handle.hasArmedInheritance = e.inheritance == armedInheritance

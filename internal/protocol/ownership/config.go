@@ -38,6 +38,9 @@ type Config struct {
 	// DeferredTransferTimeout is how long a transfer first waits for the owner's
 	// own load and acquire (O5).
 	DeferredTransferTimeout time.Duration
+	// MaxAcquireWait is the longest that an unconditional acquire can wait in this node
+	// without yielding to those that have arrived since (H24).
+	MaxAcquireWait time.Duration
 	// HandoverCost is the time that a draining node allows for each of its handles.
 	HandoverCost time.Duration
 	// TurnTimeout is how long one turn can hold back other requests.
@@ -45,7 +48,7 @@ type Config struct {
 	// AuditInterval is the time in which a home audits all its entries (O11).
 	AuditInterval time.Duration
 
-	// GracePeriod is how long a detached token stays valid (H9), and how long a
+	// GracePeriod is the default with which this node stores a token (H9), and how long its
 	// process keeps its handles outside the cluster (H17).
 	GracePeriod time.Duration
 	// MaxClockDrift is the fraction of GracePeriod that such a process waits
@@ -76,7 +79,7 @@ type Config struct {
 	MaxRequestLogBytes     int
 	MaxCompletedBatchBytes int
 	// GenerationRetention is how long after its last write a record that does
-	// not exist remembers its generation.
+	// not exist remembers its generation, and a request for an expiry event.
 	GenerationRetention time.Duration
 
 	// These are the windows of admission.go: the writes in flight for this node's
@@ -136,6 +139,7 @@ func DefaultConfig() Config {
 		MaxRetryInterval:  time.Second,
 		MaxRetriesPerTick: 256,
 		HandoverTimeout:   2 * time.Second,
+		MaxAcquireWait:    200 * time.Millisecond,
 		HandoverCost:      125 * time.Microsecond,
 		TurnTimeout:       250 * time.Millisecond,
 		AuditInterval:     5 * time.Minute,
@@ -195,9 +199,9 @@ func (c *Config) GetDeadline(request *Request, now time.Duration) time.Duration 
 // getRetryPause returns the back-off before an origin repeats an attempt that was turned away.
 func (c *Config) getRetryPause() time.Duration { return c.RetryInterval / 4 }
 
-// getMaxAbsence returns a monotonic duration that lasts at least GracePeriod.
-func (c *Config) getMaxAbsence() time.Duration {
-	return c.GracePeriod + time.Duration(float64(c.GracePeriod)*c.MaxClockDrift)
+// addDrift returns a monotonic duration that lasts at least period.
+func (c *Config) addDrift(period time.Duration) time.Duration {
+	return period + time.Duration(float64(period)*c.MaxClockDrift)
 }
 
 // getRepeatPeriod returns for how long clients may repeat a request id. The rest of

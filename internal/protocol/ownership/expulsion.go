@@ -26,7 +26,7 @@ func (l *Layer) Close() []*Request {
 	unapplied := l.takeUnappliedRequests()
 	l.tasks.visitAll(func(t *task) { l.failTask(t, reason) })
 
-	l.process.expiresAt, l.process.lastMap = l.now.Monotonic+l.config.getMaxAbsence(), l.clusterMap
+	l.process.expiresAt, l.process.lastMap = l.now.Monotonic+l.config.addDrift(l.config.GracePeriod), l.clusterMap
 	l.entrySet.visitAll(func(e *entry) {
 		l.suspendHandle(e)
 		l.removeEntry(e)

@@ -4,7 +4,7 @@ import "github.com/roamkv/roamkv/internal/model/wire"
 
 // This file serves only clusters in format 5, whose nodes of the previous release still undo failed acquires.
 
-// finalFormatVersion is the first format in which no node restores a replaced token.
+// finalFormatVersion is the first format in which no node restores a replaced token, and tokens store their arrival.
 const finalFormatVersion = 6
 
 // finalizeToken runs when the record of e has arrived. If an earlier release could still restore a
@@ -24,4 +24,15 @@ func (d *detachment) codeUnsentReply(c *wire.Codec) {
 	if wire.Bool(c, &isUnsent); isUnsent {
 		d.IsDiscarded = true
 	}
+}
+
+// mayBeLateInFormat5 stands in for tokenState.ArrivedAt, which format 5 cannot store. An unconditional
+// acquire from old input then fences no handle of a member, however old that is (H24).
+func (l *Layer) mayBeLateInFormat5(p *pipeline, request *Request) bool {
+	if l.clusterMap.GetFormatVersion() >= finalFormatVersion || request.MaxInputAge <= l.config.MaxAcquireWait {
+		return false
+	}
+	process, _ := decodeAttachment(p.latest.holder)
+	isOrdered := request.Condition.Token != 0 || request.Generation > p.latest.getMetadata().Generation
+	return !isOrdered && process != 0 && !l.host.GetTimeline().IsAbsent(process)
 }

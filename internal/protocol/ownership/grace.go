@@ -14,14 +14,14 @@ import (
 
 // This file decides when a token without a handle is detached, and when it ends (H14, H16, N6).
 
-// getGracePeriod returns milliseconds.
+// getGracePeriod returns milliseconds. Only a token from before format 6 may lack a period of its own.
 func (l *Layer) getGracePeriod(token *tokenState) int64 {
 	return min(cmp.Or(token.Options.GracePeriod, l.config.GracePeriod), clientapi.MaxDuration).Milliseconds()
 }
 
-// encodeAttachment returns the Holder of s if its token is attached to process (H14).
-func (l *Layer) encodeAttachment(s *state, process clustermap.Incarnation) uint64 {
-	limit := min(l.getGracePeriod(s.getToken()), l.config.GracePeriod.Milliseconds())
+// encodeAttachment returns the Holder of s if its token is attached to process, with a limit of at most maxLimit (H14).
+func (l *Layer) encodeAttachment(s *state, process clustermap.Incarnation, maxLimit time.Duration) uint64 {
+	limit := min(l.getGracePeriod(s.getToken()), maxLimit.Milliseconds())
 	if idleTimeout := s.record.IdleTimeout(); idleTimeout != 0 && idleTimeout < limit {
 		limit = min(limit, l.config.IdleDelay.Milliseconds()+idleTimeout)
 	}
@@ -52,7 +52,11 @@ func (l *Layer) followIdleTimeout(p *pipeline, previous record.Record, operation
 		l.startGracePeriod(p)
 		l.applyExpiry(p)
 	default:
-		p.latest.holder = l.encodeAttachment(&p.latest, process)
+		// Only the token's own process knows for how long it keeps its handles.
+		if p.hasHolder() {
+			limit = l.config.GracePeriod
+		}
+		p.latest.holder = l.encodeAttachment(&p.latest, process, limit)
 	}
 }
 

@@ -181,3 +181,28 @@ func TestTokenOfEmptyRecordWithIdleTimeoutEndsAtFirstHint(t *testing.T) {
 
 	require.Equal(t, clientapi.Expired, c.getStoredToken().EndReason)
 }
+
+func TestGracePeriodOfAcquirerAppliesAtEveryOwner(t *testing.T) {
+	for _, otherPeriod := range []time.Duration{gracePeriod / 10, gracePeriod * 10} {
+		c := newEventCluster(t)
+		for _, id := range []clustermap.Incarnation{homeNode, nodeB, nodeC} {
+			c.nodes[id].config.GracePeriod = otherPeriod
+		}
+		c.expel(nodeA)
+
+		c.requireLossAfter(gracePeriod)
+	}
+}
+
+func TestReportAwaitsProcessForLimitOfItsToken(t *testing.T) {
+	c := newTestCluster(t)
+	c.nodes[nodeB].config.GracePeriod = gracePeriod / 10
+	c.acquire(nodeA)
+	c.expel(nodeA)
+	c.acquire(nodeB)
+
+	c.runFor(gracePeriod - time.Second)
+	require.Len(t, c.nodes[nodeB].tokenReporter.backlogs, 1)
+	c.runFor(2 * time.Second)
+	require.Empty(t, c.nodes[nodeB].tokenReporter.backlogs)
+}

@@ -17,6 +17,8 @@ type Handle struct {
 	entry atomic.Pointer[entry]
 	token uint64
 	key   string
+	// connectionID is that of the acquire.
+	connectionID uint64
 	// lost is nil until someone asks for the channel or the handle ends.
 	lost       atomic.Pointer[chan struct{}]
 	lossReason atomic.Uint32

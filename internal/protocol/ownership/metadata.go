@@ -44,7 +44,8 @@ func (m *recordMetadata) Code(c *wire.Codec) {
 	if !c.Decoding() {
 		chain = encodeInherited(m.Token.Inherited)
 	}
-	hasExpiryTokens := m.Token.ExpiryToken != 0 || len(chain) > 0 && chain[0].State.ExpiryToken != 0
+	needsFormat6 := m.Token.ArrivedAt != 0
+	hasExpiryTokens := needsFormat6 || m.Token.ExpiryToken != 0 || len(chain) > 0 && chain[0].State.ExpiryToken != 0
 	needsFormat5 := m.Events.hasDueTimes() || hasExpiryTokens
 	if c.Decoding() && c.HasInput() || len(chain) > 0 || m.Token.isDiscarded() || m.Token.SuspendedIdleTimeout != 0 || needsFormat5 {
 		m.Token.codeFormat4(c)
@@ -59,6 +60,10 @@ func (m *recordMetadata) Code(c *wire.Codec) {
 		for index := range chain {
 			wire.Uint(c, &chain[index].State.ExpiryToken)
 		}
+	}
+	// Format 5 ends here.
+	if c.Decoding() && c.HasInput() || needsFormat6 {
+		wire.Int(c, &m.Token.ArrivedAt)
 	}
 	if c.Decoding() {
 		m.Token.Inherited, m.isRevocable = decodeInherited(chain)

@@ -63,8 +63,12 @@ type Request struct {
 	Timeout time.Duration
 	// Deadline, if not 0, is the monotonic time at which Timeout ends at the latest. Unlike Timeout, it counts any delay before Submit.
 	Deadline time.Duration
-	// MaxInputAge is an upper bound on how long an Acquire has waited in this node before it was
-	// submitted, as in a socket's buffer, a pipeline or a pause.
+	// SubmittedAt, if not 0, is the monotonic time at which an Acquire was passed to the node (H24).
+	SubmittedAt time.Duration
+	// ConnectionID, if not 0, is shared by the acquires that one client has sent in order. They never refuse each other (H24).
+	ConnectionID uint64
+	// MaxInputAge is an upper bound on how long an Acquire has waited in this node before
+	// SubmittedAt, as in a socket's buffer, a pipeline or a pause.
 	MaxInputAge time.Duration
 	// FinishTimeout extends Timeout for a write that has run or an acquire that has been sent.
 	FinishTimeout time.Duration

@@ -31,6 +31,7 @@ func (c *testCluster) rejoin(id clustermap.Incarnation) clustermap.Incarnation {
 func TestHandleResumesWithSameToken(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.startSession(time.Minute)
+	acquired := c.getStoredToken()
 	c.expel(nodeA)
 	c.execute(nodeB, record.Increment(1))
 
@@ -41,7 +42,7 @@ func TestHandleResumesWithSameToken(t *testing.T) {
 
 	value, _ := handle.Read()
 	require.Equal(t, "2", value.Value())
-	require.Equal(t, tokenState{Token: handle.Token()}, c.getStoredToken())
+	require.Equal(t, acquired, c.getStoredToken())
 	require.Zero(t, c.stored[testKey].Deadline)
 }
 

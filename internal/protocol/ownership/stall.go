@@ -84,13 +84,12 @@ func (l *Layer) isPartitionAvailable(key string) bool {
 // getStallEnd returns the end, in Unix milliseconds, of the last stall that may have kept a
 // client from continuing the detached token of p before its end time, or 0.
 func (l *Layer) getStallEnd(p *pipeline) int64 {
-	convertTime := func(monotonic time.Duration) int64 { return l.addMilliseconds(monotonic - l.now.Monotonic) }
 	token, endTime, isOverdue := p.latest.getToken(), p.latest.getEndTime(), l.isHintOverdue(&p.latest)
 	if p.hasAcquirer() {
 		request := p.acquirer.request
 		isContinuation := request.Condition.Token != 0 && p.latest.checkAcquire(request.Condition, request.Generation).Cause == notRefused
 		// If the hint is overdue too, earlier attempts may have failed at other nodes.
-		if isContinuation && (isOverdue || convertTime(p.acquirer.submittedAt) < endTime) {
+		if isContinuation && (isOverdue || l.convertToClusterTime(p.acquirer.submittedAt) < endTime) {
 			return l.now.UnixMilli()
 		}
 	}
@@ -99,18 +98,18 @@ func (l *Layer) getStallEnd(p *pipeline) int64 {
 		endedAt = found.endedAt
 	}
 	for _, continued := range [...]uint64{token.Token, token.Retried.Token} {
-		if found, isFound := l.stalls.findStall(stallKey{p.entry.key, continued}); isFound && continued != 0 && convertTime(found.startedAt) < endTime {
+		if found, isFound := l.stalls.findStall(stallKey{p.entry.key, continued}); isFound && continued != 0 && l.convertToClusterTime(found.startedAt) < endTime {
 			endedAt = max(endedAt, found.endedAt)
 		}
 	}
 	// The stalls of other records may have held up both the hint and the client.
-	if lastEndedAt := l.stalls.lastEndedAt; isOverdue && convertTime(lastEndedAt) >= endTime {
+	if lastEndedAt := l.stalls.lastEndedAt; isOverdue && l.convertToClusterTime(lastEndedAt) >= endTime {
 		endedAt = max(endedAt, lastEndedAt)
 	}
 	if endedAt == 0 {
 		return 0
 	}
-	return convertTime(endedAt)
+	return l.convertToClusterTime(endedAt)
 }
 
 // mayHaveMissedUnblocking reports whether p may have been loaded because a log that the

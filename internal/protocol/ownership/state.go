@@ -61,7 +61,7 @@ func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 	s.updateHolderDeadline()
 	l.updateHolderEventsBit(s)
 	// Metadata this short is not worth decoding to look for expired batches.
-	const maxUntrimmedBytes = 46
+	const maxUntrimmedBytes = 64
 	isTombstone := !s.record.Exists()
 	if s.decoded != nil || isTombstone || len(s.metadata) > maxUntrimmedBytes {
 		s.getMetadata().dropExpired(l.now.UnixMilli())

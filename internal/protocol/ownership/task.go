@@ -96,6 +96,18 @@ func (l *Layer) Cancel(request *Request) {
 	}
 }
 
+// FailAcquires fails the acquires of clients that are in progress. Those that have run get an unknown outcome.
+func (l *Layer) FailAcquires(reason string) {
+	if !l.beginCall() {
+		return
+	}
+	l.tasks.visitAll(func(t *task) {
+		if t.request.Action == clientapi.Acquire && !t.request.isInternal {
+			l.failTask(t, reason)
+		}
+	})
+}
+
 // validateRequest checks request against the limits.
 func (l *Layer) validateRequest(request *Request) error {
 	if !l.beginCall() {

@@ -22,6 +22,8 @@ type tokenState struct {
 	Token uint64
 	// GraceDeadline is in Unix milliseconds. It is 0 unless the token is detached.
 	GraceDeadline int64
+	// ArrivedAt, in Unix milliseconds, is when the acquire had reached its node at the latest. It is 0 before format 6 (H24).
+	ArrivedAt int64
 	// EndReason is NotLost until the token has ended.
 	EndReason clientapi.LossReason
 	// Retried is the condition of the acquire that created Token, if that may be retried (H5).
@@ -85,7 +87,7 @@ func (p *pipeline) mustDetach() bool {
 // attachToken makes token the latest, and attaches it to this process (H14).
 func (l *Layer) attachToken(p *pipeline, token tokenState) {
 	*p.latest.getToken(), p.entry.inheritance = token, token.getInheritance()
-	p.latest.holder = l.encodeAttachment(&p.latest, l.clusterMap.FindMember(l.self).GetProcess())
+	p.latest.holder = l.encodeAttachment(&p.latest, l.clusterMap.FindMember(l.self).GetProcess(), l.config.GracePeriod)
 	l.updateHolder(p)
 }
 

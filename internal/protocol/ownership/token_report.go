@@ -50,7 +50,7 @@ type repeatedReport struct {
 }
 
 // reportBacklog has the reports for a process that was absent. After expiresAt its
-// absence exceeds every limit, so it would resume all of its handles at once (H17).
+// absence exceeds the limits of their tokens, so it would resume those handles at once (H17).
 type reportBacklog struct {
 	process           clustermap.Incarnation
 	reports           []*tokenReport
@@ -65,6 +65,7 @@ func (r *tokenReporter) reportToken(p *pipeline) {
 	}
 	if !r.sendReport(e, process) {
 		backlog := r.getBacklog(process)
+		backlog.expiresAt = max(backlog.expiresAt, r.now.Monotonic+r.config.addDrift(p.unreportedLimit))
 		backlog.reports = append(backlog.reports, newTokenReport(e))
 	}
 }
@@ -90,7 +91,7 @@ func (r *tokenReporter) getBacklog(process clustermap.Incarnation) *reportBacklo
 	index := slices.IndexFunc(r.backlogs, func(b *reportBacklog) bool { return b.process == process })
 	if index < 0 {
 		index = len(r.backlogs)
-		r.backlogs = append(r.backlogs, &reportBacklog{process: process, expiresAt: r.now.Monotonic + r.config.getMaxAbsence()})
+		r.backlogs = append(r.backlogs, &reportBacklog{process: process})
 	}
 	return r.backlogs[index]
 }

@@ -3,7 +3,6 @@ package ownership
 import (
 	"slices"
 
-	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
@@ -17,9 +16,6 @@ import (
 // TestEveryStoredFieldHasRetention lists what each field needs.
 func (l *Layer) getTombstoneDeadline(p *pipeline) int64 {
 	s, m := &p.latest, p.latest.getMetadata()
-	if m.Token.getArmedEvents().ExpiryToken != 0 {
-		return presence.Never // The next contents may expire at any time (N3).
-	}
 	deadline := max(
 		l.getRequestRetention(p.entry, p.entry.requests.getLastExpiry()).preferredUntil,
 		m.getLastExpiry(),
@@ -28,7 +24,8 @@ func (l *Layer) getTombstoneDeadline(p *pipeline) int64 {
 		s.record.IdleExpiresAt(),
 		l.getWatchDeadline(s),
 	)
-	if m.Generation != 0 {
+	// The next contents may need the generation, or may expire (N3).
+	if m.Generation != 0 || m.Token.getArmedEvents().ExpiryToken != 0 {
 		deadline = max(deadline, l.addMilliseconds(l.config.GenerationRetention))
 	}
 	return deadline

@@ -69,6 +69,7 @@ var (
 		"Metadata.Token.GraceDeadline": {store: func(l *Layer, p *pipeline) {
 			l.setToken(p, tokenState{Token: 1, GraceDeadline: l.now.UnixMilli() + 1})
 		}},
+		"Metadata.Token.ArrivedAt":             withLiveToken,
 		"Metadata.Token.EndReason":             {reason: "a token that the record does not know counts as expired (H3)"},
 		"Metadata.Token.Retried.Token":         withLiveToken,
 		"Metadata.Token.Retried.ClientID":      withLiveToken,
@@ -176,13 +177,22 @@ func TestRequestForExpiryEventOutlastsDeletion(t *testing.T) {
 	c.acquireWithOptions(clientapi.TokenOptions{ReportsExpiry: true}, record.Set("first", 0))
 	c.requireSuccess(c.call(nodeA, makeRelease(c.handle)))
 	c.execute(nodeA, record.Delete())
-	c.purgeIfDue(24 * time.Hour)
+	require.False(t, c.purgeIfDue(DefaultConfig().GenerationRetention-time.Minute))
 
 	c.execute(nodeB, record.Set("second", 100))
 	c.runFor(time.Second)
 	c.hint(nodeC)
 	require.Equal(t, []uint64{c.handle.Token()}, c.takeDelivered())
-	require.Less(t, c.stored[testKey].Deadline, c.now.UnixMilli()+time.Hour.Milliseconds(), "the event ends the retention")
+	require.Less(t, c.stored[testKey].Deadline, c.now.UnixMilli()+time.Minute.Milliseconds(), "the event ends the retention")
+}
+
+func TestRequestForExpiryEventKeepsNoTombstoneIndefinitely(t *testing.T) {
+	c := newEventCluster(t)
+	c.acquireWithOptions(clientapi.TokenOptions{ReportsExpiry: true}, record.Set("value", 0))
+	c.requireSuccess(c.call(nodeA, makeRelease(c.handle)))
+	c.execute(nodeA, record.Delete())
+
+	require.True(t, c.purgeIfDue(DefaultConfig().GenerationRetention+time.Minute))
 }
 
 func TestHeaderOfEmptySessionShowsIdleExpiry(t *testing.T) {

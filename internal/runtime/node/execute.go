@@ -72,6 +72,7 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 		request.Timeout, request.FinishTimeout = max(time.Until(deadline), time.Nanosecond), finishTimeout
 	}
 	if request.Action == clientapi.Acquire {
+		request.SubmittedAt = n.ReadMonotonicTime()
 		n.submissions.acquireCount.Add(1)
 		defer n.submissions.acquireCount.Add(-1)
 		if trace := clientapi.FindTrace(ctx); trace != nil {

@@ -10,7 +10,9 @@ import (
 )
 
 // ErrIsolated is the retryable error of an isolated node.
-var ErrIsolated = WrapUnavailable(errors.New("the node is isolated from its cluster; use another node"))
+var ErrIsolated = WrapUnavailable(errors.New(isolationReason))
+
+const isolationReason = "the node is isolated from its cluster; use another node"
 
 // isolationDetector decides when a node that has heard nothing must stop claiming that
 // nothing has happened (N9). It counts only the time for which the process ran, so a
@@ -44,6 +46,7 @@ func (n *Node) checkContact(now time.Duration) {
 		n.logger.Info("the node is no longer isolated")
 	case hasChanged && !n.core.HasLeft():
 		n.logger.Warn("the node is isolated: it reaches neither a leader nor most members", "timeout", monitor.ContactTimeout)
+		n.core.FailAcquires(isolationReason)
 	}
 }
 

@@ -1,6 +1,6 @@
 package mutation
 
-// acquireMutations remove rules H21 and H22.
+// acquireMutations remove rules H21, H22 and H24.
 var acquireMutations = []mutation{
 	{
 		"H21 a discarded token keeps its own event", "ownership.TestFailedAcquireFencesHolderAndCausesItsEvent resp.TestAcquireWithUnsentReplyIsDiscarded",
@@ -61,5 +61,41 @@ var acquireMutations = []mutation{
 	{
 		"H23 an acquire overtakes its cancellation", "ownership.TestAcquireThatIsCancelledBeforeItRunsLeavesHolder resp.TestAcquireThatOvertakesItsCancellationLeavesRetry",
 		forceFalse("protocol/ownership", "j.task.request.IsCancelled()"),
+	},
+	{
+		"H24 the new owner accepts a late acquire", "ownership.TestAcquireFromOldInputYieldsToLoadedToken",
+		forceFalse("protocol/ownership", "l.isLateAcquire(p, t)"),
+	},
+	{
+		"H24 a late acquire moves the record", "ownership.TestAcquireFromOldInputDoesNotFenceItsRetry",
+		forceFalse("protocol/ownership", "l.isLateTransfer(&committed, message)"),
+	},
+	{
+		"H24 a repeated lookup is no stall", "ownership.TestAcquireWhoseLookupIsDelayedDoesNotFenceItsRetry",
+		forceFalse("protocol/ownership#getArrivalCutoff", "request.AttemptCount > 1"),
+	},
+	{
+		"H24 contenders refuse each other", "ownership.TestContendedAcquiresSucceedAfterLongWaits",
+		skipStatement("protocol/ownership", "cutoff += maxWait"),
+	},
+	{
+		"H24 the age of fresh input counts", "ownership.TestTakeoverThatAwaitsExpulsionOfRecentHolderSucceeds",
+		forceTrue("protocol/ownership", "request.MaxInputAge > maxWait"),
+	},
+	{
+		"H24 the acquires of a pipeline refuse each other", "ownership.TestPipelinedAcquiresOfOneKeyDoNotRefuseEachOther",
+		forceFalse("protocol/ownership", "h.connectionID == request.ConnectionID"),
+	},
+	{
+		"H24 format 5 accepts a late acquire", "ownership.TestFormat5RefusesAcquireFromOldInputOnlyForHandleOfMember",
+		forceFalse("protocol/ownership", "l.mayBeLateInFormat5(p, t.request)"),
+	},
+	{
+		"H9 each owner applies its own grace period", "ownership.TestGracePeriodOfAcquirerAppliesAtEveryOwner",
+		skipStatement("protocol/ownership", "token.Options.GracePeriod = cmp.Or(token.Options.GracePeriod, l.config.GracePeriod)"),
+	},
+	{
+		"N9 an acquire waits on an isolated node", "resp.TestIsolatedNodeFailsAcquiresAtOnce",
+		forceFalse("runtime/node#runCommand", "n.CheckIsolation() != nil"),
 	},
 }

@@ -100,7 +100,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H19 a loader does not report", "ownership.TestRaceRecordChangesDuringAbsence",
-		skipStatement("protocol/ownership", "p.unreportedProcess, _ = decodeAttachment(copied.Holder)"),
+		skipStatement("protocol/ownership", "p.unreportedProcess, p.unreportedLimit = decodeAttachment(copied.Holder)"),
 	},
 	{
 		"H19 a higher token only starts a resume", "ownership.TestReportEndsReplacedHandleWithoutResume",

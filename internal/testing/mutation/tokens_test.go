@@ -8,7 +8,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H14 the limit ignores a new idle timeout", "ownership.TestIdleTimeoutCountsFromAbsenceWithOrWithoutReads",
-		skipStatement("protocol/ownership", "p.latest.holder = l.encodeAttachment(&p.latest, process)"),
+		skipStatement("protocol/ownership", "p.latest.holder = l.encodeAttachment(&p.latest, process, limit)"),
 	},
 	{
 		"H15 a grant of a newer epoch confirms an absence", "presence.TestRaceRejoinIsNotInstalledWhenLimitPasses",
@@ -40,7 +40,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H16 a new idle timeout counts from an earlier absence", "ownership.TestIdleTimeoutThatIsSetDuringAbsenceStartsThen",
-		forceFalse("protocol/ownership", "l.host.GetTimeline().IsAbsent(process)"),
+		forceFalse("protocol/ownership#followIdleTimeout", "l.host.GetTimeline().IsAbsent(process)"),
 	},
 	{
 		"H23 an acquire outlasts its client's connection", "resp.TestAcquireOfDisconnectedClientDoesNotFenceItsRetry",

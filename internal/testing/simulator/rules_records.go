@@ -86,7 +86,11 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 	if previous != nil {
 		expected := previous.listEventIDs()
 		if before := &previous.getMetadata().Token; before.Token == token.Token && before.Options.ReportsExpiry && !token.Options.ReportsExpiry {
-			expected = append(expected, clientapi.EventID{Kind: clientapi.RecordExpired, Token: cmp.Or(token.ExpiryToken, token.Token)})
+			expiryToken := cmp.Or(before.ExpiryToken, before.Token)
+			if inherited := before.Inherited.ExpiryToken; inherited != 0 && !slices.Contains(next.listEventIDs(), clientapi.EventID{Kind: clientapi.RecordExpired, Token: expiryToken}) {
+				expiryToken = inherited // The token may have been discarded since the previous commit (H21).
+			}
+			expected = append(expected, clientapi.EventID{Kind: clientapi.RecordExpired, Token: expiryToken})
 		}
 		h.checkEvents(p, key, expected, next.listEventIDs())
 		checkEventWrite(p, key, previous, next)
