@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -18,8 +17,6 @@ const (
 	// memberQueryTimeout is how long a client's command waits for what only other members know.
 	memberQueryTimeout = 500 * time.Millisecond
 )
-
-var errNotJoined = WrapUnavailable(errors.New("the node has not joined its cluster"))
 
 // ClientEndpoint is where a member serves the Redis protocol.
 type ClientEndpoint struct{ Name, Zone, Address string }

@@ -42,6 +42,16 @@ func (n *Node) runControlLoop() {
 	}
 }
 
+// checkHealth runs on the control loop, which waits for neither the replica log
+// nor the data path (M8).
+func (n *Node) checkHealth() {
+	now := n.clock.getElapsed()
+	n.watchdog.Check(now)
+	n.monitor.CheckLease(now)
+	n.monitor.CheckBacklog(now)
+	n.checkContact()
+}
+
 func (n *Node) runControlHook() {
 	if hook := n.controlHook.Load(); hook != nil {
 		(*hook)()
@@ -52,7 +62,7 @@ func (n *Node) runControlHook() {
 // does not count as silent.
 func (n *Node) tickControl() {
 	n.transport.PollControl()
-	if !n.watchdog.isDataPathStuck.Load() { // Without ticks, the node neither renews nor leads.
+	if n.watchdog.GetDataPathError() == nil { // Without ticks, the node neither renews nor leads.
 		n.core.TickMembership()
 	}
 	n.flushControl()

@@ -84,6 +84,6 @@ func (n *Node) RemoveNode(ctx context.Context, name string, kind clientapi.Remov
 	case <-ctx.Done():
 		return fmt.Errorf("remove node %q: %w", name, ctx.Err())
 	case <-n.closed:
-		return errClosed
+		return clientapi.ErrClosed
 	}
 }

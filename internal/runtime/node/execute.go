@@ -117,22 +117,10 @@ func (n *Node) reportFailure(ctx context.Context, err error, isPaced bool) error
 		n.failures.waitForPermit(ctx)
 	}
 	if cause := ctx.Err(); cause != nil {
-		return &contextError{err, cause}
+		return clientapi.JoinCause(err, cause)
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
-		return &contextError{err, context.DeadlineExceeded} // the core's timer fired before that of ctx
+		return clientapi.JoinCause(err, context.DeadlineExceeded) // the core's timer fired before that of ctx
 	}
 	return err
 }
-
-// contextError joins the error of a request and that of its context. It formats
-// its message on demand, because most are only retried.
-type contextError [2]error
-
-func (e *contextError) Error() string { return e[0].Error() + ": " + e[1].Error() }
-
-func (e *contextError) Unwrap() []error { return e[:] }
-
-// WrapUnavailable returns the error of an operation that cause kept from
-// starting.
-func WrapUnavailable(cause error) error { return &contextError{clientapi.ErrUnavailable, cause} }

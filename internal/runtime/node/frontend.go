@@ -1,11 +1,14 @@
 package node
 
 import (
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
+	"github.com/roamkv/roamkv/internal/runtime/departures"
+	"github.com/roamkv/roamkv/internal/runtime/inbox"
 )
 
 // This file is all that the front ends may use of the protocol packages, which they
@@ -16,6 +19,10 @@ type (
 	Request = ownership.Request
 	// Handle is the result of an acquire.
 	Handle = ownership.Handle
+	// EventSubscriber is one client of ReceiveEvents.
+	EventSubscriber = inbox.Subscriber
+	// DepartureCursor is a position in the sequence of departures.
+	DepartureCursor = departures.Cursor
 	// ScanOptions selects what Scan returns.
 	ScanOptions = replication.ScanOptions
 	// ScanPage is one page of a partition's records.
@@ -27,6 +34,12 @@ type (
 	// TimeStatus compares the wall clocks with cluster time.
 	TimeStatus = clustertime.Status
 )
+
+// MaxEventsPerReceive limits the events of one call of ReceiveEvents.
+const MaxEventsPerReceive = inbox.MaxEventsPerReceive
+
+// WrapUnavailable is clientapi.WrapUnavailable.
+func WrapUnavailable(cause error) error { return clientapi.WrapUnavailable(cause) }
 
 // CheckSafeToStop returns an error if stopping the named nodes at once could stall a partition of m.
 func CheckSafeToStop(m *clustermap.Map, names []string) error {

@@ -1,6 +1,10 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/runtime/watchdog"
+)
 
 // A tick wakes up to four threads, and ticks are most of what an idle node costs.
 // So a node that sends no data frames ticks less often. Only background work is
@@ -8,7 +12,7 @@ import "time"
 // journal/design/overload.md.
 
 const (
-	idleTickInterval = 100 * time.Millisecond
+	idleTickInterval = watchdog.MaxCheckInterval / 2
 	// activeTickCount outlasts a first retransmission and the wait of a background frame.
 	activeTickCount = 20
 )

@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"sync/atomic"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
@@ -14,34 +12,10 @@ var ErrIsolated = WrapUnavailable(errors.New(isolationReason))
 
 const isolationReason = "the node is isolated from its cluster; use another node"
 
-// isolationDetector decides when a node that has heard nothing must stop claiming that
-// nothing has happened (N9). It counts only the time for which the process ran, so a
-// node that wakes from a pause has the whole timeout to rejoin.
-type isolationDetector struct {
-	isIsolated atomic.Bool
-	changes    broadcast
-
-	// Only the goroutine that calls recordContact uses these fields.
-	checkedAt, timeWithoutContact time.Duration
-}
-
-// recordContact reports whether isIsolated has changed.
-func (d *isolationDetector) recordContact(now time.Duration, hasContact bool, timeout time.Duration) (hasChanged bool) {
-	d.timeWithoutContact += min(now-d.checkedAt, maxCheckInterval)
-	if d.checkedAt = now; hasContact {
-		d.timeWithoutContact = 0
-	}
-	isIsolated := d.timeWithoutContact >= timeout
-	if hasChanged = d.isIsolated.Swap(isIsolated) != isIsolated; hasChanged {
-		d.changes.notify()
-	}
-	return hasChanged
-}
-
 // checkContact runs on the control loop.
-func (n *Node) checkContact(now time.Duration) {
+func (n *Node) checkContact() {
 	hasContact := n.monitor.HasContact()
-	switch hasChanged := n.isolation.recordContact(now, hasContact, monitor.ContactTimeout); {
+	switch hasChanged := n.watchdog.RecordContact(hasContact, monitor.ContactTimeout); {
 	case hasChanged && hasContact:
 		n.logger.Info("the node is no longer isolated")
 	case hasChanged && !n.core.HasLeft():
@@ -53,7 +27,7 @@ func (n *Node) checkContact(now time.Duration) {
 // CheckIsolation returns ErrIsolated while the node is isolated.
 func (n *Node) CheckIsolation() error {
 	// A new lease ends the isolation before the detector's next tick.
-	if n.isolation.isIsolated.Load() && !n.core.HasRecentGrant() {
+	if n.watchdog.IsIsolated() && !n.core.HasRecentGrant() {
 		return ErrIsolated
 	}
 	return nil
@@ -63,8 +37,8 @@ func (n *Node) CheckIsolation() error {
 // false if ctx ends or the node closes first.
 func (n *Node) WaitForIsolation(ctx context.Context, isIsolated bool) bool {
 	for {
-		changed := n.isolation.changes.subscribe()
-		if n.isolation.isIsolated.Load() == isIsolated {
+		changed := n.watchdog.GetIsolationChanges().Subscribe()
+		if n.watchdog.IsIsolated() == isIsolated {
 			return true
 		}
 		select {

@@ -50,7 +50,7 @@ func (n *Node) sendLogBatch() {
 func (n *Node) runHolderLoop() {
 	n.runCommitLoop(n.logs.writeSignal, func() error {
 		err := n.writeHolderLog()
-		n.watchdog.holderError.store(err)
+		n.watchdog.RecordHolderSync(err)
 		n.Flush()
 		return err
 	})

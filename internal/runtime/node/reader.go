@@ -29,7 +29,6 @@ type readerPool struct {
 	nextWakeAt atomic.Int64
 	// hasWork is set unless waiting and finished are empty.
 	hasWork atomic.Bool
-	timer   readTimer
 
 	mutex    sync.Mutex
 	buffer   [readerCount]*replication.Read
@@ -52,7 +51,7 @@ func (n *Node) runReader() {
 			n.readers.isWaking.Store(false)
 			n.serveReads()
 			n.Flush()
-			n.runDueProbe()
+			n.watchdog.RunDueProbe(n.replicas.ProbeRead)
 		case <-n.closed:
 			return
 		}
@@ -74,7 +73,7 @@ func (n *Node) serveReads() {
 		} else {
 			n.readers.nextWakeAt.Store(int64(startedAt + slowReadTime))
 		}
-		isSlow = n.timeRead(startedAt, func() {
+		isSlow = n.watchdog.TimeRead(startedAt, func() {
 			result.Copy, result.Found, result.Err = n.replicas.Get(result.Read.Partition, result.Read.Key)
 		}) >= slowReadTime
 	}

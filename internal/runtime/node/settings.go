@@ -44,7 +44,7 @@ func (n *Node) UpdateParameters(ctx context.Context, changes clustermap.Paramete
 	case err != nil && firstEpoch != 0:
 		err = fmt.Errorf("%w: the leader did not confirm the new settings; a majority of the coordinators must be running", clientapi.ErrOutcomeUnknown)
 		if ctx.Err() != nil {
-			return &contextError{err, ctx.Err()}
+			return clientapi.JoinCause(err, ctx.Err())
 		}
 	}
 	return err

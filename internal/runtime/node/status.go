@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
@@ -23,16 +22,16 @@ func (n *Node) HasLease() bool { return n.core.HasLease() }
 
 // Status returns the node's current status.
 func (n *Node) Status() monitor.Status {
-	return monitor.Status{Status: n.core.Status(), DiskError: n.getDiskError(), DataPathError: n.getDataPathError()}
+	return monitor.Status{Status: n.core.Status(), DiskError: n.watchdog.GetDiskError(), DataPathError: n.watchdog.GetDataPathError()}
 }
 
 // Stats takes time in proportion to the number of records that the node owns.
 func (n *Node) Stats() monitor.Stats {
-	return monitor.Stats{
+	stats := monitor.Stats{
 		Stats: n.core.Stats(), Transport: n.transport.Stats(), Storage: n.logs.addSyncs(n.replicas.Stats()),
-		QueuedEvents:          clientapi.NewUsage(n.events.countQueued(), maxQueuedEvents),
-		EventAcknowledgements: clientapi.NewUsage(n.acknowledger.countWaiting(), maxQueuedEvents),
 	}
+	stats.QueuedEvents, stats.EventAcknowledgements = n.GetEventUsage()
+	return stats
 }
 
 // IsReady reports whether the node is a member with a lease, is not draining,
@@ -71,7 +70,7 @@ func (n *Node) startMonitor(loaded *credentials.Credentials) {
 		Name: n.config.Name, Zone: n.config.Zone, DataDir: n.config.DataDir, Join: n.config.Join,
 		Core: n.core, Queries: n.queries, Credentials: loaded,
 		GetStats: n.Stats, CountStoredKeys: n.replicas.CountKeys, GetElapsed: n.clock.getElapsed, GetDialError: n.GetDialError,
-		GetDiskError: n.getDiskError, GetDataPathError: n.getDataPathError, GetAddressError: n.getAddressError,
+		GetDiskError: n.watchdog.GetDiskError, GetDataPathError: n.watchdog.GetDataPathError, GetAddressError: n.getAddressError,
 		CheckIsolation: n.CheckIsolation, WaitUntil: n.waitUntil, Closed: n.closed,
 	}, &n.loops)
 }

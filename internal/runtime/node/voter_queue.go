@@ -87,7 +87,7 @@ func (n *Node) queueForVoter(fromAddress string, frame []byte) bool {
 }
 
 func (n *Node) receiveQueuedFrame(fromAddress string, frame []byte) {
-	defer n.watchdog.dataPathCalls.endCall(n.watchdog.dataPathCalls.beginCall())
+	defer n.watchdog.DataPathCalls.EndCall(n.watchdog.DataPathCalls.BeginCall())
 	n.receiveOrLog(fromAddress, frame)
 }
 

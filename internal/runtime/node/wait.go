@@ -2,11 +2,10 @@ package node
 
 import (
 	"context"
-	"errors"
 	"time"
-)
 
-var errClosed = WrapUnavailable(errors.New("the node is closed"))
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
 
 // waitUntil polls a condition that changes only on the core's ticks.
 func (n *Node) waitUntil(ctx context.Context, isMet func() bool) error {
@@ -18,7 +17,7 @@ func (n *Node) waitUntil(ctx context.Context, isMet func() bool) error {
 		case <-ctx.Done():
 			return WrapUnavailable(ctx.Err())
 		case <-n.closed:
-			return errClosed
+			return clientapi.ErrClosed
 		}
 	}
 	return nil

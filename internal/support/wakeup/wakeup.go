@@ -1,4 +1,4 @@
-// Package wakeup provides a signal that wakes a goroutine without blocking the
+// Package wakeup provides signals that wake goroutines without blocking the
 // sender.
 package wakeup
 

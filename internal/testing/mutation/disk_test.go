@@ -60,10 +60,10 @@ var diskMutations = []mutation{
 	},
 	{
 		"M8 a node with a stuck data path keeps renewing", "node.TestNodeWithStuckDataPathIsExpelledAndRejoins",
-		forceFalse("runtime/node", "n.watchdog.dataPathCalls.measureStall(now) >= dataPathTimeout"),
+		forceFalse("runtime/watchdog", "w.DataPathCalls.measureStall(runningTime) >= dataPathTimeout"),
 	},
 	{
 		"M8 a hung read is not detected", "node.TestHungReadBlocksNothingElse",
-		replaceText("runtime/node", "monitoredFile{file, m.detector}", "file"),
+		replaceText("runtime/watchdog", "monitoredFile{file, m.detector}", "file"),
 	},
 }

@@ -71,8 +71,8 @@ var noticeMutations = []mutation{
 		forceFalse("frontend/resp", "elementCount == 0"),
 	},
 	{
-		"N9 a pause counts as isolation", "node.TestIsolationCountsOnlyRunningTime",
-		replaceText("runtime/node#recordContact", "min(now-d.checkedAt, maxCheckInterval)", "now - d.checkedAt"),
+		"N9 a pause counts as isolation", "watchdog.TestIsolationCountsOnlyRunningTime",
+		replaceText("runtime/watchdog", "min(now-c.checkedAt, MaxCheckInterval)", "now - c.checkedAt"),
 	},
 	{
 		"N10 a lease accepts any cursor", "resp.TestUnknownNoticeCursorIsGap",
@@ -100,12 +100,12 @@ var noticeMutations = []mutation{
 		skipStatement("protocol/ownership", "r.subscribers.setFailureTime(d.recipient, r.now.Monotonic)"),
 	},
 	{
-		"N12 a repeat returns to the failing client", "node.TestRepeatsVisitEachLocalSubscriber",
-		forceFalse("runtime/node", "q.hasBetterSubscriber(s)"),
+		"N12 a repeat returns to the failing client", "inbox.TestRepeatsVisitEachLocalSubscriber",
+		forceFalse("runtime/inbox", "q.hasBetterSubscriber(s)"),
 	},
 	{
-		"N4 a subscriber runs ahead of its acknowledgements", "node.TestSubscriberWaitsForBacklogOfAcknowledgements",
-		forceTrue("runtime/node#ReceiveEvents", "n.acknowledger.estimateDelay() < n.events.maxWait"),
+		"N4 a subscriber runs ahead of its acknowledgements", "inbox.TestSubscriberWaitsForBacklogOfAcknowledgements",
+		forceTrue("runtime/inbox#ReceiveEvents", "i.acknowledger.estimateDelay() < i.queue.maxWait"),
 	},
 	{
 		"N4 events stay with a subscriber that has left", "ownership.TestUnclaimedEventIsRoutedAgainAtOnce",

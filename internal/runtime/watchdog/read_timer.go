@@ -1,4 +1,4 @@
-package node
+package watchdog
 
 import (
 	"slices"
@@ -19,7 +19,7 @@ const (
 
 // readTimer measures how long the reads of the replica log take (D2). It takes no lock.
 type readTimer struct {
-	calls     stallDetector
+	calls     StallDetector
 	delays    [readTimerWindow]atomic.Int64
 	readCount atomic.Uint64
 	// isProbeDue asks one reader for a probe.
@@ -28,42 +28,42 @@ type readTimer struct {
 	nextProbeAt time.Duration
 }
 
-// timeRead runs read, and returns its duration.
-func (n *Node) timeRead(startedAt time.Duration, read func()) time.Duration {
-	timer := &n.readers.timer
-	defer timer.calls.endCall(timer.calls.beginCall())
+// TimeRead runs a read of the replica log, and returns the time since startedAt.
+func (w *Watchdog) TimeRead(startedAt time.Duration, read func()) time.Duration {
+	timer := &w.reads
+	defer timer.calls.EndCall(timer.calls.BeginCall())
 	read()
-	delay := n.clock.getElapsed() - startedAt
+	delay := w.Host.GetElapsed() - startedAt
 	timer.delays[timer.readCount.Add(1)%readTimerWindow].Store(int64(delay))
 	return delay
 }
 
 // checkReads reports the median of the latest reads, or the age of one in progress if that is long. While
 // reads are slow it adds probes, because a demoted disk gets no reads that could show whether it has recovered.
-func (n *Node) checkReads(now time.Duration) {
-	timer := &n.readers.timer
+func (w *Watchdog) checkReads(now, runningTime time.Duration) {
+	timer := &w.reads
 	var delays [readTimerWindow]time.Duration
 	for index := range delays {
 		delays[index] = time.Duration(timer.delays[index].Load())
 	}
 	latest := delays[timer.readCount.Load()%readTimerWindow]
 	slices.Sort(delays[:])
-	median, stallTime := delays[readTimerWindow/2], timer.calls.measureStall(now)
+	median, stallTime := delays[readTimerWindow/2], timer.calls.measureStall(runningTime)
 	reported := median
 	if stallTime >= minReportedStall {
 		reported = max(median, stallTime)
 	}
-	n.core.GetLinkMonitor().SetReadDelay(reported)
+	w.Host.SetReadDelay(reported)
 	if max(median, latest) > health.SlowRead && stallTime == 0 && now >= timer.nextProbeAt {
 		timer.nextProbeAt = now + probeInterval
 		timer.isProbeDue.Store(true)
-		n.readers.signal.Raise()
+		w.Host.WakeReader()
 	}
 }
 
-// runDueProbe runs on a reader.
-func (n *Node) runDueProbe() {
-	if n.readers.timer.isProbeDue.CompareAndSwap(true, false) {
-		n.timeRead(n.clock.getElapsed(), n.replicas.ProbeRead)
+// RunDueProbe runs on a reader. It times probe if a check has asked for that.
+func (w *Watchdog) RunDueProbe(probe func()) {
+	if w.reads.isProbeDue.CompareAndSwap(true, false) {
+		w.TimeRead(w.Host.GetElapsed(), probe)
 	}
 }

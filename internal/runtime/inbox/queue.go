@@ -1,13 +1,12 @@
-package node
+package inbox
 
 import (
-	"context"
-	"errors"
 	"maps"
 	"sync"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
 
 const (
@@ -28,8 +27,8 @@ type eventKey struct {
 	id  clientapi.EventID
 }
 
-// EventSubscriber is one client of ReceiveEvents. Its zero value is ready for use.
-type EventSubscriber struct {
+// Subscriber is one client of ReceiveEvents. Its zero value is ready for use.
+type Subscriber struct {
 	waiterCount int
 	// expectedUntil is when it stops counting as a subscriber, unless it is waiting.
 	expectedUntil time.Time
@@ -41,7 +40,7 @@ type queuedEvent struct {
 	clientapi.Event
 	addedAt time.Time
 	// taker is nil while the event is queued.
-	taker *EventSubscriber
+	taker *Subscriber
 }
 
 func (e *queuedEvent) getKey() eventKey { return eventKey{e.Key, e.ID} }
@@ -52,19 +51,19 @@ type eventQueue struct {
 	// maxWait is the age at which an event is dropped, because its acknowledgement
 	// might not precede its repeat.
 	maxWait time.Duration
-	added   broadcast
+	added   wakeup.Broadcast
 
 	mutex sync.Mutex
 	// events has those of the three lists below that are still valid.
 	events                  map[eventKey]*queuedEvent
 	initial, repeats, taken []*queuedEvent
-	subscribers             map[*EventSubscriber]struct{}
+	subscribers             map[*Subscriber]struct{}
 	// hasMissedEvents is set from when TakeUnclaimedEvents returned an event until the next addWaiter.
 	hasMissedEvents bool
 }
 
 func newEventQueue(maxWait time.Duration) *eventQueue {
-	return &eventQueue{maxWait: maxWait, events: map[eventKey]*queuedEvent{}, subscribers: map[*EventSubscriber]struct{}{}}
+	return &eventQueue{maxWait: maxWait, events: map[eventKey]*queuedEvent{}, subscribers: map[*Subscriber]struct{}{}}
 }
 
 func (q *eventQueue) HasSubscriber() bool {
@@ -76,7 +75,7 @@ func (q *eventQueue) HasSubscriber() bool {
 
 func (q *eventQueue) removeInactiveSubscribers() {
 	now := time.Now()
-	maps.DeleteFunc(q.subscribers, func(s *EventSubscriber, _ struct{}) bool { return s.waiterCount == 0 && !now.Before(s.expectedUntil) })
+	maps.DeleteFunc(q.subscribers, func(s *Subscriber, _ struct{}) bool { return s.waiterCount == 0 && !now.Before(s.expectedUntil) })
 }
 
 func (q *eventQueue) CountFreeSlots() int { return max(0, MaxEventsPerReceive-q.countQueued()) }
@@ -104,7 +103,7 @@ func (q *eventQueue) AddEvents(events []clientapi.Event) {
 		}
 		q.events[added.getKey()] = added
 	}
-	q.added.notify()
+	q.added.Notify()
 }
 
 func (q *eventQueue) TakeUnclaimedEvents() (events []clientapi.Event) {
@@ -150,7 +149,7 @@ func (q *eventQueue) forgetEvent(key eventKey) {
 }
 
 // addWaiter reports whether events have arrived between two calls, and were handed back.
-func (q *eventQueue) addWaiter(s *EventSubscriber) (hasMissedEvents bool) {
+func (q *eventQueue) addWaiter(s *Subscriber) (hasMissedEvents bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	s.waiterCount++
@@ -159,7 +158,7 @@ func (q *eventQueue) addWaiter(s *EventSubscriber) (hasMissedEvents bool) {
 	return hasMissedEvents
 }
 
-func (q *eventQueue) removeWaiter(s *EventSubscriber, isCancelled bool) {
+func (q *eventQueue) removeWaiter(s *Subscriber, isCancelled bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	s.waiterCount--
@@ -168,7 +167,7 @@ func (q *eventQueue) removeWaiter(s *EventSubscriber, isCancelled bool) {
 	}
 }
 
-func (q *eventQueue) takeEvents(s *EventSubscriber, maxCount int) (events []clientapi.Event) {
+func (q *eventQueue) takeEvents(s *Subscriber, maxCount int) (events []clientapi.Event) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.dropOldEvents()
@@ -203,7 +202,7 @@ func (q *eventQueue) removeFirst(list *[]*queuedEvent) *queuedEvent {
 }
 
 // hasBetterSubscriber reports whether another subscriber has failed less recently than s.
-func (q *eventQueue) hasBetterSubscriber(s *EventSubscriber) bool {
+func (q *eventQueue) hasBetterSubscriber(s *Subscriber) bool {
 	q.removeInactiveSubscribers()
 	for other := range q.subscribers {
 		if other.failedAt.Before(s.failedAt) {
@@ -211,38 +210,4 @@ func (q *eventQueue) hasBetterSubscriber(s *EventSubscriber) bool {
 		}
 	}
 	return false
-}
-
-// ReceiveEvents subscribes until there are events, and takes up to maxCount in no order.
-// It takes none while their acknowledgements could not commit before they are repeated.
-func (n *Node) ReceiveEvents(ctx context.Context, subscriber *EventSubscriber, maxCount int) ([]clientapi.Event, error) {
-	var minWait time.Duration
-	if n.events.addWaiter(subscriber) {
-		minWait = minWaitAfterMiss
-	}
-	defer func() { n.events.removeWaiter(subscriber, errors.Is(ctx.Err(), context.Canceled)) }()
-	// Without minWait, a subscriber that polls rarely and briefly would never get an event.
-	for startedAt := time.Now(); ctx.Err() == nil || errors.Is(ctx.Err(), context.DeadlineExceeded) && time.Since(startedAt) < minWait; {
-		added := n.events.added.subscribe()
-		if n.CheckIsolation() == nil && n.acknowledger.estimateDelay() < n.events.maxWait {
-			if events := n.events.takeEvents(subscriber, maxCount); events != nil {
-				return events, nil
-			}
-		}
-		var retry <-chan time.Time
-		done := ctx.Done()
-		if ctx.Err() != nil {
-			done, retry = nil, time.After(tickInterval)
-		} else if n.events.countQueued() > 0 {
-			retry = time.After(tickInterval)
-		}
-		select {
-		case <-added:
-		case <-retry:
-		case <-done:
-		case <-n.closed:
-			return nil, errClosed
-		}
-	}
-	return nil, WrapUnavailable(ctx.Err())
 }

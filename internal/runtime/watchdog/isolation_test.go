@@ -1,4 +1,4 @@
-package node
+package watchdog
 
 import (
 	"testing"
@@ -10,10 +10,11 @@ import (
 func TestIsolationCountsOnlyRunningTime(t *testing.T) {
 	const timeout = 3 * time.Second
 	var detector isolationDetector
+	var clock runningClock
 	now := time.Hour // the end of a pause
 	runWithoutContact := func(duration time.Duration) {
-		for end := now + duration; now < end; now += tickInterval {
-			detector.recordContact(now, false, timeout)
+		for end := now + duration; now < end; now += checkInterval {
+			detector.recordContact(clock.advance(now), false, timeout)
 		}
 	}
 
@@ -22,7 +23,7 @@ func TestIsolationCountsOnlyRunningTime(t *testing.T) {
 	runWithoutContact(timeout / 2)
 	require.True(t, detector.isIsolated.Load())
 
-	require.True(t, detector.recordContact(now, true, timeout))
+	require.True(t, detector.recordContact(clock.advance(now), true, timeout))
 	runWithoutContact(timeout / 2)
 	require.False(t, detector.isIsolated.Load())
 }

@@ -1,4 +1,4 @@
-package node
+package inbox
 
 import (
 	"context"
@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
 
 func makeEvents(count int) (events []clientapi.Event) {
@@ -20,9 +19,13 @@ func makeEvents(count int) (events []clientapi.Event) {
 	return events
 }
 
+func newTestInbox(maxWait time.Duration) *Inbox {
+	return New(Host{CheckIsolation: func() error { return nil }}, maxWait)
+}
+
 func TestRepeatsVisitEachLocalSubscriber(t *testing.T) {
 	queue, events := newEventQueue(time.Hour), makeEvents(3)
-	var subscribers [3]EventSubscriber
+	var subscribers [3]Subscriber
 	for index := range subscribers {
 		queue.addWaiter(&subscribers[index])
 	}
@@ -38,19 +41,19 @@ func TestRepeatsVisitEachLocalSubscriber(t *testing.T) {
 
 func TestSubscriberWaitsForBacklogOfAcknowledgements(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, events := &Node{events: newEventQueue(time.Second), acknowledger: eventAcknowledger{hasWork: wakeup.NewSignal()}}, makeEvents(1)
+		inbox, events := newTestInbox(time.Second), makeEvents(1)
 		for range acknowledgementsPerSecond {
-			n.acknowledger.add(eventKey{})
+			inbox.acknowledger.add(eventKey{})
 		}
-		n.events.AddEvents(events)
+		inbox.queue.AddEvents(events)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
 		defer cancel()
-		_, err := n.ReceiveEvents(ctx, new(EventSubscriber), 1)
+		_, err := inbox.ReceiveEvents(ctx, new(Subscriber), 1)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 
-		n.acknowledger.startFirst()
+		inbox.acknowledger.startFirst()
 
-		received, err := n.ReceiveEvents(t.Context(), new(EventSubscriber), 1)
+		received, err := inbox.ReceiveEvents(t.Context(), new(Subscriber), 1)
 		require.NoError(t, err)
 		require.Equal(t, events, received)
 	})
@@ -58,7 +61,7 @@ func TestSubscriberWaitsForBacklogOfAcknowledgements(t *testing.T) {
 
 func TestQueueSkipsAcknowledgedAndOldEvents(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue, events, subscriber := newEventQueue(time.Second), makeEvents(4), new(EventSubscriber)
+		queue, events, subscriber := newEventQueue(time.Second), makeEvents(4), new(Subscriber)
 		queue.suppressEvent(eventKey{key: events[0].Key})
 		queue.AddEvents(events)
 		queue.suppressEvent(eventKey{key: events[1].Key})
@@ -72,21 +75,21 @@ func TestQueueSkipsAcknowledgedAndOldEvents(t *testing.T) {
 
 func TestQueueHandsBackEventsOnceItsSubscribersHaveLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, events, subscriber := &Node{events: newEventQueue(time.Hour)}, makeEvents(2), new(EventSubscriber)
-		n.events.addWaiter(subscriber)
-		n.events.removeWaiter(subscriber, false)
-		n.events.AddEvents(events)
-		require.Empty(t, n.events.TakeUnclaimedEvents())
+		inbox, events, subscriber := newTestInbox(time.Hour), makeEvents(2), new(Subscriber)
+		inbox.queue.addWaiter(subscriber)
+		inbox.queue.removeWaiter(subscriber, false)
+		inbox.queue.AddEvents(events)
+		require.Empty(t, inbox.queue.TakeUnclaimedEvents())
 
 		time.Sleep(subscriberTimeout)
-		require.Equal(t, events, n.events.TakeUnclaimedEvents())
-		require.Equal(t, MaxEventsPerReceive, n.events.CountFreeSlots())
+		require.Equal(t, events, inbox.queue.TakeUnclaimedEvents())
+		require.Equal(t, MaxEventsPerReceive, inbox.queue.CountFreeSlots())
 
 		// The next call waits for the owners, however short its timeout.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		time.AfterFunc(minWaitAfterMiss/2, func() { n.events.AddEvents(events) })
-		received, err := n.ReceiveEvents(ctx, subscriber, len(events))
+		time.AfterFunc(minWaitAfterMiss/2, func() { inbox.queue.AddEvents(events) })
+		received, err := inbox.ReceiveEvents(ctx, subscriber, len(events))
 		require.NoError(t, err)
 		require.Equal(t, events, received)
 	})
