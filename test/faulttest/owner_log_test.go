@@ -27,7 +27,7 @@ func setMinLogMemberCount(count int) mutation.Patch {
 }
 
 // logLoneWrites keeps a light load in the logs (L2).
-var logLoneWrites = mutation.Patch{Scope: "protocol/ownerlog", Old: "w.config.OverlapTimeout", New: "0"}
+var logLoneWrites = mutation.Patch{Scope: "protocol/commit", Old: "r.config.OverlapTimeout", New: "0"}
 
 // newLoggingOptions describes a cluster of three zones.
 func newLoggingOptions(nodeCount int, durability roamkv.Durability) clusterOptions {

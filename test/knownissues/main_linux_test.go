@@ -37,7 +37,7 @@ var (
 	// loggingExecutable has owner logs from three members, and logs lone writes too (L2).
 	loggingExecutable = defineExecutable(
 		mutation.Patch{Scope: "protocol/placement", Old: "p.config.MinLogMemberCount", New: "3"},
-		mutation.Patch{Scope: "protocol/ownerlog", Old: "w.config.OverlapTimeout", New: "0"})
+		mutation.Patch{Scope: "protocol/commit", Old: "r.config.OverlapTimeout", New: "0"})
 )
 
 func defineExecutable(patches ...mutation.Patch) executable {

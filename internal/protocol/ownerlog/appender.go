@@ -19,7 +19,7 @@ type sentBatch struct {
 	origin        uint64
 	byteCount     int
 	writes        []loggedWrite
-	confirmations []confirmation
+	confirmations []Confirmation
 	// repeatedPartitions has the partition of each repetition. Unlike writes, it outlasts their flushes.
 	repeatedPartitions []clustermap.PartitionID
 	// liveCount counts its entries that are not obsolete.
@@ -33,7 +33,7 @@ type sentBatch struct {
 }
 
 type loggedWrite struct {
-	record   *dirtyRecord
+	record   *Record
 	version  versioned.Version
 	isRepeat bool
 }
@@ -65,11 +65,37 @@ func (l *ownedLog) findFirstLive() *sentBatch {
 	return nil
 }
 
-// appender builds an owner's batches, sends them and counts their acknowledgements (L3).
-type appender struct {
-	config *Config
-	host   Host
-	stats  *WriterStats
+// Confirmation is a request to prove ownership (O7).
+type Confirmation struct {
+	Key          string
+	Sequence, ID uint64
+}
+
+// AppendListener receives the results of an Appender. It may call the Appender.
+type AppendListener interface {
+	// OnLogged and OnConfirmed report the requests of a batch that every holder has acknowledged (L3).
+	OnLogged(key string, version versioned.Version)
+	OnConfirmed(key string, id uint64)
+	// BypassWrite and BypassConfirmation get those of a late batch, which may still commit. The record has entries.
+	BypassWrite(key string)
+	BypassConfirmation(requested Confirmation)
+}
+
+// AppenderStats is a snapshot of an Appender's counters.
+type AppenderStats struct {
+	Entries, Batches uint64
+	// Repeats counts the entries appended again (L6), and Stalls the times that a holder was late (L3).
+	Repeats, Stalls uint64
+	// Bytes is the size of the batches that the holders of the open log retain.
+	Bytes int
+}
+
+// Appender builds an owner's batches, sends them and counts their acknowledgements (L3).
+type Appender struct {
+	config   Config
+	host     Host
+	listener AppendListener
+	stats    AppenderStats
 	// logs has the owner's logs in the map. current is the one that is not closed, or nil.
 	logs    []*ownedLog
 	current *ownedLog
@@ -90,21 +116,29 @@ type appender struct {
 	message Append
 }
 
-func newAppender(config *Config, host Host, stats *WriterStats) appender {
-	return appender{config: config, host: host, stats: stats, pacer: pacer{interval: config.BatchInterval}}
+// NewAppender returns the Appender of one incarnation, which has no log until InstallLogs.
+func NewAppender(config Config, host Host, listener AppendListener) *Appender {
+	return &Appender{config: config, host: host, listener: listener, pacer: pacer{interval: config.BatchInterval}}
 }
 
-func (a *appender) hasRoom() bool {
+// HasLogs reports whether the map lists any log of the owner.
+func (a *Appender) HasLogs() bool { return len(a.logs) > 0 }
+
+// HasOpenLog reports whether one of them takes appends.
+func (a *Appender) HasOpenLog() bool { return a.current != nil }
+
+// HasCapacity reports whether the open log is below Config.MaxLogBytes (L2).
+func (a *Appender) HasCapacity() bool {
 	return a.current != nil && a.current.retainedBytes < a.config.MaxLogBytes
 }
 
-// hasReserve reports whether the log has room for the requests whose voters may lack a quorum.
-func (a *appender) hasReserve() bool {
-	return a.hasRoom() || a.current != nil && a.current.retainedBytes+a.countClosedBytes() < blockedLogFactor*a.config.MaxLogBytes
+// HasReserve reports whether the log has room for the requests whose voters may lack a quorum.
+func (a *Appender) HasReserve() bool {
+	return a.HasCapacity() || a.current != nil && a.current.retainedBytes+a.countClosedBytes() < blockedLogFactor*a.config.MaxLogBytes
 }
 
 // countClosedBytes returns the size of the closed logs' batches whose entries the current log may have to repeat (L7).
-func (a *appender) countClosedBytes() (byteCount int) {
+func (a *Appender) countClosedBytes() (byteCount int) {
 	for _, log := range a.logs {
 		if log == a.current {
 			continue
@@ -118,9 +152,10 @@ func (a *appender) countClosedBytes() (byteCount int) {
 	return byteCount
 }
 
-func (a *appender) isStalled() bool { return a.current != nil && a.current.stalledAt != 0 }
+// IsStalled is true from a late batch until one commits in time (L3).
+func (a *Appender) IsStalled() bool { return a.current != nil && a.current.stalledAt != 0 }
 
-func (a *appender) findLog(id clustermap.LogID) *ownedLog {
+func (a *Appender) findLog(id clustermap.LogID) *ownedLog {
 	for _, log := range a.logs {
 		if log.id == id {
 			return log
@@ -129,9 +164,9 @@ func (a *appender) findLog(id clustermap.LogID) *ownedLog {
 	return nil
 }
 
-// installLogs adopts the owner's logs in a new map. A log is usually closed because a
-// holder has failed, so its batches in flight are bypassed.
-func (a *appender) installLogs(listed []clustermap.Log, bypass func(*sentBatch)) {
+// InstallLogs adopts the owner's logs in a new map. A log is usually closed because a
+// holder has failed, so its batches in flight are bypassed. It reports whether the open log has changed.
+func (a *Appender) InstallLogs(listed []clustermap.Log) (hasChanged bool) {
 	var logs []*ownedLog
 	var current *ownedLog
 	for index := range listed {
@@ -148,26 +183,45 @@ func (a *appender) installLogs(listed []clustermap.Log, bypass func(*sentBatch))
 	}
 	if a.current != nil && a.current != current {
 		if a.open != nil {
-			a.sendBatch(a.host.Now().Monotonic)
+			a.SendBatch(a.host.Now().Monotonic)
 		}
-		a.bypassBatches(bypass)
+		a.BypassBatches()
 	}
-	a.logs, a.current = logs, current
+	hasChanged, a.logs, a.current = current != a.current, logs, current
+	return hasChanged
+}
+
+// AppendWrite logs copied as the next entry of record, and returns the entry's size. patch may be zero.
+func (a *Appender) AppendWrite(record *Record, copied *versioned.Copy, patch *versioned.Patch, now time.Duration) int {
+	record.logged = *copied
+	return a.appendEntry(record, patch, false, now)
+}
+
+// ReplaceEntries is AppendWrite for a repetition, whose commit makes the earlier entries of record obsolete (L6).
+func (a *Appender) ReplaceEntries(record *Record, copied *versioned.Copy, now time.Duration) int {
+	record.logged, record.repeatedAt = *copied, now
+	return a.appendEntry(record, &versioned.Patch{}, true, now)
+}
+
+// AppendConfirmation adds requested to the open batch, whose commit proves ownership (L3).
+func (a *Appender) AppendConfirmation(requested Confirmation, now time.Duration) {
+	open := a.joinBatch(now)
+	open.confirmations = append(open.confirmations, requested)
 }
 
 // appendEntry logs record.logged, as patch unless that is zero, and returns the entry's size.
-func (a *appender) appendEntry(record *dirtyRecord, patch *versioned.Patch, isRepeat bool, now time.Duration) int {
+func (a *Appender) appendEntry(record *Record, patch *versioned.Patch, isRepeat bool, now time.Duration) int {
 	open := a.joinBatch(now)
 	if open.byteCount == 0 {
 		a.current.retained = append(a.current.retained, open)
 	}
-	a.entry = Entry{Key: record.key, Copy: patch.TrimCopy(record.logged), Patch: *patch}
+	a.entry = Entry{Key: record.Key, Copy: patch.TrimCopy(record.logged), Patch: *patch}
 	if !patch.IsZero() {
 		a.entry.BaseCount = uint32(len(record.entries))
 	}
 	if isRepeat {
 		open.origin = min(open.origin, record.entries[0].batch.origin)
-		open.repeatedPartitions = append(open.repeatedPartitions, record.partition)
+		open.repeatedPartitions = append(open.repeatedPartitions, record.Partition)
 	}
 	a.payload = wire.Append(a.payload, &a.entry)
 	entryBytes := len(a.payload) - open.byteCount
@@ -177,13 +231,13 @@ func (a *appender) appendEntry(record *dirtyRecord, patch *versioned.Patch, isRe
 	record.addEntry(open, entryBytes)
 	a.stats.Entries++
 	if len(a.payload) >= a.config.MaxMessageBytes {
-		a.sendBatch(now)
+		a.SendBatch(now)
 	}
 	return entryBytes
 }
 
 // joinBatch returns the open batch, to which the caller adds a request.
-func (a *appender) joinBatch(now time.Duration) *sentBatch {
+func (a *Appender) joinBatch(now time.Duration) *sentBatch {
 	a.pacer.recordEntry(now, a.open == nil, a.isAwaitingWrites())
 	if a.open == nil {
 		a.open = a.newBatch()
@@ -191,26 +245,34 @@ func (a *appender) joinBatch(now time.Duration) *sentBatch {
 	return a.open
 }
 
-func (a *appender) newBatch() *sentBatch {
+func (a *Appender) newBatch() *sentBatch {
 	a.lastPosition++
 	return &sentBatch{position: a.lastPosition, origin: a.lastPosition}
 }
 
 // isAwaitingWrites reports whether callers wait for the last batch that has left.
-func (a *appender) isAwaitingWrites() bool {
+func (a *Appender) isAwaitingWrites() bool {
 	inFlight := a.current.inFlight
 	return len(inFlight) > 0 && inFlight[len(inFlight)-1].byteCount > 0 && !inFlight[len(inFlight)-1].isBypassed
 }
 
-func (a *appender) getSendTime() time.Duration { return a.pacer.getSendTime(a.isAwaitingWrites()) }
+// HasOpenBatch reports whether SendBatch has anything to send.
+func (a *Appender) HasOpenBatch() bool { return a.open != nil }
 
-func (a *appender) sendBatch(now time.Duration) {
+// IsBusy reports whether a batch is open, or callers wait for the last one. It requires an open log.
+func (a *Appender) IsBusy() bool { return a.HasOpenBatch() || a.isAwaitingWrites() }
+
+// GetSendTime returns the monotonic time at which the open batch is due.
+func (a *Appender) GetSendTime() time.Duration { return a.pacer.getSendTime(a.isAwaitingWrites()) }
+
+// SendBatch sends the open batch, which must exist.
+func (a *Appender) SendBatch(now time.Duration) {
 	a.pacer.recordSend(now)
 	a.transmit(a.open, unsafe.String(unsafe.SliceData(a.payload), len(a.payload)), now)
 	a.open, a.payload = nil, a.payload[:0]
 }
 
-func (a *appender) transmit(batch *sentBatch, payload string, now time.Duration) {
+func (a *Appender) transmit(batch *sentBatch, payload string, now time.Duration) {
 	log := a.current
 	batch.awaitedHolders, batch.sentAt, batch.deadline = 1<<len(log.holders)-1, now, now+a.config.MaxTimeout+a.voterDelay
 	log.inFlight = append(log.inFlight, batch)
@@ -224,8 +286,8 @@ func (a *appender) transmit(batch *sentBatch, payload string, now time.Duration)
 	a.stats.Batches++
 }
 
-// handleReply calls onCommit for each batch that reply completes.
-func (a *appender) handleReply(from clustermap.Incarnation, reply *AppendReply, onCommit func(*sentBatch)) {
+// HandleReply commits each batch that reply completes.
+func (a *Appender) HandleReply(from clustermap.Incarnation, reply *AppendReply) {
 	log := a.findLog(reply.Log)
 	if log == nil || !slices.Contains(log.holders, from) {
 		return
@@ -254,14 +316,26 @@ func (a *appender) handleReply(from clustermap.Incarnation, reply *AppendReply, 
 				log.stalledAt = 0
 				a.pacer.recordCommit(now - batch.sentAt)
 			}
-			onCommit(batch)
+			a.commitBatch(batch)
 		}
 	}
 }
 
-// tick stalls the log if a batch is late. It sends an empty batch to find the end of a
+func (a *Appender) commitBatch(committed *sentBatch) {
+	for _, write := range committed.writes {
+		if write.isRepeat {
+			write.record.releaseBefore(committed)
+		}
+		a.listener.OnLogged(write.record.Key, write.version)
+	}
+	for _, confirmed := range committed.confirmations {
+		a.listener.OnConfirmed(confirmed.Key, confirmed.ID)
+	}
+}
+
+// Tick stalls the log if a batch is late. It sends an empty batch to find the end of a
 // stall, or to tell the holders of an idle log its start position.
-func (a *appender) tick(now, voterLatency time.Duration) {
+func (a *Appender) Tick(now, voterLatency time.Duration) {
 	a.voterDelay = voterLatencyMargin * voterLatency
 	log := a.current
 	if log == nil {
@@ -287,53 +361,29 @@ func (a *appender) tick(now, voterLatency time.Duration) {
 	}
 }
 
-// bypassBatches calls bypass once for each batch of the current log that is in flight.
-func (a *appender) bypassBatches(bypass func(*sentBatch)) {
+// BypassBatches gives the listener, once, the requests of each batch of the open log that is in flight.
+func (a *Appender) BypassBatches() {
 	for _, batch := range a.current.inFlight {
-		if !batch.isBypassed {
-			batch.isBypassed = true
-			bypass(batch)
+		if batch.isBypassed {
+			continue
 		}
-	}
-}
-
-// hasReached reports whether all writes that were first logged before end have reached goal.
-func (a *appender) hasReached(goal BarrierGoal, end uint64) bool {
-	for _, log := range a.logs {
-		for _, batch := range log.retained {
-			if batch.origin < end && (goal == Truncated || batch.liveCount > 0) {
-				return false
+		batch.isBypassed = true
+		for _, write := range batch.writes {
+			if write.record.HasEntries() {
+				a.listener.BypassWrite(write.record.Key)
 			}
 		}
-	}
-	return true
-}
-
-// listReachedPartitions returns partitions for whose writes hasReached would be true.
-func (a *appender) listReachedPartitions(goal BarrierGoal, end uint64, partitionCount int) clustermap.PartitionSet {
-	var pending []clustermap.PartitionID
-	for _, log := range a.logs {
-		for _, batch := range log.retained {
-			switch {
-			case batch.origin >= end || goal == Flushed && batch.liveCount == 0:
-			case batch.position >= end:
-				pending = append(pending, batch.repeatedPartitions...)
-			case goal == Flushed:
-				pending = batch.appendLivePartitions(pending)
-			default:
-				return "" // The batch may have obsolete entries of any partition, until repetitions let it go (L6).
-			}
+		for _, requested := range batch.confirmations {
+			a.listener.BypassConfirmation(requested)
 		}
 	}
-	return clustermap.MakeComplementSet(partitionCount, slices.Values(pending))
 }
 
-// appendLivePartitions appends the partition of each record that may have a live entry in b.
-func (b *sentBatch) appendLivePartitions(partitions []clustermap.PartitionID) []clustermap.PartitionID {
-	for _, write := range b.writes {
-		if entries := write.record.entries; len(entries) > 0 && entries[0].batch.position <= b.position {
-			partitions = append(partitions, write.record.partition)
-		}
+// Stats returns the current counters.
+func (a *Appender) Stats() AppenderStats {
+	stats := a.stats
+	if a.current != nil {
+		stats.Bytes = a.current.retainedBytes
 	}
-	return partitions
+	return stats
 }

@@ -10,6 +10,13 @@ import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
+type discardingListener struct{}
+
+func (discardingListener) OnLogged(string, versioned.Version) {}
+func (discardingListener) OnConfirmed(string, uint64)         {}
+func (discardingListener) BypassWrite(string)                 {}
+func (discardingListener) BypassConfirmation(Confirmation)    {}
+
 // L3: writes that bypass the log would wait for the voters instead.
 func TestLastHolderMayBeAsLateAsVoters(t *testing.T) {
 	config, holders := DefaultConfig(), make([]clustermap.Replica, 3)
@@ -21,41 +28,41 @@ func TestLastHolderMayBeAsLateAsVoters(t *testing.T) {
 		50 * time.Millisecond: 200 * time.Millisecond,
 		time.Second:           4 * time.Second,
 	} {
-		a := newAppender(&config, &holderNode{}, &WriterStats{})
-		a.installLogs([]clustermap.Log{{Holders: holders}}, nil)
-		a.tick(0, voterLatency)
+		a := NewAppender(config, &holderNode{}, discardingListener{})
+		a.InstallLogs([]clustermap.Log{{Holders: holders}})
+		a.Tick(0, voterLatency)
 		batch := a.newBatch()
 		a.transmit(batch, "", 0)
 		for _, holder := range a.current.holders[:2] {
-			a.handleReply(holder, &AppendReply{Positions: []uint64{batch.position}}, nil)
+			a.HandleReply(holder, &AppendReply{Positions: []uint64{batch.position}})
 		}
-		a.tick(expectedTimeout-1, voterLatency)
-		require.False(t, a.isStalled(), "voterLatency %v", voterLatency)
-		a.tick(expectedTimeout, voterLatency)
-		require.True(t, a.isStalled(), "voterLatency %v", voterLatency)
+		a.Tick(expectedTimeout-1, voterLatency)
+		require.False(t, a.IsStalled(), "voterLatency %v", voterLatency)
+		a.Tick(expectedTimeout, voterLatency)
+		require.True(t, a.IsStalled(), "voterLatency %v", voterLatency)
 	}
 }
 
 // A dead holder never raises its start position, and without a leader nobody replaces it.
 func TestDeadHolderRetainsNoConfirmationOrFlushedRecord(t *testing.T) {
 	config := DefaultConfig()
-	a := newAppender(&config, &holderNode{}, &WriterStats{})
-	a.installLogs([]clustermap.Log{{Holders: make([]clustermap.Replica, 3)}}, nil)
+	a := NewAppender(config, &holderNode{}, discardingListener{})
+	a.InstallLogs([]clustermap.Log{{Holders: make([]clustermap.Replica, 3)}})
 	const roundCount = 100
 	var now time.Duration
 	for range roundCount {
-		record := newDirtyRecord("key", versioned.Copy{})
+		record := &Record{Key: "key"}
 		a.appendEntry(record, &versioned.Patch{}, false, now)
-		a.sendBatch(now)
+		a.SendBatch(now)
 		require.Same(t, record.entries[0].batch, a.current.findFirstLive())
 		record.releaseWhile(func(*liveEntry) bool { return true })
 		for range 10 {
-			a.joinBatch(now).confirmations = []confirmation{{key: "key"}}
-			a.sendBatch(now)
+			a.AppendConfirmation(Confirmation{Key: "key"}, now)
+			a.SendBatch(now)
 		}
-		a.bypassBatches(func(*sentBatch) {})
+		a.BypassBatches()
 		now += time.Minute
-		a.tick(now, 0)
+		a.Tick(now, 0)
 	}
 	require.Len(t, a.current.retained, roundCount)
 	require.Nil(t, a.current.findFirstLive())

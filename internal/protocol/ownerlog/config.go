@@ -11,33 +11,24 @@ type Config struct {
 	// BatchInterval is the least time between the batches of a member with many independent
 	// writers. Each batch costs a sync on every holder, whatever its size.
 	BatchInterval time.Duration
-	// OverlapTimeout is how long writes are logged after two of them were in flight at once (L2).
-	// 0 logs lone writes too, which lets a test choose the path, and slows a sequential caller.
-	OverlapTimeout time.Duration
 	// HedgeTimeout is the least that a batch waits for its last holder before its writes
 	// go to the voters, and MaxTimeout the most while those are prompt. MaxTimeout also limits every back-off.
 	HedgeTimeout, MaxTimeout time.Duration
 	// RetryInterval is the first delay before a message of a recovery or a barrier is repeated.
 	RetryInterval time.Duration
 
-	// The dirty records of one set of voters are flushed after FlushInterval, or when
-	// there are FlushGroupSize of them. More would save few packets, and lengthen the tail.
-	FlushInterval  time.Duration
-	FlushGroupSize int
+	// FlushInterval is the time after which an owner flushes a dirty record (L4).
+	FlushInterval time.Duration
 	// PurgeInterval is the least time between a member's barriers for purges (L14).
 	PurgeInterval time.Duration
 	// SyncMarkInterval is the time between a holder's sync marks, which show how old its disk is (L8).
 	SyncMarkInterval time.Duration
 
-	// MaxLogBytes and MaxRecordBytes limit the entries that are not obsolete, and so
-	// the size of a tail and of a grant (L2). A larger record fills its own packets, so logging
-	// it would only double its traffic.
-	MaxLogBytes, MaxRecordBytes int
+	// MaxLogBytes limits the entries that are not obsolete, and so the size of a tail (L2).
+	MaxLogBytes int
 	// MaxMessageBytes ends a batch, or a page of a recovery.
 	MaxMessageBytes int
 
-	// AlignValues, if not nil, returns the hint for versioned.DiffAligned.
-	AlignValues func(base, value string) (baseOffset, valueOffset int)
 	// Logger must not be nil.
 	Logger *slog.Logger
 }
@@ -46,16 +37,13 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		BatchInterval:    5 * time.Millisecond,
-		OverlapTimeout:   100 * time.Millisecond,
 		HedgeTimeout:     20 * time.Millisecond,
 		MaxTimeout:       time.Second,
 		RetryInterval:    100 * time.Millisecond,
 		FlushInterval:    time.Second,
-		FlushGroupSize:   256,
 		PurgeInterval:    time.Minute,
 		SyncMarkInterval: time.Minute,
 		MaxLogBytes:      16 << 20,
-		MaxRecordBytes:   32 << 10,
 		MaxMessageBytes:  128 << 10,
 		Logger:           slog.New(slog.DiscardHandler),
 	}
@@ -64,9 +52,8 @@ func DefaultConfig() Config {
 const (
 	// An entry is repeated once its record has missed repeatFlushCount flushes (L6).
 	repeatFlushCount = 5
-	// One tick flushes up to messagesPerTick times MaxMessageBytes, which is far below
-	// the capacity of a connection's queue.
-	messagesPerTick = 8
+	// A Holder keeps a write buffer of up to retainedMessageCount times MaxMessageBytes.
+	retainedMessageCount = 8
 	// A snapshot replaces a file of snapshotRatio times its size, so it adds a third to the writes.
 	snapshotRatio = 4
 	// The headers of a snapshot's records usually add less than a sixteenth to the payloads.
@@ -81,9 +68,6 @@ const (
 	// Repetitions need further room, because only they let the holders discard anything then (L6).
 	blockedLogFactor    = 2
 	repetitionLogFactor = 3
-	// Such a copy may take a third of MaxLogBytes, which covers the default limits of a record and its
-	// request ids.
-	largeCopyDivisor = 3
 	// A round of a barrier delays the next one by at most roundOverlapFactor times RetryInterval.
 	roundOverlapFactor = 2
 	// A pacer stops after maxPacingCredit intervals in a row that gained nothing. It tries

@@ -1,11 +1,10 @@
-// Package ownerlog commits a member's writes on a few fixed nodes, and passes them
-// to their voters in the background (docs/protocol/owner-log.md).
+// Package ownerlog appends a member's writes on a few fixed nodes, holds them there and recovers
+// them (docs/protocol/owner-log.md). Package commit decides which writes it gets.
 //
-//	write      Writer -> Holders -> Writer          one batch for many keys
-//	flush      Writer -> voters                     about once a second
-//	recovery   Holder -> Recovery -> Tails of each home -> grant -> Writer.Load
+//	write      Appender -> Holders -> Appender      one batch for many keys
+//	recovery   Holder -> Recovery -> Tails of each home -> grant -> ApplyGrant
 //
-// Writer is the owner's side, and Holder keeps the copies of logs. After an owner's
+// Appender is the owner's side, and Holder keeps the copies of logs. After an owner's
 // expulsion, Recovery reports the tail of its log to the Tails of every home. A Barrier
 // tells readers of the voters when those have caught up.
 //
@@ -26,11 +25,4 @@ type Host interface {
 	// Send encodes message before it returns, and never calls back. The message
 	// may be lost, delayed, duplicated or reordered.
 	Send(to clustermap.Incarnation, lane wire.Lane, message wire.Message)
-}
-
-// WriterHost is the Host of a Writer.
-type WriterHost interface {
-	Host
-	// HasLease reports whether the owner's lease is valid at now.
-	HasLease(now clock.Instant) bool
 }

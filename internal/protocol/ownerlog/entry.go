@@ -90,6 +90,15 @@ func (g *grantedEntries) Code(c *wire.Codec) {
 	})
 }
 
+// ApplyGrant returns the newest copy that follows from loaded and the result of Tails.EncodeEntries (L11).
+func ApplyGrant(encoded string, loaded versioned.Copy, partition clustermap.PartitionID, current *clustermap.Map) (versioned.Copy, error) {
+	var granted grantedEntries
+	if err := wire.Decode([]byte(encoded), &granted); err != nil {
+		return versioned.Copy{}, err
+	}
+	return granted.applyTo(loaded, partition, current)
+}
+
 // applyTo returns the newest copy that follows from loaded and the entries (L11).
 func (g grantedEntries) applyTo(loaded versioned.Copy, partition clustermap.PartitionID, current *clustermap.Map) (versioned.Copy, error) {
 	var entries []Entry

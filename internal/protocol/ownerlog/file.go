@@ -173,7 +173,7 @@ func (h *Holder) queueSnapshot() {
 // FinishWrite takes the result of the last write. If it has failed, its appends stay unanswered.
 func (h *Holder) FinishWrite(err error) {
 	f := &h.file
-	if cap(f.writing) > messagesPerTick*h.config.MaxMessageBytes {
+	if cap(f.writing) > retainedMessageCount*h.config.MaxMessageBytes {
 		f.writing = nil
 	}
 	if f.hasFailed = err != nil; f.hasFailed {

@@ -8,32 +8,17 @@ import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
-// sendState describes a record's write to the voters.
-type sendState uint8
-
-const (
-	notSending sendState = iota
-	// sendingLazily lets the voters acknowledge after their next background sync.
-	sendingLazily
-	sendingUrgently
-)
-
-// dirtyRecord is a record with entries that are not obsolete, committed or not (L4).
-type dirtyRecord struct {
-	key       string
-	partition clustermap.PartitionID
-	// entries has those entries in order of position, in which their versions never fall.
+// Record has the entries of one key that are not obsolete, committed or not (L4). It must not be copied once it has any.
+type Record struct {
+	Key       string
+	Partition clustermap.PartitionID
+	// entries is in order of position, in which their versions never fall.
 	entries     []liveEntry
 	entryBuffer [2]liveEntry
 	entryBytes  int
 	// logged is the copy in the last entry.
-	logged versioned.Copy
-	// sent is the last copy that the voters were given.
-	sent  versioned.Copy
-	state sendState
-	// isScheduled is set while the record is in a flushGroup.
-	isScheduled bool
-	repeatedAt  time.Duration
+	logged     versioned.Copy
+	repeatedAt time.Duration
 }
 
 type liveEntry struct {
@@ -42,28 +27,33 @@ type liveEntry struct {
 	byteCount int
 }
 
-func newDirtyRecord(key string, flushed versioned.Copy) *dirtyRecord {
-	r := &dirtyRecord{key: key, sent: flushed}
-	r.entries = r.entryBuffer[:0]
-	return r
-}
+// HasEntries reports whether r has an entry that is not obsolete.
+func (r *Record) HasEntries() bool { return len(r.entries) > 0 }
 
-// countBytes returns the size of the entries of r, which may be nil.
-func (r *dirtyRecord) countBytes() int {
-	if r == nil {
-		return 0
+// GetLogged returns the copy in the last entry of r, which the caller must not modify.
+func (r *Record) GetLogged() *versioned.Copy { return &r.logged }
+
+// ReleaseThrough makes the entries up to the version flushed obsolete, because the voters have committed it.
+func (r *Record) ReleaseThrough(flushed versioned.Version) {
+	if r.releaseWhile(func(entry *liveEntry) bool { return entry.version.Compare(flushed) <= 0 }); !r.HasEntries() {
+		r.logged = versioned.Copy{} // Its batches still refer to r.
 	}
-	return r.entryBytes
 }
 
-func (r *dirtyRecord) addEntry(batch *sentBatch, byteCount int) {
+// CountBytes returns the size of the entries of r.
+func (r *Record) CountBytes() int { return r.entryBytes }
+
+func (r *Record) addEntry(batch *sentBatch, byteCount int) {
+	if r.entries == nil {
+		r.entries = r.entryBuffer[:0]
+	}
 	r.entries = append(r.entries, liveEntry{batch, r.logged.Version, byteCount})
 	r.entryBytes += byteCount
 	batch.liveCount++
 }
 
 // releaseWhile makes the oldest entries obsolete.
-func (r *dirtyRecord) releaseWhile(isObsolete func(*liveEntry) bool) {
+func (r *Record) releaseWhile(isObsolete func(*liveEntry) bool) {
 	count := 0
 	for ; count < len(r.entries) && isObsolete(&r.entries[count]); count++ {
 		batch := r.entries[count].batch
@@ -76,6 +66,6 @@ func (r *dirtyRecord) releaseWhile(isObsolete func(*liveEntry) bool) {
 }
 
 // releaseBefore follows the commit of the batch that repeats r (L6).
-func (r *dirtyRecord) releaseBefore(repeating *sentBatch) {
+func (r *Record) releaseBefore(repeating *sentBatch) {
 	r.releaseWhile(func(entry *liveEntry) bool { return entry.batch.position < repeating.position })
 }

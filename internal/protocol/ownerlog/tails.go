@@ -72,7 +72,7 @@ func (t *Tails) AwaitsTail(owner clustermap.Incarnation, partition clustermap.Pa
 	return slices.ContainsFunc(t.clusterMap.ListLogs(owner), func(log clustermap.Log) bool { return !t.reported[log.ID][partition] })
 }
 
-// EncodeEntries returns what a grant of key must carry to Writer.Load. It is usually empty.
+// EncodeEntries returns what a grant of key must carry to ApplyGrant. It is usually empty.
 func (t *Tails) EncodeEntries(key string) string {
 	granted := t.entries[key]
 	if granted == nil {

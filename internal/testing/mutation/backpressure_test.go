@@ -68,7 +68,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B5 a write that fits the log's reserve waits for voters", "simulator.TestCongestedVotersBlockNoWriteThatFitsReserve",
-		replaceText("protocol/ownerlog", "return w.hasRoomFor(key) && !w.appender.isStalled()", "return w.IsLogging()"),
+		replaceText("protocol/commit", "return r.hasCapacityFor(key) && !r.appender.IsStalled()", "return r.IsLogging()"),
 	},
 	{
 		"B5 a write stays blocked after a stall", "simulator.TestEndOfStallUnblocksWriteWithCongestedVoters",

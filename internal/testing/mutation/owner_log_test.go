@@ -16,59 +16,59 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L2 an entry is a patch of a loaded version", "simulator.TestRaceWriteBackOfUncommittedVersionIsLogged",
-		forceTrue("protocol/ownerlog", "source == versioned.Committed"),
+		forceTrue("protocol/commit", "source == versioned.Committed"),
 	},
 	{
 		"L2 an entry is a patch of a tombstone", "simulator.TestEntryAfterTombstoneIsWhole",
-		forceTrue("protocol/ownerlog", "!base.Tombstone"),
+		forceTrue("protocol/commit", "!base.Tombstone"),
 	},
 	{
 		"L2 a log has no size limit", "simulator.TestWritesBeyondLimitAreDirect",
 		forceTrue("protocol/ownerlog", "a.current.retainedBytes < a.config.MaxLogBytes"),
 	},
 	{
-		"L2 a log has no reserve for failed voters", "ownerlog.TestLogHasBoundedReserveWithoutVoters",
+		"L2 a log has no reserve for failed voters", "commit.TestLogHasBoundedReserveWithoutVoters",
 		replaceText("protocol/ownerlog", "blockedLogFactor*a.config.MaxLogBytes", "a.config.MaxLogBytes"),
 	},
 	{
-		"L2 writes take the room for the entries of closed logs", "ownerlog.TestWritesLeaveRoomForEntriesOfClosedLog",
+		"L2 writes take the room for the entries of closed logs", "commit.TestWritesLeaveRoomForEntriesOfClosedLog",
 		skipStatement("protocol/ownerlog", "byteCount += batch.byteCount"),
 	},
 	{
-		"L2 large records use the reserve", "ownerlog.TestLogHasBoundedReserveWithoutVoters",
-		replaceText("protocol/ownerlog", "largeCopyDivisor && w.appender.hasRoom()", "largeCopyDivisor && fits"),
+		"L2 large records use the reserve", "commit.TestLogHasBoundedReserveWithoutVoters",
+		replaceText("protocol/commit", "largeCopyDivisor && r.appender.HasCapacity()", "largeCopyDivisor && fits"),
 	},
 	{
-		"L2 a lone write is logged", "simulator.TestLoneWritesAreDirect",
-		forceTrue("protocol/ownerlog", "timeout == 0"),
+		"L2 an unbatched write is logged", "simulator.TestLoneWritesAreDirect",
+		forceTrue("protocol/commit", "timeout == 0"),
 	},
 	{
-		"L2 a write beside a direct one counts as lone", "simulator.TestLoneWritesAreDirect",
-		skipStatement("protocol/ownerlog", "d.loneKey = key"),
+		"L2 a write beside a direct one counts as unbatched", "simulator.TestLoneWritesAreDirect",
+		skipStatement("protocol/commit", "d.unbatchedKey = key"),
 	},
 	{
-		"L2 a lone write needs the voters without a lease", "simulator.TestLogServesOwnerWithoutLeaseAndVoters",
-		forceTrue("protocol/ownerlog", "w.host.HasLease(startedAt)"),
+		"L2 an unbatched write needs the voters without a lease", "simulator.TestLogServesOwnerWithoutLeaseAndVoters",
+		forceTrue("protocol/commit", "r.host.HasLease(startedAt)"),
 	},
 	{
 		"L3 a confirmation needs the voters without a lease", "simulator.TestLogServesOwnerWithoutLeaseAndVoters",
-		append(forceTrue("protocol/ownerlog#Confirm", "w.host.HasLease(now)"), skipStatement("protocol/ownerlog", "w.logBlockedConfirmations()")...),
+		append(forceTrue("protocol/commit#Confirm", "r.host.HasLease(now)"), skipStatement("protocol/commit", "r.logBlockedConfirmations()")...),
 	},
 	{
 		"L2 a record at its limit waits for failed voters", "simulator.TestHandleOutlastsFailureOfTwoVoters",
-		forceFalse("protocol/ownerlog", "w.mayLogBeyondLimit(record.key, copied)"),
+		forceFalse("protocol/commit", "r.mayLogBeyondLimit(record.Key, copied)"),
 	},
 	{
 		"L2 a direct write in flight waits for failed voters", "simulator.TestHandleOutlastsFailureOfTwoVoters",
-		replaceText("protocol/ownerlog", "\tw.logBlockedWrites()\n", ""),
+		replaceText("protocol/commit", "\tr.logBlockedWrites()\n", ""),
 	},
 	{
 		"L2 a direct write of a clean record waits for failed voters", "simulator.TestWriteThatMeetsFullLogOutlastsFailureOfVoters",
-		skipStatement("protocol/ownerlog", "w.logBlockedCleanWrites()"),
+		skipStatement("protocol/commit", "r.logBlockedCleanWrites()"),
 	},
 	{
 		"L4 a direct write that becomes a flush needs no sync", "simulator.TestLoggedDirectWriteIsRetransmittedWithNeedsSync",
-		skipStatement("protocol/ownerlog", "w.client.RequireSync(key)"),
+		skipStatement("protocol/commit", "r.client.RequireSync(key)"),
 	},
 	{
 		"R3 unsynced acknowledgements count once a write needs a sync", "replication.TestRequireSyncDiscardsUnsyncedAcknowledgements",
@@ -76,27 +76,27 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L2 a confirmation in flight waits for failed voters", "simulator.TestReadInFlightOutlastsFailureOfTwoVoters",
-		skipStatement("protocol/ownerlog", "w.logBlockedConfirmations()"),
+		skipStatement("protocol/commit", "r.logBlockedConfirmations()"),
 	},
 	{
 		"L2 only a map shows that voters have failed", "simulator.TestHandleWithoutLeaseOutlastsFailureOfVoters",
-		forceFalse("protocol/ownerlog", "!w.host.HasLease(w.host.Now())"),
+		forceFalse("protocol/commit", "!r.host.HasLease(r.host.Now())"),
 	},
 	{
 		"L2 a large record waits for failed voters", "simulator.TestRequestIDsOutlastFailureOfTwoVoters",
-		forceFalse("protocol/ownerlog", "copied.CountBytes() <= w.config.MaxLogBytes/largeCopyDivisor"),
+		forceFalse("protocol/commit", "copied.CountBytes() <= r.logConfig.MaxLogBytes/largeCopyDivisor"),
 	},
 	{
-		"L2 a large record's patches have no size limit", "ownerlog.TestEntriesOfRecordStayBoundedWithoutVoters",
-		forceTrue("protocol/ownerlog", "record.countBytes() <= copied.CountBytes()+w.config.MaxRecordBytes"),
+		"L2 a large record's patches have no size limit", "commit.TestEntriesOfRecordStayBoundedWithoutVoters",
+		forceTrue("protocol/commit", "record.countBytes() <= copied.CountBytes()+r.config.MaxRecordBytes"),
 	},
 	{
 		"L2 a record's entries have no size limit", "simulator.TestWritesBeyondLimitAreDirect",
-		forceTrue("protocol/ownerlog", "record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes"),
+		forceTrue("protocol/commit", "record.countBytes()+copied.CountBytes() <= r.config.MaxRecordBytes"),
 	},
 	{
 		"L3 two holders commit a batch", "simulator.TestRaceAppendFollowsTailReport",
-		replaceText("protocol/ownerlog", "\t\tcase 1:\n", "\t\tcase 1:\n onCommit(batch)\n"),
+		replaceText("protocol/ownerlog", "\t\tcase 1:\n", "\t\tcase 1:\n a.commitBatch(batch)\n"),
 	},
 	{
 		"L3 a holder acknowledges before its sync", "simulator.TestPowerLossOfAllNodesKeepsLoggedWrites",
@@ -104,19 +104,19 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L3 a stalled log takes no entries", "simulator.TestStalledLogCommitsBeforeLateVoters",
-		replaceText("protocol/ownerlog", "case w.hasRoomFor(key) &&", "case w.IsLogging() &&"),
+		replaceText("protocol/commit", "case r.hasCapacityFor(key) &&", "case r.IsLogging() &&"),
 	},
 	{
-		"L3 a confirmation outlasts the answer of its batch", "ownerlog.TestAnswerOfLateBatchEndsDirectConfirmation",
-		skipStatement("protocol/ownerlog", "w.client.CancelConfirmation(key)"),
+		"L3 a confirmation outlasts the answer of its batch", "commit.TestAnswerOfLateBatchEndsDirectConfirmation",
+		skipStatement("protocol/commit", "r.client.CancelConfirmation(key)"),
 	},
 	{
 		"L8 a tail omits an invalid batch", "ownerlog.TestInvalidBatchIsNeitherReportedNorObsolete",
 		replaceText("protocol/ownerlog", `return nil, fmt.Errorf("decode the batch at position %d: %w", batch.Position, err)`, "continue"),
 	},
 	{
-		"L11 a load ignores a grant that does not decode", "ownerlog.TestInvalidGrantFailsOnlyItsLoad",
-		replaceText("protocol/ownerlog", "if err == nil {", "if true {"),
+		"L11 a load ignores a grant that does not decode", "commit.TestInvalidGrantFailsOnlyItsLoad",
+		replaceText("protocol/ownerlog#ApplyGrant", "err != nil", "err != nil && false"),
 	},
 	{
 		"L15 blocked partitions fill the window of hints", "ownerlog.TestBlockedPartitionTakesOneHintSlot",
@@ -132,7 +132,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L4 a flush follows a higher version", "simulator.TestRaceFlushFollowsDirectDelete",
-		forceFalse("protocol/ownerlog", "order < 0"),
+		forceFalse("protocol/commit", "order < 0"),
 	},
 	{
 		"L5 a dirty record is handed over", "simulator.TestRaceDirtyRecordIsAskedToLeave",
@@ -144,7 +144,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L6 no entry is repeated", "simulator.TestUnavailableVotersDoNotFillLog",
-		skipStatement("protocol/ownerlog", "w.repeatOldEntries(now)"),
+		skipStatement("protocol/commit", "r.appender.RepeatOldEntries(now)"),
 	},
 	{
 		"L6 a repetition counts before its commit", "simulator.TestRaceOwnerCrashesWhileChangingLogs",
@@ -244,11 +244,11 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L12 the write-back of a recovered record is logged", "simulator.TestScanWaitsForLoggedWrite",
-		forceFalse("protocol/ownerlog", "source == versioned.Recovered"),
+		forceFalse("protocol/commit", "source == versioned.Recovered"),
 	},
 	{
 		"L12 the write-back of a recovered record needs no sync", "simulator.TestMemoryDurabilityKeepsLoggedWrites",
-		replaceText("protocol/ownerlog#Commit", "NeedsSync: true", ""),
+		replaceText("protocol/commit#Commit", "NeedsSync: true", ""),
 	},
 	{
 		"L13 a barrier ignores sealed logs", "simulator.TestScanWaitsForLoggedWrite",

@@ -30,7 +30,7 @@ func (s *logScript) requireDirectWriteCommitsInLog(token uint64, afterStart func
 // L2: the write begins before the owner knows of the failure.
 func TestLoneWriteInFlightOutlastsFailureOfVoters(t *testing.T) {
 	chosen := newLogSettings()
-	chosen.config.OwnerLog.OverlapTimeout = chosen.leaseDuration
+	chosen.config.Commit.OverlapTimeout = chosen.leaseDuration
 	runLogScript(t, chosen, func(s *logScript) {
 		token := s.acquireAndIncrement(s.owner, s.key)
 		s.cutPower(slices.Concat(s.voters, s.successors)...)
@@ -42,7 +42,7 @@ func TestLoneWriteInFlightOutlastsFailureOfVoters(t *testing.T) {
 // L2, L4: the direct write is logged, and then becomes a flush that completes.
 func TestLoggedDirectWriteIsFlushedWithMemoryDurability(t *testing.T) {
 	chosen := newLogSettings()
-	chosen.config.OwnerLog.OverlapTimeout, chosen.memoryDurability = chosen.leaseDuration, true
+	chosen.config.Commit.OverlapTimeout, chosen.memoryDurability = chosen.leaseDuration, true
 	runLogScript(t, chosen, func(s *logScript) {
 		token := s.acquireAndIncrement(s.owner, s.key)
 		s.runFor(time.Second) // the background sync
@@ -62,7 +62,7 @@ func TestLoggedDirectWriteIsFlushedWithMemoryDurability(t *testing.T) {
 // Every voter then gets a retransmission, whose acknowledgements make the entry obsolete.
 func TestLoggedDirectWriteIsRetransmittedWithNeedsSync(t *testing.T) {
 	chosen := newLogSettings()
-	chosen.config.OwnerLog.OverlapTimeout, chosen.memoryDurability = chosen.leaseDuration, true
+	chosen.config.Commit.OverlapTimeout, chosen.memoryDurability = chosen.leaseDuration, true
 	runLogScript(t, chosen, func(s *logScript) {
 		token := s.acquireAndIncrement(s.owner, s.key)
 		// This awaits the background sync. The further tick keeps the retransmissions out of the tick that logs the write.
@@ -108,7 +108,7 @@ func TestWriteThatMeetsFullLogOutlastsFailureOfVoters(t *testing.T) {
 // writeLargeRecordWithoutVoters returns the error of a write to a record of about 200 bytes, which exceeds MaxRecordBytes.
 func writeLargeRecordWithoutVoters(t *testing.T, maxLogBytes int) (err error) {
 	chosen := newLogSettings()
-	chosen.config.OwnerLog.MaxRecordBytes, chosen.config.OwnerLog.MaxLogBytes = 64, maxLogBytes
+	chosen.config.Commit.MaxRecordBytes, chosen.config.OwnerLog.MaxLogBytes = 64, maxLogBytes
 	runLogScript(t, chosen, func(s *logScript) {
 		token := s.acquirePadded(s.owner)
 		s.await("the flush", func() bool { return !s.isDirty() })

@@ -16,7 +16,7 @@ const blockedHandleKey = "key"
 func runWithLoggingHolder(t *testing.T, steps func(s *script, owner *node, token uint64, voters []*node)) {
 	chosen := newQuietSettings(9)
 	chosen.config.Membership.Placement.MinLogMemberCount, chosen.nodesPerVoter, chosen.immediateNoticeRate = fullCopyCount, 4, 0
-	chosen.config.OwnerLog.MaxRecordBytes = 1 << 10
+	chosen.config.Commit.MaxRecordBytes = 1 << 10
 	runOnHealthyCluster(t, chosen, func(s *script) {
 		s.runFor(5 * chosen.leaseDuration)
 		voters := s.listVoters(blockedHandleKey)[:2]
@@ -81,7 +81,7 @@ func TestRequestIDsOutlastFailureOfTwoVoters(t *testing.T) {
 func TestHandleWithoutLeaseOutlastsFailureOfVoters(t *testing.T) {
 	const writeCount = 100
 	chosen := newLogSettings()
-	chosen.config.OwnerLog.MaxRecordBytes = 1 << 10
+	chosen.config.Commit.MaxRecordBytes = 1 << 10
 	runLogScript(t, chosen, func(s *logScript) {
 		s.acquirePadded(s.owner)
 		s.cutPower(slices.Concat(s.voters, s.successors)...)

@@ -12,7 +12,7 @@ func TestHandleOutlastsFailureOfTwoVoters(t *testing.T) {
 	const writeCount = 100
 	chosen := newQuietSettings(9)
 	chosen.config.Membership.Placement.MinLogMemberCount, chosen.nodesPerVoter = fullCopyCount, 4
-	chosen.config.OwnerLog.MaxRecordBytes, chosen.config.OwnerLog.FlushInterval = 2<<10, 100*chosen.leaseDuration
+	chosen.config.Commit.MaxRecordBytes, chosen.config.OwnerLog.FlushInterval = 2<<10, 100*chosen.leaseDuration
 	chosen.immediateNoticeRate = 0
 	runOnHealthyCluster(t, chosen, func(s *script) {
 		const key = "key"

@@ -26,7 +26,7 @@ var loneWriteExperiments = []experimentKind{
 
 func detectLoneWrites(s *settings, random *rand.Rand) {
 	enableLogs(s, random)
-	s.config.OwnerLog.OverlapTimeout = s.leaseDuration / 4
+	s.config.Commit.OverlapTimeout = s.leaseDuration / 4
 }
 
 func enableLogs(s *settings, _ *rand.Rand) {

@@ -71,7 +71,7 @@ func (p *process) persistHolderWrites() {
 func shrinkLogTimeouts(config *core.Config, lease time.Duration) {
 	logs := &config.OwnerLog
 	logs.MaxTimeout, logs.RetryInterval, logs.FlushInterval, logs.PurgeInterval = lease/2, lease/8, lease/2, lease
-	logs.OverlapTimeout = 0
+	config.Commit.OverlapTimeout = 0
 }
 
 // drawLogLimits gives most clusters of three or more nodes owner logs.
@@ -79,10 +79,10 @@ func drawLogLimits(config *core.Config, random *rand.Rand) {
 	placement, logs := &config.Membership.Placement, &config.OwnerLog
 	placement.MinLogMemberCount = drawOne(random, placement.MinLogMemberCount, placement.MinLogMemberCount, 1, 3, 3, 5)
 	logs.FlushInterval = drawOne(random, logs.FlushInterval, logs.FlushInterval/8, 4*logs.FlushInterval)
-	logs.FlushGroupSize = drawOne(random, logs.FlushGroupSize, logs.FlushGroupSize, 2)
+	config.Commit.FlushGroupSize = drawOne(random, config.Commit.FlushGroupSize, config.Commit.FlushGroupSize, 2)
 	logs.MaxLogBytes = drawOne(random, logs.MaxLogBytes, 16<<10, 2<<10)
-	logs.MaxRecordBytes = drawOne(random, logs.MaxRecordBytes, logs.MaxRecordBytes, 1<<10)
+	config.Commit.MaxRecordBytes = drawOne(random, config.Commit.MaxRecordBytes, config.Commit.MaxRecordBytes, 1<<10)
 	logs.MaxMessageBytes = drawOne(random, logs.MaxMessageBytes, 64)
-	logs.OverlapTimeout = drawOne(random, 0, 0, logs.RetryInterval)
+	config.Commit.OverlapTimeout = drawOne(random, 0, 0, logs.RetryInterval)
 	logs.SyncMarkInterval = drawOne(random, logs.SyncMarkInterval, 4*logs.MaxTimeout)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/core"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -114,14 +115,14 @@ func TestEntryAfterTombstoneIsWhole(t *testing.T) {
 }
 
 func TestWritesBeyondLimitAreDirect(t *testing.T) {
-	for name, setLimit := range map[string]func(*ownerlog.Config){
-		"log":    func(config *ownerlog.Config) { config.MaxLogBytes = 2 << 10 },
-		"record": func(config *ownerlog.Config) { config.MaxRecordBytes = 2 << 10 },
+	for name, setLimit := range map[string]func(*core.Config){
+		"log":    func(config *core.Config) { config.OwnerLog.MaxLogBytes = 2 << 10 },
+		"record": func(config *core.Config) { config.Commit.MaxRecordBytes = 2 << 10 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			const writeCount = 60
 			chosen := newLogSettings()
-			setLimit(&chosen.config.OwnerLog)
+			setLimit(&chosen.config)
 			runLogScript(t, chosen, func(s *logScript) {
 				for range writeCount {
 					s.incrementValue(s.owner)
@@ -137,7 +138,7 @@ func TestWritesBeyondLimitAreDirect(t *testing.T) {
 // L2: a sequential caller's writes are direct, except for a while after two writes overlap.
 func TestLoneWritesAreDirect(t *testing.T) {
 	chosen := newLogSettings()
-	chosen.config.OwnerLog.OverlapTimeout = chosen.leaseDuration
+	chosen.config.Commit.OverlapTimeout = chosen.leaseDuration
 	runLogScript(t, chosen, func(s *logScript) {
 		s.acquireAndIncrement(s.owner, "other")
 		s.acquirePadded(s.owner)
@@ -170,7 +171,7 @@ func (s *logScript) requireReadThroughStall(t *testing.T) {
 // L2, L3: most coordinators are down too, so nobody replaces the voters.
 func TestLogServesOwnerWithoutLeaseAndVoters(t *testing.T) {
 	chosen := newLogSettings()
-	chosen.config.OwnerLog.OverlapTimeout = chosen.leaseDuration
+	chosen.config.Commit.OverlapTimeout = chosen.leaseDuration
 	runLogScript(t, chosen, func(s *logScript) {
 		s.acquirePadded(s.owner)
 		s.cutPower(slices.Concat(s.voters, s.successors)...)
@@ -191,7 +192,7 @@ func TestLogServesOwnerWithoutLeaseAndVoters(t *testing.T) {
 // L3: the voters would refuse the stale confirmation after the record has left and returned.
 func TestRaceLateBatchAnswersConfirmation(t *testing.T) {
 	chosen := newLogSettings()
-	chosen.config.OwnerLog.OverlapTimeout = time.Hour
+	chosen.config.Commit.OverlapTimeout = time.Hour
 	runLogScript(t, chosen, func(s *logScript) {
 		s.acquirePadded(s.owner)
 		resumeRaft := s.dropMessagesTo(new(membership.CoordinatorMessage).Kind(), s.nodes...)

@@ -106,7 +106,7 @@ func (r *entryRules) checkLimits(added *sentEntry) {
 			}
 		}
 	}
-	config := &r.cluster.settings.config.OwnerLog
+	config := &r.cluster.settings.config
 	mayLackQuorum := r.hasLackedLease || slices.ContainsFunc(r.batchMaps, func(m *clustermap.Map) bool {
 		return m != nil && !m.CanCommit(m.GetZoneRule(), m.Partitions[m.HashKey(added.Key)], m.IsWritable)
 	})
@@ -117,18 +117,18 @@ func (r *entryRules) checkLimits(added *sentEntry) {
 	}
 	// While its voters may lack a quorum, a whole value replaces the entries of a record, and patches may follow a large one.
 	isAllowedBeyondLimit := added.Patch.IsZero()
-	if copyBytes > config.MaxRecordBytes {
-		hasRoom := copyBytes <= config.MaxLogBytes/3 && logBytes < config.MaxLogBytes
-		isAllowedBeyondLimit = hasRoom && (added.Patch.IsZero() || recordBytes <= copyBytes+config.MaxRecordBytes)
+	if copyBytes > config.Commit.MaxRecordBytes {
+		hasRoom := copyBytes <= config.OwnerLog.MaxLogBytes/3 && logBytes < config.OwnerLog.MaxLogBytes
+		isAllowedBeyondLimit = hasRoom && (added.Patch.IsZero() || recordBytes <= copyBytes+config.Commit.MaxRecordBytes)
 	}
 	// It also does if a late voter delays its direct write.
-	isLate := r.sent[added.Key].Compare(added.Copy.Version) >= 0 && copyBytes <= config.MaxRecordBytes
+	isLate := r.sent[added.Key].Compare(added.Copy.Version) >= 0 && copyBytes <= config.Commit.MaxRecordBytes
 	isExempt := (mayLackQuorum || isLate) && isAllowedBeyondLimit
-	maxLogBytes := config.MaxLogBytes
+	maxLogBytes := config.OwnerLog.MaxLogBytes
 	if mayLackQuorum {
 		maxLogBytes *= 2
 	}
-	if logBytes >= maxLogBytes || recordBytes+copyBytes > config.MaxRecordBytes && !isExempt {
+	if logBytes >= maxLogBytes || recordBytes+copyBytes > config.Commit.MaxRecordBytes && !isExempt {
 		r.failRule("L2", "logged %q, which has %d bytes and %d bytes of entries, in a log of %d bytes", added.Key, copyBytes, recordBytes, logBytes)
 	}
 }

@@ -1,0 +1,133 @@
+package commit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// This file makes entries obsolete (L4, L5).
+
+// flushSchedule groups the dirty records by their voters, so that flushes share packets.
+type flushSchedule struct {
+	// byVoter is keyed by the newest voter of a record's partition.
+	byVoter map[clustermap.Incarnation]*flushGroup
+	// groups is in order of dueAt.
+	groups []*flushGroup
+}
+
+type flushGroup struct {
+	voter   clustermap.Incarnation
+	dueAt   time.Duration
+	records []*dirtyRecord
+	// isAwaited is set once a barrier or the removal of a log waits for the group.
+	isAwaited bool
+}
+
+func (s *flushSchedule) expediteAll() {
+	for _, group := range s.groups {
+		group.isAwaited = true
+	}
+}
+
+// Flush reports whether key is dirty. If so it starts the flush, and OnCommitted will follow (L5).
+func (r *Router) Flush(key string) (isDirty bool) {
+	record := r.records[key]
+	if record != nil {
+		r.flushRecord(record, sendingUrgently)
+	}
+	return record != nil
+}
+
+// scheduleFlush does nothing while a flush is in flight. Replacing that could keep a
+// busy record dirty for ever, so its commit schedules the next.
+func (r *Router) scheduleFlush(record *dirtyRecord, now time.Duration) {
+	if record.isScheduled || record.state != notSending {
+		return
+	}
+	voter := r.clusterMap.Partitions[record.Partition].FindNewestVoter()
+	group := r.flushes.byVoter[voter]
+	if group == nil {
+		group = &flushGroup{voter: voter, dueAt: now + r.logConfig.FlushInterval}
+		r.flushes.byVoter[voter], r.flushes.groups = group, append(r.flushes.groups, group)
+	}
+	record.isScheduled, group.records = true, append(group.records, record)
+}
+
+// flushDueGroups starts at most one group for its age. That spreads the groups over the
+// ticks, and bounds the packets that flushes cost however many voters there are.
+func (r *Router) flushDueGroups(now time.Duration) {
+	budget, mayStartOldGroup := messagesPerTick*r.logConfig.MaxMessageBytes, true
+	r.flushes.groups = slices.DeleteFunc(r.flushes.groups, func(group *flushGroup) bool {
+		isOld := mayStartOldGroup && now >= group.dueAt
+		if !group.isAwaited && !isOld && len(group.records) < r.config.FlushGroupSize {
+			return false
+		}
+		mayStartOldGroup = mayStartOldGroup && !isOld
+		for ; len(group.records) > 0 && budget > 0; group.records = group.records[1:] {
+			group.records[0].isScheduled = false
+			budget -= r.flushRecord(group.records[0], sendingLazily)
+		}
+		if len(group.records) > 0 {
+			return false
+		}
+		delete(r.flushes.byVoter, group.voter)
+		return true
+	})
+}
+
+// flushRecord sends the last logged version to the voters, unless a later one has left:
+// it could then arrive after the purge of that one (L4).
+func (r *Router) flushRecord(record *dirtyRecord, state sendState) (sentBytes int) {
+	order := record.GetLogged().Version.Compare(record.sent.Version)
+	if !record.HasEntries() || order < 0 || record.state > state || record.state == state && order == 0 {
+		return 0
+	}
+	r.stats.Flushes++
+	return r.sendToVoters(record, record.GetLogged(), state)
+}
+
+func (r *Router) sendToVoters(record *dirtyRecord, copied *versioned.Copy, state sendState) (sentBytes int) {
+	options := replication.WriteOptions{IsLazy: state == sendingLazily, NeedsSync: true}
+	base := record.sent
+	if record.state, record.sent = state, *copied; base.Version == copied.Version {
+		r.client.Expedite(record.Key)
+		return 0
+	}
+	return r.client.Overwrite(record.Key, base, *copied, options)
+}
+
+// OnCommitted implements replication.Listener.
+func (r *Router) OnCommitted(key string, version versioned.Version) {
+	r.overlaps.recordCommit(key)
+	if record := r.records[key]; record != nil {
+		r.releaseEntries(record, version)
+	}
+	r.Listener.OnCommitted(key, version)
+}
+
+// releaseEntries follows the end of the write of flushed to the voters.
+func (r *Router) releaseEntries(record *dirtyRecord, flushed versioned.Version) {
+	record.state = notSending
+	if record.ReleaseThrough(flushed); record.HasEntries() {
+		r.scheduleFlush(record, r.host.Now().Monotonic)
+		return
+	}
+	// Its batches still refer to it.
+	record.sent = versioned.Copy{}
+	delete(r.records, record.Key)
+}
+
+// answerBarrier starts the flushes for which a scan waits (L13).
+func (r *Router) answerBarrier(from clustermap.Incarnation, request ownerlog.BarrierRequest) {
+	reply := r.appender.AnswerBarrier(request, len(r.clusterMap.Partitions))
+	if !reply.IsReached && request.Goal == ownerlog.Flushed {
+		r.flushes.expediteAll()
+	}
+	r.host.Send(from, wire.DataLane, reply)
+}

@@ -1,0 +1,41 @@
+package commit
+
+import (
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
+)
+
+// sendState describes a record's write to the voters.
+type sendState uint8
+
+const (
+	notSending sendState = iota
+	// sendingLazily lets the voters acknowledge after their next background sync.
+	sendingLazily
+	sendingUrgently
+)
+
+// dirtyRecord is a record whose voters may lack its last logged version (L4).
+type dirtyRecord struct {
+	ownerlog.Record
+	// sent is the last copy that the voters were given.
+	sent  versioned.Copy
+	state sendState
+	// isScheduled is set while the record is in a flushGroup.
+	isScheduled bool
+}
+
+// addDirtyRecord precedes the first entry of key. The voters have been given sent.
+func (r *Router) addDirtyRecord(key string, sent versioned.Copy) *dirtyRecord {
+	record := &dirtyRecord{Record: ownerlog.Record{Key: key, Partition: r.clusterMap.HashKey(key)}, sent: sent}
+	r.records[key] = record
+	return record
+}
+
+// countBytes returns the size of the entries of d, which may be nil.
+func (d *dirtyRecord) countBytes() int {
+	if d == nil {
+		return 0
+	}
+	return d.CountBytes()
+}

@@ -1,0 +1,103 @@
+package ownerlog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+// This file tells which of an owner's entries are obsolete, and repeats those that stay live (L6, L7, L13).
+
+// RepeatOldEntries appends the records that cannot be flushed again, so that they
+// retain no other entries and no closed log (L6).
+func (a *Appender) RepeatOldEntries(now time.Duration) {
+	budget := a.config.MaxMessageBytes
+	for _, log := range a.logs {
+		maxAge := a.config.FlushInterval + a.voterDelay
+		if log == a.current {
+			maxAge *= repeatFlushCount
+		}
+		for _, batch := range log.retained[log.obsoleteCount:] {
+			if batch == a.open || now < batch.sentAt+maxAge {
+				break
+			}
+			for index := 0; batch.liveCount > 0 && index < len(batch.writes); index++ {
+				if budget <= 0 || a.current == nil || a.IsStalled() || a.current.retainedBytes >= repetitionLogFactor*a.config.MaxLogBytes {
+					return
+				}
+				record := batch.writes[index].record
+				if len(record.entries) > 0 && record.entries[0].batch == batch && now >= record.repeatedAt+a.config.MaxTimeout {
+					record.repeatedAt = now
+					a.stats.Repeats++
+					budget -= a.appendEntry(record, &versioned.Patch{}, true, now)
+				}
+			}
+		}
+	}
+}
+
+// ListObsoleteLogs returns the closed logs that the leader may remove (L7).
+func (a *Appender) ListObsoleteLogs() (ids []clustermap.LogID) {
+	for _, log := range a.logs {
+		if log != a.current && log.findFirstLive() == nil {
+			ids = append(ids, log.id)
+		}
+	}
+	return ids
+}
+
+// AnswerBarrier is the member's side of L13 and L14.
+func (a *Appender) AnswerBarrier(request BarrierRequest, partitionCount int) *BarrierReply {
+	isRepeated := request.End != 0
+	request.End = cmp.Or(request.End, a.lastPosition+1)
+	reply := &BarrierReply{BarrierRequest: request, IsReached: a.hasReached(request.Goal, request.End)}
+	// Most barriers pass by their second request, so the first is not worth a walk of the dirty records.
+	if !reply.IsReached && isRepeated {
+		reply.ReachedPartitions = a.listReachedPartitions(request.Goal, request.End, partitionCount)
+	}
+	return reply
+}
+
+// hasReached reports whether all writes that were first logged before end have reached goal.
+func (a *Appender) hasReached(goal BarrierGoal, end uint64) bool {
+	for _, log := range a.logs {
+		for _, batch := range log.retained {
+			if batch.origin < end && (goal == Truncated || batch.liveCount > 0) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// listReachedPartitions returns partitions for whose writes hasReached would be true.
+func (a *Appender) listReachedPartitions(goal BarrierGoal, end uint64, partitionCount int) clustermap.PartitionSet {
+	var pending []clustermap.PartitionID
+	for _, log := range a.logs {
+		for _, batch := range log.retained {
+			switch {
+			case batch.origin >= end || goal == Flushed && batch.liveCount == 0:
+			case batch.position >= end:
+				pending = append(pending, batch.repeatedPartitions...)
+			case goal == Flushed:
+				pending = batch.appendLivePartitions(pending)
+			default:
+				return "" // The batch may have obsolete entries of any partition, until repetitions let it go (L6).
+			}
+		}
+	}
+	return clustermap.MakeComplementSet(partitionCount, slices.Values(pending))
+}
+
+// appendLivePartitions appends the partition of each record that may have a live entry in b.
+func (b *sentBatch) appendLivePartitions(partitions []clustermap.PartitionID) []clustermap.PartitionID {
+	for _, write := range b.writes {
+		if entries := write.record.entries; len(entries) > 0 && entries[0].batch.position <= b.position {
+			partitions = append(partitions, write.record.Partition)
+		}
+	}
+	return partitions
+}
