@@ -103,6 +103,14 @@ var replicaSetMutations = []mutation{
 		forceTrue("model/clustermap#canReadMajority", "!awaitsMember"),
 	},
 	{
+		"L2 a direct write waits for a late voter", "simulator.TestLateVoterDelaysNoWriteOfOwnerWithLog",
+		skipStatement("protocol/commit", "client.OnLateWrite = r.logLateWrite"),
+	},
+	{
+		"L2 a record at its limit waits for a late voter", "simulator.TestLateVoterDelaysNoWriteOfOwnerWithLog",
+		forceFalse("protocol/commit#logLateWrite", "copied.Version.Compare(record.GetLogged().Version) > 0"),
+	},
+	{
 		"H12 a closed set sends no hints", "replication.TestClosedSetHintsOnlyIfNoVoterHasItsKeys",
 		forceFalse("protocol/replication", "!slices.ContainsFunc(set.Members, isVoter)"),
 	},
