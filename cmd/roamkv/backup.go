@@ -39,24 +39,15 @@ func newBackupCommand() *cobra.Command {
 		Short: "Write every record of a running cluster to a file",
 		Long: `Write every record of a running cluster to a file. The file has every write that was
 acknowledged before the backup started. Each record is whole, but different records
-are from different moments. The file is not encrypted, and only its owner can read it.`,
+are from different moments. The file is not encrypted, and only its owner can read it.
+
+FILE may be a named pipe, or - for standard output. The summary then goes to standard error.`,
+		Example: "  roamkv backup sessions.backup\n  roamkv backup - | age --recipient \"$KEY\" > sessions.backup.age",
 	}
 	isOverwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists, once the new backup is complete")
 	addTransferFlags(command, func(source backup.Connection, display *progressDisplay, path string) error {
-		errExists := withExitCode(exitUsage, fmt.Errorf("%s exists; choose another name, or pass --overwrite", path))
-		if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-			return withExitCode(exitUsage, fmt.Errorf("%s exists and is not a regular file", path))
-		} else if err == nil && !*isOverwrite {
-			return errExists
-		}
-		create := backup.Create
-		if *isOverwrite {
-			create = backup.CreateOrReplace
-		}
-		summary, err := create(command.Context(), source, path, display.showProgress)
-		if errors.Is(err, os.ErrExist) {
-			return errExists
-		} else if err != nil {
+		summary, err := writeBackup(command, source, path, *isOverwrite, display.showProgress)
+		if err != nil {
 			return err
 		}
 		display.endLine()
@@ -64,6 +55,32 @@ are from different moments. The file is not encrypted, and only its owner can re
 	})
 	command.ValidArgsFunction = nil // complete file names
 	return command
+}
+
+func writeBackup(command *cobra.Command, source backup.Connection, path string, isOverwrite bool, progress backup.Progress) (backup.Summary, error) {
+	ctx, output := command.Context(), command.OutOrStdout()
+	if isStandardStream(path, output) {
+		command.SetOut(command.ErrOrStderr())
+		return runInterruptibly(ctx, func() (backup.Summary, error) { return streamBackup(ctx, source, output, progress) })
+	}
+	if isPipe(path) {
+		return runInterruptibly(ctx, func() (backup.Summary, error) { return streamBackupToPipe(ctx, source, path, progress) })
+	}
+	errExists := withExitCode(exitUsage, fmt.Errorf("%s exists; choose another name, or pass --overwrite", path))
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return backup.Summary{}, withExitCode(exitUsage, fmt.Errorf("%s exists and is not a regular file or a pipe", path))
+	} else if err == nil && !isOverwrite {
+		return backup.Summary{}, errExists
+	}
+	create := backup.Create
+	if isOverwrite {
+		create = backup.CreateOrReplace
+	}
+	summary, err := create(ctx, source, path, progress)
+	if errors.Is(err, os.ErrExist) {
+		err = errExists
+	}
+	return summary, err
 }
 
 // printSummary then fails if no new cluster can accept the backup.
@@ -93,10 +110,14 @@ func newRestoreCommand() *cobra.Command {
 accepts only this backup, keeps fencing tokens rising, and serves no client until the restore
 has finished. If a restore is interrupted, repeat it.
 
-With --key or --prefix, write only those records, to any cluster that serves clients. That
-overwrites no record, so delete a damaged one first, and it restores no locks.`,
+With --key or --prefix, write only those records, to any cluster that serves clients. That restores
+no locks. It keeps a record that exists, and exits with code 3 if its contents differ from the
+backup's. --overwrite replaces each in one step instead.
+
+FILE may be a named pipe, or - for standard input. That needs room for an encrypted copy in TMPDIR.`,
 	}
 	isCheck := command.Flags().Bool("check", false, "verify FILE and print its summary, without contacting a cluster")
+	isOverwrite := command.Flags().Bool("overwrite", false, "with --key or --prefix, replace the records that exist")
 	selection := newKeySelection()
 	command.Flags().StringArrayVar(&selection.keys, "key", nil, "restore only this `key`, to a running cluster (repeatable)")
 	command.Flags().StringArrayVar(&selection.prefixes, "prefix", nil, "restore only the keys that start with this `text`, to a running cluster (repeatable)")
@@ -104,18 +125,26 @@ overwrites no record, so delete a damaged one first, and it restores no locks.`,
 		if slices.Contains(selection.prefixes, "") {
 			return withExitCode(exitUsage, errors.New("--prefix is empty, which would bring back every deleted key"))
 		}
-		file, err := backup.Open(command.Context(), path, display.showProgress)
+		isSelective := len(selection.keys)+len(selection.prefixes) > 0
+		if *isOverwrite && !isSelective {
+			return withExitCode(exitUsage, errors.New("--overwrite requires --key or --prefix"))
+		}
+		if *isCheck {
+			summary, err := verifyBackup(command, path, display.showProgress)
+			if display.endLine(); err != nil {
+				return err
+			}
+			return printSummary(command, summary)
+		}
+		file, err := openBackup(command, path, display.showProgress)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
 		display.endLine()
-		if *isCheck {
-			return printSummary(command, file.Summary)
-		}
 		var report backup.Report
-		if len(selection.keys)+len(selection.prefixes) > 0 {
-			report, err = file.RestoreKeys(command.Context(), target, selection.matchKey, display.showProgress)
+		if isSelective {
+			report, err = file.RestoreKeys(command.Context(), target, selection.matchKey, *isOverwrite, display.showProgress)
 		} else {
 			report, err = file.Restore(command.Context(), target, display.showProgress)
 		}
@@ -130,14 +159,23 @@ overwrites no record, so delete a damaged one first, and it restores no locks.`,
 		if err := printMessage(command, report, "%s", describeCounts(report.WrittenCount, report.ExistingCount, report.ExpiredCount)); err != nil {
 			return err
 		}
-		if report.TooLarge.Count > 0 {
-			return withExitCode(exitNegative, fmt.Errorf("%d records exceed the cluster's size limits, such as %q, so the restore is unfinished; "+
-				"raise --max-key-bytes or --max-record-bytes with 'roamkv configure', and repeat the restore", report.TooLarge.Count, report.TooLarge.ExampleKeys))
-		}
-		return withExitCode(exitNegative, selection.checkAllMatched())
+		return withExitCode(exitNegative, errors.Join(checkNoneSkipped(report), selection.checkAllMatched()))
 	})
 	command.ValidArgsFunction = nil // complete file names
 	return command
+}
+
+func checkNoneSkipped(report backup.Report) error {
+	var problems []error
+	if skipped := report.TooLarge; skipped.Count > 0 {
+		problems = append(problems, fmt.Errorf("%d records exceed the cluster's size limits, such as %q, so the restore is unfinished; "+
+			"raise --max-key-bytes or --max-record-bytes with 'roamkv configure', and repeat the restore", skipped.Count, skipped.ExampleKeys))
+	}
+	if skipped := report.Different; skipped.Count > 0 {
+		problems = append(problems, fmt.Errorf("%d records were not restored, because they exist with other contents, such as %q; "+
+			"pass --overwrite to replace them", skipped.Count, skipped.ExampleKeys))
+	}
+	return errors.Join(problems...)
 }
 
 func describeCounts(writtenCount, existingCount, expiredCount int64) string {

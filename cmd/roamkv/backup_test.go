@@ -98,7 +98,8 @@ func TestOperatorScansDeletesAndRestoresKeys(t *testing.T) {
 	runTransfer(t, exitNegative, writer, "del", "other")
 	runTransfer(t, exitSuccess, writer, "set", "device:999", "new")
 	runTransfer(t, exitUsage, writer, "restore", path, "--prefix", "")
-	require.Contains(t, runTransfer(t, exitSuccess, writer, "restore", path, "--key", "other", "--prefix", "device:99"), "Wrote 2 records. 10 keys were already written")
+	require.Regexp(t, `(?s)Wrote 2 records. 10 keys were already written.*1 records were not restored.*\["device:999"\]`,
+		runTransfer(t, exitNegative, writer, "restore", path, "--key", "other", "--prefix", "device:99"))
 	require.Equal(t, "old\n", runTransfer(t, exitSuccess, reader, "get", "device:99"))
 	require.Equal(t, "new\n", runTransfer(t, exitSuccess, reader, "get", "device:999"))
 	runTransfer(t, exitNegative, reader, "get", "device:1")

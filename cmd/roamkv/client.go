@@ -13,6 +13,7 @@ import (
 	"github.com/roamkv/roamkv/internal/command/daemon"
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	// actionTimeout exceeds a node's default timeouts for a drain and a removal.
 	actionTimeout     = admin.RemovalTimeout + time.Minute
 	completionTimeout = time.Second
+	// diagnosisTimeout limits the request for the status that follows a failed request.
+	diagnosisTimeout = time.Second
 )
 
 // clientFlags select the node that a command calls.
@@ -50,12 +53,34 @@ func addClientFlags(command *cobra.Command, defaultTimeout time.Duration, run fu
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
 		err = run(ctx, client, arguments)
+		if reply, found := errors.AsType[*admin.Error](err); found && (reply.IsUnanswered || reply.Code == admin.CodeUnavailable) {
+			return addDiagnosis(command.Context(), client, err, reply.IsUnanswered)
+		}
 		if reply, found := errors.AsType[*admin.Error](err); found && reply.Code == admin.CodeUnauthorized && f.passwordFile == "" {
 			return fmt.Errorf("%w; pass --password-file with the node's password_file or, if it has none, the file \"password\" in its data directory", err)
 		}
 		return err
 	}
 	return f
+}
+
+// addDiagnosis adds to err the outages that the node reports. A request that times out before the node does learns of none.
+func addDiagnosis(ctx context.Context, client *admin.Client, err error, isUnanswered bool) error {
+	ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
+	defer cancel()
+	status, statusErr := client.GetStatus(ctx)
+	if isUnanswered && statusErr != nil {
+		return fmt.Errorf("%w\nthe node sends no status either; check whether it is paused or overloaded", err)
+	}
+	if isUnanswered && !monitor.HasCritical(status.Problems) {
+		return fmt.Errorf("%w\nthe node runs and reports no outage; raise --timeout", err)
+	}
+	for _, problem := range status.Problems {
+		if problem.IsCritical {
+			err = fmt.Errorf("%w\nthe node reports: %s", err, problem)
+		}
+	}
+	return err
 }
 
 func (f *clientFlags) newClient() (_ *admin.Client, err error) {

@@ -21,7 +21,7 @@ func newImportCommand() *cobra.Command {
 		Long: `Copy strings and hashes, with their expiry, from a running Redis or Valkey. For a
 cluster, name any one of its nodes. An import only reads from the source, and never
 overwrites a key, so repeat it if it was interrupted. It lists the keys that it cannot
-import, and then exits with code 3.`,
+import, or that exist with other contents, and then exits with code 3.`,
 	}
 	var config importer.SourceConfig
 	flags := command.Flags()

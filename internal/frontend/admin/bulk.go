@@ -55,9 +55,17 @@ type Destination struct {
 	CreationID string
 	// HasAbsoluteTimes says that the deadlines come from a backup, even if BackupID is empty.
 	HasAbsoluteTimes bool
+	// IsOverwrite replaces the contents of existing records. BackupID must be empty.
+	IsOverwrite bool
 }
 
-func (d Destination) buildQuery() url.Values { return url.Values{"backup_id": {d.BackupID}} }
+func (d Destination) buildQuery() url.Values {
+	query := url.Values{"backup_id": {d.BackupID}}
+	if d.IsOverwrite {
+		query.Set("overwrite", "true")
+	}
+	return query
+}
 
 func (c *Client) withTransferHeaders(creationID string, hasAbsoluteTimes bool) *Client {
 	extended := *c
@@ -177,9 +185,26 @@ func (s *Server) decodeBatch(ctx context.Context, encoded []byte, isRestore bool
 	return batch, nil
 }
 
+func parseWriteMode(query url.Values) (bulk.Mode, error) {
+	isOverwrite, err := parseParameter(query, "overwrite", false, strconv.ParseBool)
+	switch isRestore := query.Get("backup_id") != ""; {
+	case isRestore && isOverwrite:
+		return 0, newError(CodeInvalid, "the parameters backup_id and overwrite exclude each other")
+	case isRestore:
+		return bulk.Restore, err
+	case isOverwrite:
+		return bulk.Overwrite, err
+	}
+	return bulk.KeepExisting, err
+}
+
 func (s *Server) writeBatch(request *http.Request, encoded []byte) (any, error) {
 	backupID := request.URL.Query().Get("backup_id")
-	batch, err := s.decodeBatch(request.Context(), encoded, backupID != "")
+	mode, err := parseWriteMode(request.URL.Query())
+	if err != nil {
+		return nil, err
+	}
+	batch, err := s.decodeBatch(request.Context(), encoded, mode == bulk.Restore)
 	if err != nil {
 		return nil, err
 	}
@@ -194,7 +219,7 @@ func (s *Server) writeBatch(request *http.Request, encoded []byte) (any, error) 
 	if hasAbsoluteTimes && s.node.GetTimeStatus().IsAhead {
 		return nil, newError(CodeUnavailable, "cluster time is far ahead of the wall clocks, so restored records would expire early; see 'roamkv step-time'")
 	}
-	return bulk.WriteBatch(s.store, batch, backupID != ""), nil
+	return bulk.WriteBatch(s.store, batch, mode), nil
 }
 
 func (s *Server) endRestore(request *http.Request) (any, error) {

@@ -123,10 +123,15 @@ func callEndpoint[T any](ctx context.Context, c *Client, method, path string, qu
 		if wrapper, found := errors.AsType[*url.Error](err); found {
 			err = wrapper.Err // without the URL, which repeats the key
 		}
-		if isConnected.Load() && method != http.MethodGet {
-			return result, newError(CodeOutcomeUnknown, "no reply from %s, so the request may have been applied: %v", &c.base, err)
+		if !isConnected.Load() {
+			return result, newError(CodeUnavailable, "cannot reach a node's HTTP port at %s: %v", &c.base, err)
 		}
-		return result, newError(CodeUnavailable, "cannot reach a node's HTTP port at %s: %v", &c.base, err)
+		failure := newError(CodeUnavailable, "no reply from %s: %v", &c.base, err)
+		if method != http.MethodGet {
+			failure = newError(CodeOutcomeUnknown, "no reply from %s, so the request may have been applied: %v", &c.base, err)
+		}
+		failure.IsUnanswered = errors.Is(ctx.Err(), context.DeadlineExceeded)
+		return result, failure
 	}
 	if statusCode == http.StatusOK && json.Unmarshal(content, &result) == nil {
 		return result, nil

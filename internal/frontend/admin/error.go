@@ -40,17 +40,19 @@ var statusCodes = map[Code]int{
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"error"`
+	// IsUnanswered is set by a Client whose deadline passed while it was connected to the node.
+	IsUnanswered bool `json:"-"`
 }
 
 func (e *Error) Error() string { return e.Message }
 
 func newError(code Code, format string, arguments ...any) *Error {
-	return &Error{code, fmt.Sprintf(format, arguments...)}
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
 func writeError(writer http.ResponseWriter, err error) {
 	code := classifyError(err)
-	writeJSON(writer, statusCodes[code], Error{code, err.Error()})
+	writeJSON(writer, statusCodes[code], Error{Code: code, Message: err.Error()})
 }
 
 func classifyError(err error) Code {

@@ -139,7 +139,7 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /v1/keys", access.RoleReadOnly, withParameters(s.withInputMemory(s.reserveBulkInput, getMaxKeyPageBytes, s.listKeys), "prefix", "cursor"))
 	handle("GET /v1/bulk/terms", access.RoleReadOnly, endpoint(s.getTerms))
 	handle("GET /v1/bulk/records", access.RoleReadOnly, withParameters(s.withInputMemory(s.reserveBulkInput, s.getMaxPageBytes, s.readPage), "cluster_id", "cursor"))
-	handle("POST /v1/bulk/records", access.RoleReadWrite, withParameters(s.withBody(s.reserveBulkInput, bulk.MaxBatchBytes, s.writeBatch), "backup_id"))
+	handle("POST /v1/bulk/records", access.RoleReadWrite, withParameters(s.withBody(s.reserveBulkInput, bulk.MaxBatchBytes, s.writeBatch), "backup_id", "overwrite"))
 	handle("POST /v1/bulk/end-restore", access.RoleReadWrite, withParameters(s.endRestore, "backup_id"))
 	handle("POST /v1/settings", access.RoleReadWrite, withParameters(s.updateSettings, "lease_duration", "max_key_bytes", "max_record_bytes"))
 	handle("POST /v1/drain", access.RoleReadWrite, withoutDeadlines(withParameters(s.afterLateRenewal(s.drainNode), "node", "force")))

@@ -213,7 +213,7 @@ func TestClientsAndRestoreExcludeEachOther(t *testing.T) {
 	require.ErrorContains(t, err, "has finished its restore")
 	// A batch that passed the HTTP interface's check before the end is refused too.
 	delayed := &bulk.Batch{Entries: []bulk.Entry{{Key: "purged", Record: record.Record("").WithValue("value")}}}
-	require.Equal(t, []int{0}, bulk.WriteBatch(target.Internal(2), delayed, true).Failed)
+	require.Equal(t, []int{0}, bulk.WriteBatch(target.Internal(2), delayed, bulk.Restore).Failed)
 	requireValues(t, target.Node(1), expected)
 }
 

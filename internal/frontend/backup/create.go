@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -43,23 +44,29 @@ func publishNewFile(file *renameio.PendingFile, path string) error {
 	return errors.Join(reserved.Close(), file.CloseAtomicallyReplace())
 }
 
-func writeFile(ctx context.Context, source Connection, path string, progress Progress, publish func(*renameio.PendingFile) error) (Summary, error) {
+// Stream is Create for a pipe or another output that has no name. After an error,
+// the output lacks its summary, so that no restore accepts it.
+func Stream(ctx context.Context, source Connection, output io.Writer, progress Progress) (Summary, error) {
 	terms, err := source.checkNode(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
+	writer, err := newFileWriter(output)
+	if err != nil {
+		return Summary{}, err
+	}
+	e := exporter{source: source, terms: terms, progress: progress, writer: writer}
+	return e.exportCluster(ctx)
+}
+
+func writeFile(ctx context.Context, source Connection, path string, progress Progress, publish func(*renameio.PendingFile) error) (Summary, error) {
 	directory := filepath.Dir(path)
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithStaticPermissions(0o600))
 	if err != nil {
 		return Summary{}, err
 	}
 	defer file.Cleanup() //nolint:errcheck // it only removes the temporary name
-	writer, err := newFileWriter(file)
-	if err != nil {
-		return Summary{}, err
-	}
-	e := exporter{source: source, terms: terms, progress: progress, writer: writer}
-	summary, err := e.exportCluster(ctx)
+	summary, err := Stream(ctx, source, file, progress)
 	if err != nil {
 		return Summary{}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
@@ -35,7 +36,9 @@ type Report struct {
 	WrittenCount int64 `json:"written"`
 	// ExistingCount counts the keys that the cluster had already written, and kept.
 	ExistingCount int64 `json:"existing"`
-	ExpiredCount  int64 `json:"expired"`
+	// Different has those of them whose contents are not the ones that were sent.
+	Different    Skipped `json:"different"`
+	ExpiredCount int64   `json:"expired"`
 	// TooLarge has the keys that exceed the cluster's key or record limit.
 	TooLarge Skipped `json:"too_large"`
 	// HasUnknownOutcome is set if a request may have had effects that the counts omit.
@@ -59,7 +62,7 @@ func loadInto(ctx context.Context, target Connection, destination admin.Destinat
 		return Report{}, err
 	}
 	destination.CreationID = terms.CreationID
-	l := loader{target: target, destination: destination}
+	l := loader{target: target, destination: destination, differentKeyHashes: map[uint64]bool{}}
 	// An empty batch checks the role and backupID, even if there are no records.
 	if err := l.writeBatch(ctx, new(bulk.Batch)); err != nil {
 		return Report{}, err
@@ -99,6 +102,8 @@ type loader struct {
 
 	mutex  sync.Mutex
 	report Report
+	// differentKeyHashes lets a key that is sent repeatedly count once.
+	differentKeyHashes map[uint64]bool
 }
 
 // writeBatch sends the entries that fail again, as when the node is at its
@@ -135,6 +140,13 @@ func (l *loader) addOutcome(batch *bulk.Batch, outcome bulk.Outcome) {
 	l.report.ExistingCount += int64(outcome.ExistingCount)
 	l.report.HasUnknownOutcome = l.report.HasUnknownOutcome || len(outcome.Failed) > 0
 	l.report.ExpiredCount += int64(outcome.ExpiredCount)
+	for _, index := range outcome.Different {
+		key := batch.Entries[index].Key
+		if hash := xxh3.HashString(key); !l.differentKeyHashes[hash] {
+			l.differentKeyHashes[hash] = true
+			l.report.Different.AddKey(key)
+		}
+	}
 	for _, index := range outcome.TooLarge {
 		l.report.TooLarge.AddKey(batch.Entries[index].Key)
 	}

@@ -2,6 +2,9 @@ package backup
 
 import (
 	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"os"
@@ -13,22 +16,62 @@ import (
 type File struct {
 	Summary Summary
 	file    *os.File
+	// cipher is nil unless file is an encrypted copy.
+	cipher cipher.Block
 }
 
 // Open reads the whole file at path, and returns an error unless it is a
-// complete and valid backup.
-func Open(ctx context.Context, path string, progress Progress) (*File, error) {
+// complete and valid backup. It is Spool for anything but a regular file.
+func Open(ctx context.Context, path string, progress Progress) (_ *File, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	f := &File{file: file}
-	f.Summary, err = f.visitBatches("Verifying", progress, func(*bulk.Batch) error { return context.Cause(ctx) })
+	if info, statErr := file.Stat(); statErr == nil && info.Mode().IsRegular() {
+		if f.Summary, err = f.visitBatches("Verifying", progress, func(*bulk.Batch) error { return context.Cause(ctx) }); err != nil {
+			file.Close()
+		}
+	} else {
+		defer file.Close()
+		f, err = Spool(ctx, file)
+	}
 	if err != nil {
-		file.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return f, nil
+}
+
+// Verify reads input to its end, and returns an error unless it is a complete and valid backup.
+func Verify(ctx context.Context, input io.Reader) (Summary, error) {
+	return readFile(input, func(*bulk.Batch) error { return context.Cause(ctx) })
+}
+
+// Spool is Open for an input that can be read only once. A restore must verify all of it before the first
+// write, so it keeps a copy in a temporary file without a name. The input may come from a decryption,
+// so the copy is encrypted, with a key that exists only in memory.
+func Spool(ctx context.Context, input io.Reader) (_ *File, err error) {
+	f, key := new(File), make([]byte, 32)
+	rand.Read(key)
+	if f.cipher, err = aes.NewCipher(key); err != nil {
+		return nil, err
+	}
+	if f.file, err = os.CreateTemp("", "roamkv-restore-"); err != nil {
+		return nil, fmt.Errorf("create a temporary copy in TMPDIR: %w", err)
+	}
+	if err = os.Remove(f.file.Name()); err == nil {
+		f.Summary, err = Verify(ctx, io.TeeReader(input, cipher.StreamWriter{S: f.newKeyStream(), W: f.file}))
+	}
+	if err != nil {
+		f.file.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+// newKeyStream needs no random counter, because the key encrypts only one file.
+func (f *File) newKeyStream() cipher.Stream {
+	return cipher.NewCTR(f.cipher, make([]byte, aes.BlockSize))
 }
 
 // Restore writes the backup's records to a cluster that awaits them, and then lets
@@ -50,10 +93,10 @@ func (f *File) visitBatches(phase string, progress Progress, visit func(*bulk.Ba
 	if err != nil {
 		return Summary{}, err
 	}
-	if !info.Mode().IsRegular() {
-		return Summary{}, fmt.Errorf("%w: a backup must be a regular file, because it is read twice", ErrNotBackup)
-	}
 	input := &io.LimitedReader{R: io.NewSectionReader(f.file, 0, info.Size()), N: info.Size()}
+	if f.cipher != nil {
+		input.R = cipher.StreamReader{S: f.newKeyStream(), R: input.R}
+	}
 	reportProgress := func() { progress(phase, info.Size()-input.N, info.Size()) }
 	defer reportProgress()
 	return readFile(input, func(batch *bulk.Batch) error {

@@ -2,6 +2,8 @@ package bulk
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +18,9 @@ type Outcome struct {
 	WrittenCount int `json:"written"`
 	// ExistingCount counts the keys that the cluster had already written.
 	ExistingCount int `json:"existing"`
-	ExpiredCount  int `json:"expired"`
+	// Different has the indexes of those whose contents differ from their entry's. A Restore has none.
+	Different    []int `json:"different,omitempty"`
+	ExpiredCount int   `json:"expired"`
 	// TooLarge has the indexes of the entries that exceed the node's limits.
 	TooLarge []int `json:"too_large"`
 	// Failed has the indexes of the entries to send again, and Failure the
@@ -24,6 +28,19 @@ type Outcome struct {
 	Failed  []int  `json:"failed"`
 	Failure string `json:"failure,omitempty"`
 }
+
+// Mode says what a write does with a key that the cluster has written.
+type Mode uint8
+
+const (
+	// KeepExisting fills a key that has expired, was deleted or has only locks, and compares any other.
+	KeepExisting Mode = iota
+	// Overwrite deletes the contents and writes the entry in one step.
+	Overwrite
+	// Restore is for the only writer of a cluster. A key with a revision is one
+	// that it has already written, even if that has only locks.
+	Restore
+)
 
 // Target is the part of a [node.Node] that WriteBatch needs.
 type Target interface {
@@ -33,10 +50,9 @@ type Target interface {
 	GetClusterTime() (time.Time, bool)
 }
 
-// WriteBatch writes the entries concurrently, and overwrites no contents. It
-// returns within the request timeout, and leaves none of the records in the
-// node's memory.
-func WriteBatch(target Target, batch *Batch, isRestore bool) Outcome {
+// WriteBatch writes the entries concurrently. It returns within the request
+// timeout, and leaves none of the records in the node's memory.
+func WriteBatch(target Target, batch *Batch, mode Mode) Outcome {
 	var pending sync.WaitGroup
 	onDone := func(*node.Request) { pending.Done() }
 	requests := make([]*node.Request, len(batch.Entries))
@@ -47,8 +63,8 @@ func WriteBatch(target Target, batch *Batch, isRestore bool) Outcome {
 		if isSynchronized && entry.isExpired(now.UnixMilli()) {
 			continue
 		}
-		operations := buildOperations(entry.getRestorableRecord(), isRestore)
-		requests[index] = &node.Request{Key: entry.Key, Operations: operations, Unordered: true, IsRestore: isRestore, Done: onDone}
+		operations := buildOperations(entry.getRestorableRecord(), mode)
+		requests[index] = &node.Request{Key: entry.Key, Operations: operations, Unordered: true, IsRestore: mode == Restore, Done: onDone}
 		keys = append(keys, entry.Key)
 		pending.Add(1)
 		target.Submit(requests[index])
@@ -62,24 +78,24 @@ func WriteBatch(target Target, batch *Batch, isRestore bool) Outcome {
 		if request == nil {
 			outcome.ExpiredCount++
 		} else {
-			outcome.addRequest(index, request)
+			outcome.addRequest(index, batch.Entries[index].Record, request)
 		}
 	}
 	return outcome
 }
 
-// buildOperations returns the write of one entry. A restore is the cluster's only
-// writer, so a key with a revision is one that it has already written, even if
-// that has only locks. An import also fills a key that has expired, was deleted
-// or has only locks, since the source has it and the cluster does not.
-func buildOperations(source record.Record, isRestore bool) []record.Operation {
-	if isRestore {
+func buildOperations(source record.Record, mode Mode) []record.Operation {
+	switch mode {
+	case Restore:
 		return []record.Operation{record.RequireRevision(versioned.Version{}), record.Restore(source)}
+	case Overwrite:
+		return []record.Operation{record.Delete(), record.Restore(source).With(record.IfAbsent | record.MustSucceed)}
+	default:
+		return []record.Operation{record.Read(), record.Restore(source).With(record.IfAbsent)}
 	}
-	return []record.Operation{record.Restore(source).With(record.IfAbsent)}
 }
 
-func (o *Outcome) addRequest(index int, request *node.Request) {
+func (o *Outcome) addRequest(index int, source record.Record, request *node.Request) {
 	isApplied, err := false, request.Err
 	if err == nil {
 		result := &request.Results[len(request.Results)-1]
@@ -88,11 +104,27 @@ func (o *Outcome) addRequest(index int, request *node.Request) {
 	switch {
 	case isApplied:
 		o.WrittenCount++
-	case err == nil, errors.Is(err, record.ErrRevisionMismatch):
+	case errors.Is(err, record.ErrRevisionMismatch):
 		o.ExistingCount++
+	case err == nil:
+		if o.ExistingCount++; !hasSameContents(record.Record(request.Results[0].Value), source) {
+			o.Different = append(o.Different, index)
+		}
 	case errors.Is(err, record.ErrTooLarge), errors.Is(err, clientapi.ErrTooLarge):
 		o.TooLarge = append(o.TooLarge, index)
 	default:
 		o.Failed, o.Failure = append(o.Failed, index), err.Error()
 	}
+}
+
+// hasSameContents ignores what a repeated write changes: the expiry, the order of fields and the numbers of a queue.
+func hasSameContents(a, b record.Record) bool {
+	listEntries := func(r record.Record) (values []string) {
+		for _, value := range r.Queue().All() {
+			values = append(values, value)
+		}
+		return values
+	}
+	return a.Type() == b.Type() && a.Value() == b.Value() &&
+		maps.Equal(maps.Collect(a.Fields()), maps.Collect(b.Fields())) && slices.Equal(listEntries(a), listEntries(b))
 }

@@ -33,6 +33,7 @@ const (
 	ReasonTooLarge     = "too large"
 	ReasonFieldExpiry  = "hash with field expiry"
 	ReasonSourceMemory = "too large for the free memory of the source"
+	ReasonDifferent    = "exists with other contents"
 	ReasonDatabase     = "not in database 0 of the cluster"
 )
 
@@ -65,6 +66,9 @@ func Import(ctx context.Context, source *Source, pattern string, target backup.C
 		tooLarge.Count += loaded.TooLarge.Count
 		tooLarge.ExampleKeys = append(tooLarge.ExampleKeys, loaded.TooLarge.ExampleKeys...)
 		i.report.Skipped[ReasonTooLarge] = tooLarge
+	}
+	if loaded.Different.Count > 0 {
+		i.report.Skipped[ReasonDifferent] = loaded.Different
 	}
 	return i.report, err
 }

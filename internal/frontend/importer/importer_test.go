@@ -79,8 +79,9 @@ func TestImportCopiesStringsAndHashesAndReportsTheRest(t *testing.T) {
 	require.EqualValues(t, 5, report.Skipped[ReasonTooLarge].Count)
 	delete(report.Skipped, ReasonTooLarge)
 	require.Equal(t, Report{WrittenCount: 6, ExistingCount: 1, Skipped: map[string]backup.Skipped{
-		"type list": {Count: 1, ExampleKeys: []admin.Text{"list"}},
-		"type zset": {Count: 1, ExampleKeys: []admin.Text{"sorted"}},
+		ReasonDifferent: {Count: 1, ExampleKeys: []admin.Text{"existing"}},
+		"type list":     {Count: 1, ExampleKeys: []admin.Text{"list"}},
+		"type zset":     {Count: 1, ExampleKeys: []admin.Text{"sorted"}},
 	}}, report)
 
 	require.Equal(t, "\x00\xff", getRecord(t, target, "binary\x00\xff").Value())
