@@ -35,7 +35,7 @@ var queueMutations = []mutation{
 		replaceText("model/record", "if !e.context.HasSession {", "{"),
 	},
 	{
-		"Q3 a cursor may exceed the queue", "record.TestRemovedQueueIsNoContentsAndEndsWithToken",
+		"Q3 a cursor may exceed the queue", "record.TestQueueMatchesModel",
 		forceFalse("model/record", "q.lastSequence < cursor.Sequence"),
 	},
 	{
