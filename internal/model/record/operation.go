@@ -326,3 +326,22 @@ func ReplaceWithResult(source Record, result string) Operation {
 // Queue entries get new sequence numbers if a session may have seen theirs (Q2).
 // It returns Applied and Found.
 func Restore(source Record) Operation { return Operation{Kind: KindRestore, Value: string(source)} }
+
+// AreReadOnly reports whether running operations can never change a record.
+func AreReadOnly(operations []Operation) bool {
+	for index := range operations {
+		if !operations[index].IsReadOnly() {
+			return false
+		}
+	}
+	return true
+}
+
+// MeasureOperations returns the approximate encoded size of operations.
+func MeasureOperations(operations []Operation) int {
+	size := 0
+	for index := range operations {
+		size += operations[index].Size()
+	}
+	return size
+}

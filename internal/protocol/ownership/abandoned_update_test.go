@@ -8,6 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 func makeUpdateCommit(id string, guard record.Operation, value string) Request {
@@ -33,7 +34,7 @@ func TestFailedRepeatOfUpdateStopsDelayedFirstAttempt(t *testing.T) {
 				c.execute(nodeA, record.Set(initial, 0))
 			}
 			first := c.submit(nodeB, makeUpdateCommit("id", c.readRevisionGuard(), "first"))
-			delayed := c.intercept(kindLookup)
+			delayed := c.intercept(lookup.KindRequest)
 			c.nodes[nodeB].Cancel(&first.Request)
 			require.ErrorIs(t, first.Err, clientapi.ErrOutcomeUnknown)
 

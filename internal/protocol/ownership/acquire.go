@@ -5,7 +5,8 @@ import (
 	"fmt"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file checks and commits acquires (H2 to H5).
@@ -16,43 +17,15 @@ const MaxClientIDBytes = 128
 // ErrZeroToken is the answer to a client whose condition names the token 0.
 var ErrZeroToken = fmt.Errorf("%w: 0 is never a record's token", clientapi.ErrFenced)
 
-// refusal says why an owner keeps its record. The zero refusal refuses nothing.
-type refusal struct {
-	Cause refusalCause
-	// Reason belongs to refusedForToken.
-	Reason clientapi.LossReason
-}
-
-type refusalCause uint8
-
-const (
-	notRefused refusalCause = iota
-	refusedForContention
-	refusedForGeneration
-	refusedForToken
-	// refusedWithoutLease comes from an owner whose token may be out of date (H4), or whose record
-	// cannot leave yet (L5). The origin retries.
-	refusedWithoutLease
-	// refusedForRepeat answers a copy of the attempt that created the record's token (H5).
-	refusedForRepeat
-	// refusedForLateness answers an acquire that may have been abandoned and retried (H24).
-	refusedForLateness
-)
-
-func (r *refusal) Code(c *wire.Codec) {
-	wire.Uint(c, &r.Cause)
-	wire.Uint(c, &r.Reason)
-}
-
-// makeError returns the error of an acquire that was refused.
-func (r refusal) makeError(request *Request) error {
-	if r.Cause == refusedForLateness {
+// makeRefusalError returns the error of an acquire that was refused.
+func makeRefusalError(r lookup.Refusal, request *Request) error {
+	if r.Cause == lookup.RefusedForLateness {
 		return errLateAcquire
 	}
-	if r.Cause == refusedForRepeat {
+	if r.Cause == lookup.RefusedForRepeat {
 		return fmt.Errorf("%w: attempt %d has run already; repeat the acquire with a higher attempt number", clientapi.ErrOutcomeUnknown, request.Condition.Attempt)
 	}
-	if r.Cause == refusedForToken {
+	if r.Cause == lookup.RefusedForToken {
 		return &fencedError{token: request.Condition.Token, reason: r.Reason}
 	}
 	return fmt.Errorf("%w: the record was acquired with a generation above %d", clientapi.ErrStaleGeneration, request.Generation)
@@ -71,44 +44,44 @@ func (e *fencedError) Error() string {
 func (e *fencedError) Unwrap() error { return clientapi.ErrFenced }
 
 // checkAcquire evaluates the condition and the generation of an acquire on s.
-func (s *state) checkAcquire(condition clientapi.Condition, generation uint64) refusal {
+func (s *state) checkAcquire(condition clientapi.Condition, generation uint64) lookup.Refusal {
 	return s.getToken().checkAcquire(s.getMetadata().Generation, condition, generation)
 }
 
-func (s *tokenState) checkAcquire(storedGeneration uint64, condition clientapi.Condition, generation uint64) refusal {
+func (s *tokenState) checkAcquire(storedGeneration uint64, condition clientapi.Condition, generation uint64) lookup.Refusal {
 	if condition.ClientID != "" && condition == s.Retried {
-		return refusal{Cause: refusedForRepeat}
+		return lookup.Refusal{Cause: lookup.RefusedForRepeat}
 	}
 	if condition.Token != 0 {
 		if reason := s.checkCondition(condition); reason != clientapi.NotLost {
-			return refusal{Cause: refusedForToken, Reason: reason}
+			return lookup.Refusal{Cause: lookup.RefusedForToken, Reason: reason}
 		}
 	}
 	if generation != 0 && generation < storedGeneration {
-		return refusal{Cause: refusedForGeneration}
+		return lookup.Refusal{Cause: lookup.RefusedForGeneration}
 	}
-	return refusal{}
+	return lookup.Refusal{}
 }
 
 // checkTransfer decides on the committed state, so that a refusal disturbs no
 // handle and waits for no write (H3, H4).
-func (l *Layer) checkTransfer(e *entry, message *transfer) refusal {
-	if message.Purpose == purposeMove {
+func (l *Layer) checkTransfer(e *entry, message *lookup.Transfer) lookup.Refusal {
+	if message.Purpose == lookup.PurposeMove {
 		if e.handle != nil || !e.isOfferedTo(message.Attempt.Origin) {
-			return refusal{Cause: refusedForContention}
+			return lookup.Refusal{Cause: lookup.RefusedForContention}
 		}
-		return refusal{}
+		return lookup.Refusal{}
 	}
 	committed := newState(new(e.getCommitted()))
 	refused := committed.checkAcquire(message.Condition, message.Generation)
 	if committed.getMetadata().isRevocable {
-		return refusal{} // The next owner decides, since the refusal might not be final (H21).
+		return lookup.Refusal{} // The next owner decides, since the refusal might not be final (H21).
 	}
-	if refused.Cause == notRefused && l.isLateTransfer(&committed, message) {
-		return refusal{Cause: refusedForLateness}
+	if refused.Cause == lookup.NotRefused && l.isLateTransfer(&committed, message) {
+		return lookup.Refusal{Cause: lookup.RefusedForLateness}
 	}
-	if refused.Cause == refusedForToken && committed.getToken().Token < message.Condition.Token && !l.disproveToken(e, message.Condition.Token) {
-		return refusal{Cause: refusedWithoutLease}
+	if refused.Cause == lookup.RefusedForToken && committed.getToken().Token < message.Condition.Token && !l.disproveToken(e, message.Condition.Token) {
+		return lookup.Refusal{Cause: lookup.RefusedWithoutLease}
 	}
 	return refused
 }
@@ -135,8 +108,8 @@ func (l *Layer) disproveToken(e *entry, token uint64) bool {
 func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 	request := t.request
 	p.acquirer = nil
-	if refused := p.latest.checkAcquire(request.Condition, request.Generation); refused.Cause != notRefused {
-		return refused.makeError(request)
+	if refused := p.latest.checkAcquire(request.Condition, request.Generation); refused.Cause != lookup.NotRefused {
+		return makeRefusalError(refused, request)
 	}
 	if l.isLateAcquire(p, t) {
 		return errLateAcquire
@@ -183,7 +156,7 @@ func (l *Layer) finishAcquire(e *entry, request *Request) {
 			request.Handle = new(Handle)
 		}
 		*request.Handle = Handle{key: e.key, token: e.sequence, connectionID: request.ConnectionID, onLost: request.OnLost, onChange: request.OnChange}
-		request.Handle.awaitsFirstWrite = isReadOnly(request.Operations)
+		request.Handle.awaitsFirstWrite = record.AreReadOnly(request.Operations)
 		request.Handle.isUndelivered.Store(request.AwaitsDelivery)
 		request.Handle.hasArmedInheritance = e.inheritance == armedInheritance
 		l.attachHandle(e, request.Handle)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 func makeAcquire(generation uint64, operations ...record.Operation) Request {
@@ -60,7 +61,7 @@ func TestAcquireCancelledBeforeItsHandoverAppliesNothing(t *testing.T) {
 	c := newTestCluster(t)
 	c.execute(nodeA, record.Increment(1))
 	pending := c.submit(nodeB, makeAcquire(1, record.Increment(100)))
-	delayed := c.intercept(kindHandover)
+	delayed := c.intercept(lookup.KindHandover)
 	c.nodes[nodeB].Cancel(&pending.Request)
 	require.ErrorIs(t, pending.Err, clientapi.ErrUnavailable)
 	c.deliver(delayed)

@@ -7,6 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file tells the scheduler the class and the peers of the layer's work (B2, B5).
@@ -178,7 +179,7 @@ func (l *Layer) admitCommit(e *entry) bool {
 // Acquires leave in groups by home, whose records have many different voters. So their loads
 // wait again, in groups by voters, or none of them would share a packet.
 func (l *Layer) admitLoad(o *origin, e *entry) bool {
-	if o.purpose != purposeAcquire || o.acquirer.isDone() || o.acquirer.request.getLookupClass() != admission.Acquires {
+	if o.purpose != lookup.PurposeAcquire || o.acquirer.isDone() || o.acquirer.request.getLookupClass() != admission.Acquires {
 		o.slot.MoveTo(&e.pipeline.slot)
 		return l.admitCommit(e)
 	}

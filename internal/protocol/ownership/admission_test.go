@@ -12,6 +12,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // submitAcquires submits one acquire for each of the keys "0" to count-1.
@@ -255,10 +256,10 @@ func TestStalledAcquiresExpireSteadilyWhileWritesAreFast(t *testing.T) {
 
 	for range 5 {
 		c.submit(nodeA, makeFencedRequest(handle, record.Increment(1)))
-		c.runUntilIdleExcept(kindTransfer)
+		c.runUntilIdleExcept(lookup.KindTransfer)
 		c.tick(DefaultConfig().MinSlotTimeout)
 	}
-	c.runUntilIdleExcept(kindTransfer)
+	c.runUntilIdleExcept(lookup.KindTransfer)
 
 	c.requireSuccess(unrelated)
 }
@@ -330,8 +331,8 @@ func TestAcquiresBehindDeadOwnerNeitherBlockOthersNorRetry(t *testing.T) {
 	c.acquireKeys(2)
 	c.execute(nodeC, record.Set("value", 0))
 	displaced := c.submitAcquires(2, Request{})
-	c.intercept(kindTransfer)
-	c.intercept(kindTransfer)
+	c.intercept(lookup.KindTransfer)
+	c.intercept(lookup.KindTransfer)
 
 	c.tick(DefaultConfig().MinSlotTimeout)
 	c.acquire(nodeA)
@@ -348,7 +349,7 @@ func TestNewestGenerationIsServedFirst(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(homeNode)
 	c.submit(nodeA, Request{Action: clientapi.Acquire, Generation: 1})
-	slowTransfer := c.intercept(kindTransfer)
+	slowTransfer := c.intercept(lookup.KindTransfer)
 	older := c.submit(nodeB, Request{Action: clientapi.Acquire, Generation: 2})
 	newer := c.submit(nodeC, Request{Action: clientapi.Acquire, Generation: 3})
 	c.runUntilIdle()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file runs each forwarded batch at most once (O13).
@@ -29,11 +30,11 @@ func (r *completedBatch) Code(c *wire.Codec) {
 
 // record replaces r with a later batch of the same origin.
 // CreatedAt never falls, because it will raise the floor for both batches.
-func (r *completedBatch) record(forwarded *batch, outcomes []string, expiresAt int64) {
+func (r *completedBatch) record(forwarded *lookup.Batch, outcomes []string, expiresAt int64) {
 	r.ID, r.CreatedAt, r.ExpiresAt = forwarded.ID, max(r.CreatedAt, forwarded.CreatedAt), expiresAt
 	r.Outcomes = slices.Clone(outcomes)
 	for index := range r.Outcomes {
-		if forwarded.Calls[index].isRepeatable() {
+		if forwarded.Calls[index].IsRepeatable() {
 			r.Outcomes[index] = ""
 		}
 	}
@@ -84,7 +85,7 @@ func (m *recordMetadata) discardResults(kept clustermap.Incarnation, maxBytes in
 
 // isOutdatedBatch reports whether later operations of the origin of message may have run, because it has
 // owned the record since, or its incarnation has ended. The batch could then overwrite their writes (O10).
-func (l *Layer) isOutdatedBatch(e *entry, message *forwardedBatch) bool {
+func (l *Layer) isOutdatedBatch(e *entry, message *lookup.ForwardedBatch) bool {
 	if message.Claim.Sequence < e.sequence {
 		return true
 	}
@@ -101,14 +102,14 @@ func (l *Layer) isOutdatedBatch(e *entry, message *forwardedBatch) bool {
 // executeBatch runs or replays a forwarded batch, and reports whether it did.
 func (l *Layer) executeBatch(p *pipeline, j *job) bool {
 	forwarded, origin := &j.forwarded.Batch, j.forwarded.Attempt.Origin
-	if forwarded.isRepeatable() {
+	if forwarded.IsRepeatable() {
 		j.outcomes = l.executeCalls(p, forwarded.Calls)
 		return true
 	}
 	m := p.latest.getMetadata()
 	m.dropExpired(l.now.UnixMilli())
 	completed := m.findBatch(origin)
-	refusal := answer{Key: p.entry.key, AnswerKind: answerBelowFloor, Floor: m.Floor}
+	refusal := lookup.Answer{Key: p.entry.key, AnswerKind: lookup.AnswerBelowFloor, Floor: m.Floor}
 	switch {
 	case completed != nil && completed.ID == forwarded.ID:
 		j.outcomes = l.replayCalls(p, forwarded.Calls, completed.Outcomes)
@@ -130,12 +131,12 @@ func (l *Layer) executeBatch(p *pipeline, j *job) bool {
 		p.markChanged()
 		return true
 	}
-	l.sendAnswer(j.forwarded.Attempt, refusal)
+	lookup.SendAnswer(l.host, j.forwarded.Attempt, refusal)
 	return false
 }
 
 // executeCalls runs calls until their outcomes fill an answer, or the work budget is spent.
-func (l *Layer) executeCalls(p *pipeline, calls []call) []string {
+func (l *Layer) executeCalls(p *pipeline, calls []lookup.Call) []string {
 	outcomes := make([]string, 0, len(calls))
 	for size := 0; len(outcomes) < len(calls) && size < l.config.MaxBatchBytes; {
 		if len(outcomes) > 0 && l.exceedsWorkBudget(p, calls[len(outcomes)].Operations) {
@@ -149,7 +150,7 @@ func (l *Layer) executeCalls(p *pipeline, calls []call) []string {
 }
 
 // replayCalls returns the remembered outcomes, and runs the repeatable calls again.
-func (l *Layer) replayCalls(p *pipeline, calls []call, remembered []string) []string {
+func (l *Layer) replayCalls(p *pipeline, calls []lookup.Call, remembered []string) []string {
 	outcomes := make([]string, min(len(calls), len(remembered)))
 	size, maxWork := 0, l.work.spentWork+l.config.MaxWorkPerTick
 	for index := range outcomes {

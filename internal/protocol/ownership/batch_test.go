@@ -8,6 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 func makeWriteWithLargeResults() Request {
@@ -29,9 +30,9 @@ func TestRetryOfBatchWithDiscardedResultsRunsNothing(t *testing.T) {
 	c := newTestCluster(t)
 	c.holdLargeRecord(testKey)
 	small := c.submit(homeNode, makeRequest(record.IncrementField("count", 1)))
-	c.intercept(kindAnswer)
+	c.intercept(lookup.KindAnswer)
 	large := c.submit(nodeB, makeWriteWithLargeResults())
-	c.intercept(kindAnswer)
+	c.intercept(lookup.KindAnswer)
 	c.execute(nodeC, record.SetField("other", "value"))
 
 	c.runFor(3 * time.Second)
@@ -45,7 +46,7 @@ func TestRaceTimedOutBatchArrivesAfterRecordHasReturned(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeB)
 	first := c.submit(nodeA, makeRequest(record.Set("first", 0)))
-	delayed := c.intercept(kindForwardedBatch)
+	delayed := c.intercept(lookup.KindForwardedBatch)
 	c.nodes[nodeA].Cancel(&first.Request)
 	acquire := c.submit(nodeA, Request{Action: clientapi.Acquire})
 	c.runFor(3 * time.Second)
@@ -66,9 +67,9 @@ func TestRaceTimedOutBatchArrivesAtItsOwnOrigin(t *testing.T) {
 	owner := c.nodes[nodeA]
 	c.execute(nodeA, record.Set("second", 0))
 
-	owner.Receive(homeNode, &forwardedBatch{
-		Claim: claim{Key: testKey, Sequence: owner.findEntry(testKey).sequence}, Attempt: attempt{Origin: nodeA, ID: 1}, Serial: 1,
-		Batch: batch{ID: 1, CreatedAt: c.now.UnixMilli(), Calls: []call{{Operations: []record.Operation{record.Set("first", 0)}}}},
+	owner.Receive(homeNode, &lookup.ForwardedBatch{
+		Claim: lookup.Claim{Key: testKey, Sequence: owner.findEntry(testKey).sequence}, Attempt: lookup.Attempt{Origin: nodeA, ID: 1}, Serial: 1,
+		Batch: lookup.Batch{ID: 1, CreatedAt: c.now.UnixMilli(), Calls: []lookup.Call{{Operations: []record.Operation{record.Set("first", 0)}}}},
 	})
 	c.runUntilIdle()
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // The loaded copy may be on one voter only, where the next load could miss it (R4).
@@ -79,7 +80,7 @@ func TestRaceBatchIsDelayedPastItsSuccessor(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
 	first := c.submit(nodeB, makeRequest(record.Increment(1)))
-	oldBatch := c.intercept(kindForwardedBatch)
+	oldBatch := c.intercept(lookup.KindForwardedBatch)
 	c.changeMap(c.makeHomeChange(nodeC))
 	c.execute(nodeB, record.Increment(1))
 	c.requireSuccess(first)

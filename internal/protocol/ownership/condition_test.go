@@ -9,6 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 func makeAttempt(h *Handle, clientID string, number uint64) Request {
@@ -134,7 +135,7 @@ func TestRaceFirstAttemptArrivesAfterRetry(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
 	first := c.submit(nodeB, makeAttempt(handle, "client", 1))
-	delayed := c.intercept(kindLookup)
+	delayed := c.intercept(lookup.KindRequest)
 	retried := c.requireSuccess(c.call(nodeC, makeAttempt(handle, "client", 2))).Handle
 
 	c.deliver(delayed)

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/events"
+	"github.com/roamkv/roamkv/internal/protocol/home"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // Config holds the timeouts and limits of the layer.
@@ -61,7 +63,7 @@ type Config struct {
 	MaxHintDelay time.Duration
 	// EventSink, if not nil, receives events. Each is repeated every EventRetryInterval,
 	// for EventRetention or until acknowledged (H11).
-	EventSink          EventSink
+	EventSink          events.Sink
 	EventRetryInterval time.Duration
 	EventRetention     time.Duration
 	// MaxSweepResumes bounds the resumes in flight that no client waits for, and
@@ -219,18 +221,17 @@ func getMaxRequestBytes(maxRecordBytes int) int {
 	return 2*maxRecordBytes + framingBytes
 }
 
-// retryTimer schedules retransmissions with exponential back-off.
-type retryTimer struct {
-	sentAt, dueAt time.Duration
-	interval      time.Duration
+func (c *Config) getBackoff() lookup.Backoff {
+	return lookup.Backoff{MinInterval: c.RetryInterval, MaxInterval: c.MaxRetryInterval}
 }
 
-func (t *retryTimer) schedule(now time.Duration, config *Config) {
-	t.interval = min(max(2*t.interval, config.RetryInterval), config.MaxRetryInterval)
-	t.sentAt, t.dueAt = now, now+t.interval
+func (c *Config) getHomeConfig() home.Config {
+	return home.Config{
+		Logger: c.Logger, Backoff: c.getBackoff(), AuditInterval: c.AuditInterval,
+		MaxQueuedBytes: c.MaxQueuedBytes, MaxKeysPerMessage: c.MaxKeysPerMessage,
+	}
 }
 
-// isDue is false while the message may still be in the queue to its receiver (B4).
-func (t *retryTimer) isDue(now time.Duration, host Host, receiver clustermap.Incarnation) bool {
-	return t.interval == 0 || now >= t.dueAt && host.HasConsumed(receiver, t.sentAt)
+func (c *Config) getEventConfig() events.Config {
+	return events.Config{Sink: c.EventSink, RepeatInterval: c.EventRetryInterval, MaxWait: c.GetMaxEventWait(), QueryTimeout: c.RetryInterval}
 }

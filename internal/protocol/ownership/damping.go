@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file decides whether a forwarded batch runs at the owner or moves the
@@ -13,7 +14,7 @@ import (
 type contention struct {
 	// refusedSequence is the highest transfer that the node has refused (O2).
 	refusedSequence uint64
-	refusal         refusal
+	refusal         lookup.Refusal
 	// disprovedToken is a token that a confirmation has shown to be no successor's, or 0 (H4).
 	disprovedToken uint64
 	recentMoves    uint32
@@ -49,7 +50,7 @@ func (e *entry) isOfferedTo(node clustermap.Incarnation) bool {
 
 // shouldOffer counts a forwarded batch, and reports whether its origin should
 // take the record instead.
-func (l *Layer) shouldOffer(e *entry, message *forwardedBatch) bool {
+func (l *Layer) shouldOffer(e *entry, message *lookup.ForwardedBatch) bool {
 	origin, now, config := message.Attempt.Origin, l.now.Monotonic, &l.config.Damping
 	if origin == l.self || e.isHeld() {
 		return false
@@ -75,7 +76,7 @@ func (l *Layer) shouldOffer(e *entry, message *forwardedBatch) bool {
 
 // countCalls reports whether the batch ends a hold time that its origin has
 // dominated. If no node dominates, the next hold time begins.
-func (c *contention) countCalls(e *entry, message *forwardedBatch, now time.Duration, config *DampingConfig) bool {
+func (c *contention) countCalls(e *entry, message *lookup.ForwardedBatch, now time.Duration, config *DampingConfig) bool {
 	origin := message.Attempt.Origin
 	c.callCounts[origin] += uint32(len(message.Batch.Calls))
 	holdTime := config.getHoldTime(c.recentMoves)
@@ -102,8 +103,8 @@ func (c *DampingConfig) getHoldTime(recentMoves uint32) time.Duration {
 }
 
 // countMove returns the damping state that leaves with e.
-func (e *entry) countMove(reason purpose) uint32 {
-	if reason == purposeAcquire {
+func (e *entry) countMove(reason lookup.Purpose) uint32 {
+	if reason == lookup.PurposeAcquire {
 		return 0
 	}
 	return e.getRecentMoves() + 1

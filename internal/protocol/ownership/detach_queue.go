@@ -4,43 +4,25 @@ import (
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // This file detaches the tokens that have no handle in this process (H18). No owner
 // can tell that by itself, because an unverified handle is invisible to it.
 
-// detachment asks a record's owner to detach one token, and no other.
-type detachment struct {
-	Token uint64
-	// IsDiscarded is set if no client will receive Token (H21).
-	IsDiscarded bool
-	// IsUndelivered is set if the handle has ended before its reply was sent, so that a discard may follow.
-	IsUndelivered bool
-}
-
 // makeDetachment returns the detachment for a handle that ends without a write.
-func makeDetachment(h *Handle) detachment {
-	return detachment{Token: h.token, IsUndelivered: h.isUndelivered.Load()}
-}
-
-func (d *detachment) Code(c *wire.Codec) {
-	if wire.Uint(c, &d.Token); d.Token == 0 {
-		return
-	}
-	if wire.Bool(c, &d.IsDiscarded); c.Version() < finalFormatVersion {
-		d.codeUnsentReply(c)
-	}
-	wire.Bool(c, &d.IsUndelivered)
+func makeDetachment(h *Handle) lookup.Detachment {
+	return lookup.Detachment{Token: h.token, IsUndelivered: h.isUndelivered.Load()}
 }
 
 type queuedDetachment struct {
 	key string
-	detachment
+	lookup.Detachment
 }
 
-func (p *Process) queueDetachment(key string, d detachment) {
+func (p *Process) queueDetachment(key string, d lookup.Detachment) {
 	p.detachQueue = append(p.detachQueue, queuedDetachment{strings.Clone(key), d})
 }
 
@@ -81,20 +63,20 @@ func (p *Process) countDetachments() int {
 // startDetachments shares the window of hints, and precedes them.
 func (l *Layer) startDetachments() {
 	for len(l.process.detachQueue) > 0 && l.scheduler.CountFreeSlots(admission.Hints) > 0 {
-		if next := takeFirst(&l.process.detachQueue); l.isPartitionAvailable(next.key) {
+		if next := collections.TakeFirst(&l.process.detachQueue); l.isPartitionAvailable(next.key) {
 			l.dispatch(l.holdUntilDone(l.addDetachmentTask(next, func(bool) {}), admission.Hints))
 		} else {
 			l.deferDetachment(next)
 		}
 	}
 	for len(l.process.readyDeferred) > 0 {
-		l.startDeferredDetachment(takeFirst(&l.process.readyDeferred))
+		l.startDeferredDetachment(collections.TakeFirst(&l.process.readyDeferred))
 	}
 }
 
 // startDeferredDetachment returns the others to the detach queue if the first shows that their partition works.
 func (l *Layer) startDeferredDetachment(deferred *deferredDetachments) {
-	next, process := takeFirst(&deferred.queue), l.process
+	next, process := collections.TakeFirst(&deferred.queue), l.process
 	deferred.isRunning = true
 	l.dispatch(l.addDetachmentTask(next, func(isAnswered bool) {
 		if deferred.isRunning = false; isAnswered && l.isPartitionAvailable(next.key) {
@@ -110,7 +92,7 @@ func (l *Layer) startDeferredDetachment(deferred *deferredDetachments) {
 
 // addDetachmentTask returns the task of next, which queues next again unless it takes effect.
 func (l *Layer) addDetachmentTask(next queuedDetachment, done func(isAnswered bool)) *task {
-	return l.addInternalTask(&Request{Key: next.key, detached: next.detachment}, func(err error) {
+	return l.addInternalTask(&Request{Key: next.key, detached: next.Detachment}, func(err error) {
 		if err != nil {
 			l.deferDetachment(next)
 		}

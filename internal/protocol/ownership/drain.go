@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // minDrainTime is a delay that no device notices.
@@ -148,7 +149,7 @@ func (l *Layer) tickDrain() {
 	// owner less than a load.
 	const maxVisitsPerTick = 1024
 	visitCount := 0
-	var released []claim
+	var released []lookup.Claim
 	for index := len(l.entrySet) - 1; index >= 0 && visitCount < maxVisitsPerTick; index-- {
 		if remaining > 0 && l.stats.Handles <= keptCount {
 			break
@@ -177,5 +178,5 @@ func (l *Layer) tickDrain() {
 			l.advancePipeline(e)
 		}
 	}
-	l.sendDisowns(released...)
+	l.reporter.SendDisowns(released...)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // entry is a record that this node owns or is loading, under one sequence.
@@ -21,7 +22,7 @@ type entry struct {
 	// useCount counts operations. The sweeper notes it at each visit.
 	useCount atomic.Uint32
 
-	setIndex
+	collections.SetIndex
 	partition clustermap.PartitionID
 	// hasEvents avoids decoding the metadata of a held record (H11).
 	hasEvents bool
@@ -59,7 +60,7 @@ func (l *Layer) addEntry(key string, sequence uint64) *entry {
 	e.useCount.Store(1)
 	l.stats.Operations--
 	l.entries.add(e)
-	l.entrySet.add(e)
+	l.entrySet.Add(e)
 	l.countBytes(e, 1)
 	return e
 }
@@ -73,7 +74,7 @@ func (l *Layer) removeEntry(e *entry) {
 	}
 	l.scheduleEventHint(e)
 	l.entries.remove(e)
-	l.entrySet.remove(e)
+	l.entrySet.Remove(e)
 	l.stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
 	if e.pipeline != nil {
 		l.abortPipeline(e)

@@ -9,13 +9,14 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/events"
 )
 
 // moveSubscriber leaves only node id with a subscriber, or none if id is 0.
 func (c *eventCluster) moveSubscriber(id clustermap.Incarnation) {
 	for _, node := range c.nodes {
-		if node.config.EventSink = nil; node.self == id {
-			node.config.EventSink = &c.sink
+		if node.sink.Sink = nil; node.self == id {
+			node.sink.Sink = &c.sink
 		}
 	}
 }
@@ -89,7 +90,7 @@ func TestEventWithoutSubscriberCostsNoWrite(t *testing.T) {
 	c.runFor(20 * eventRetryInterval)
 
 	require.Equal(t, version, c.stored[testKey].Version)
-	require.Equal(t, EventStats{Pending: 1, Overdue: 1, Created: 1}, c.nodes[nodeA].Stats().Events)
+	require.Equal(t, events.Stats{Pending: 1, Overdue: 1, Created: 1}, c.nodes[nodeA].Stats().Events)
 	c.moveSubscriber(nodeB)
 	c.requireImmediateEvents(event)
 }
@@ -97,7 +98,7 @@ func TestEventWithoutSubscriberCostsNoWrite(t *testing.T) {
 // addSink gives node id a subscriber of its own.
 func (c *eventCluster) addSink(id clustermap.Incarnation) *testSink {
 	sink := new(testSink)
-	c.nodes[id].config.EventSink = sink
+	c.nodes[id].sink.Sink = sink
 	return sink
 }
 
@@ -127,7 +128,7 @@ func TestEventsAvoidFailingSubscribers(t *testing.T) {
 }
 
 func TestBacklogOfSlowSubscriberIsDeliveredOnce(t *testing.T) {
-	const eventCount, eventsPerSecond = 3 * maxEventsPerBatch, 16
+	const eventCount, eventsPerSecond = 3 * events.MaxBatchLength, 16
 	for _, id := range []clustermap.Incarnation{nodeA, nodeB} {
 		c := newEventCluster(t)
 		c.moveSubscriber(0)
@@ -178,4 +179,16 @@ func TestEvictedRecordRepeatsItsEventElsewhere(t *testing.T) {
 
 		require.Equal(t, []clientapi.Event{event}, working.events)
 	}
+}
+
+// replaceableSink has no subscriber while its Sink is nil.
+type replaceableSink struct{ events.Sink }
+
+func (s *replaceableSink) HasSubscriber() bool { return s.Sink != nil && s.Sink.HasSubscriber() }
+
+func (s *replaceableSink) TakeUnclaimedEvents() []clientapi.Event {
+	if s.Sink == nil {
+		return nil
+	}
+	return s.Sink.TakeUnclaimedEvents()
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
+	"github.com/roamkv/roamkv/internal/protocol/events"
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // eventTimers make an owner write its record when an event falls due (N5).
@@ -27,7 +29,7 @@ type eventHint struct {
 	// dueAt is monotonic.
 	dueAt time.Duration
 	// deliveries have failed if the hint finds their events again (N12).
-	deliveries []*delivery
+	deliveries []*events.Delivery
 }
 
 type eventTimer struct {
@@ -122,19 +124,19 @@ func (l *Layer) fireEventTimers() {
 // scheduleEventHint runs as e leaves. No voter hints while the header names this member,
 // and the next owner, if there is one, may never write the record.
 func (l *Layer) scheduleEventHint(e *entry) {
-	deliveries, own := l.eventRouter.removeRecord(e.key), versioned.EncodeEventOwner(uint64(l.self))
+	deliveries, own := l.eventRouter.RemoveRecord(e.key, l.now.Monotonic), versioned.EncodeEventOwner(uint64(l.self))
 	if p := e.pipeline; e.holder == own || p != nil && p.sent != nil && p.sent.Holder == own {
 		l.queueEventHint(e.key, deliveries)
 	}
 }
 
-func (l *Layer) queueEventHint(key string, deliveries []*delivery) {
+func (l *Layer) queueEventHint(key string, deliveries []*events.Delivery) {
 	l.eventTimers.hints = append(l.eventTimers.hints, eventHint{key, l.now.Monotonic + l.config.EventRetryInterval, deliveries})
 }
 
 func (l *Layer) startEventHints() {
 	for hints := &l.eventTimers.hints; len(*hints) > 0 && (*hints)[0].dueAt <= l.now.Monotonic && l.scheduler.CountFreeSlots(admission.Hints) > 0; {
-		hint := takeFirst(hints)
+		hint := collections.TakeFirst(hints)
 		if !l.isPartitionAvailable(hint.key) {
 			l.queueEventHint(hint.key, hint.deliveries)
 			continue
@@ -143,11 +145,7 @@ func (l *Layer) startEventHints() {
 			if err != nil {
 				l.queueEventHint(hint.key, hint.deliveries)
 			}
-			for _, d := range hint.deliveries {
-				if l.eventRouter.outbox.find(hint.key, d.event.ID) != nil {
-					l.eventRouter.subscribers.setFailureTime(d.recipient, l.now.Monotonic)
-				}
-			}
+			l.eventRouter.RecordFailures(hint.deliveries, l.now.Monotonic)
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // This file stores events in their record until a client acknowledges them (H11, N3).
@@ -79,11 +80,10 @@ func (l *Layer) addEvent(p *pipeline, id clientapi.EventID, data string) {
 	case 0:
 		events.DueAt = 0
 	case maxPendingEvents:
-		l.eventRouter.recordDrop(p.entry.key, takeFirst(&events.List).ID)
+		l.eventRouter.RecordDrop(p.entry.key, collections.TakeFirst(&events.List).ID)
 	}
 	events.List = append(events.List, pendingEvent{ID: id, Data: data, ExpiresAt: l.addMilliseconds(l.config.EventRetention)})
-	l.eventRouter.stats.Created++
-	l.eventRouter.outbox.add(clientapi.Event{Key: p.entry.key, ID: id, Data: data}, l.now.Monotonic)
+	l.eventRouter.AddEvent(clientapi.Event{Key: p.entry.key, ID: id, Data: data}, l.now.Monotonic)
 	l.storeEvents(p)
 }
 
@@ -119,11 +119,11 @@ func (l *Layer) updateEvents(p *pipeline) {
 	hintAt := l.getEventHintTime(&p.latest)
 	isChanged := hintAt != 0 && hintAt <= now
 	for ; len(events.List) > 0 && events.List[0].ExpiresAt <= now; isChanged = true {
-		l.eventRouter.recordDrop(p.entry.key, takeFirst(&events.List).ID)
+		l.eventRouter.RecordDrop(p.entry.key, collections.TakeFirst(&events.List).ID)
 	}
 	for index, event := range events.List {
-		if outbox := &l.eventRouter.outbox; outbox.find(p.entry.key, event.ID) == nil {
-			outbox.add(clientapi.Event{Key: p.entry.key, ID: event.ID, Data: event.Data}, l.now.Monotonic+l.chooseAdoptionDelay(p, &events.List[index]))
+		if !l.eventRouter.HasEvent(p.entry.key, event.ID) {
+			l.eventRouter.AdoptEvent(clientapi.Event{Key: p.entry.key, ID: event.ID, Data: event.Data}, l.now.Monotonic+l.chooseAdoptionDelay(p, &events.List[index]))
 			isChanged = true
 		}
 	}
@@ -148,7 +148,7 @@ func (l *Layer) acknowledgeEvent(p *pipeline, id clientapi.EventID) {
 	events := p.latest.getEvents()
 	if index := slices.IndexFunc(events.List, func(e pendingEvent) bool { return e.ID == id }); index >= 0 {
 		events.List = slices.Delete(events.List, index, index+1)
-		l.eventRouter.recordAcknowledgement(p.entry.key, id)
+		l.eventRouter.RecordAcknowledgement(p.entry.key, id)
 		l.updateHolder(p)
 	}
 }
@@ -157,6 +157,6 @@ func (l *Layer) acknowledgeEvent(p *pipeline, id clientapi.EventID) {
 func (l *Layer) deliverEvents(p *pipeline) {
 	if p.deliveryCounter != 0 && p.sent.Version.Counter >= p.deliveryCounter {
 		p.deliveryCounter = 0
-		l.eventRouter.outbox.markCommitted(p.entry.key)
+		l.eventRouter.MarkCommitted(p.entry.key)
 	}
 }

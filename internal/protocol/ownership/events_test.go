@@ -11,6 +11,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/events"
 )
 
 // eventRetryInterval includes the wait for a better subscriber (N12).
@@ -32,7 +33,7 @@ func (s *testSink) TakeUnclaimedEvents() (events []clientapi.Event) {
 	return events
 }
 func (s *testSink) CountFreeSlots() int {
-	return max(0, maxEventsPerBatch+2*maxPendingEvents-len(s.events))
+	return max(0, events.MaxBatchLength+2*maxPendingEvents-len(s.events))
 }
 func (s *testSink) AddEvents(events []clientapi.Event) { s.events = append(s.events, events...) }
 

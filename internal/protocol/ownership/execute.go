@@ -3,6 +3,7 @@ package ownership
 import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file runs jobs on the latest state of a record.
@@ -68,7 +69,7 @@ func (l *Layer) executeTask(p *pipeline, t *task) error {
 	}
 	p.entry.useCount.Add(1)
 	l.stats.LocalOperations++
-	if p.entry.hasHandle(request.Token) && p.entry.handle.awaitsFirstWrite && !isReadOnly(request.Operations) {
+	if p.entry.hasHandle(request.Token) && p.entry.handle.awaitsFirstWrite && !record.AreReadOnly(request.Operations) {
 		p.entry.handle.awaitsFirstWrite = false
 	}
 	s := step{operations: request.Operations, results: request.Results, usesHandle: request.Token != 0}
@@ -83,7 +84,7 @@ func (l *Layer) executeTask(p *pipeline, t *task) error {
 }
 
 // executeCall runs a forwarded request, and returns its encoded outcome.
-func (l *Layer) executeCall(p *pipeline, c *call) string {
+func (l *Layer) executeCall(p *pipeline, c *lookup.Call) string {
 	p.entry.useCount.Add(1)
 	if c.Detached.Token != 0 {
 		l.detachToken(p, c.Detached)

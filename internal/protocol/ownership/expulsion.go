@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 // This file carries handles and requests from one incarnation to the next (H7, H8).
@@ -18,16 +19,16 @@ func (l *Layer) Close() []*Request {
 	}
 	l.closed.Store(true)
 	const reason = "the node has left the cluster"
-	l.tasks.visitAll(func(t *task) {
+	l.tasks.VisitAll(func(t *task) {
 		if t.inDoubt || t.hasEndedHandle {
 			l.failTask(t, reason)
 		}
 	})
 	unapplied := l.takeUnappliedRequests()
-	l.tasks.visitAll(func(t *task) { l.failTask(t, reason) })
+	l.tasks.VisitAll(func(t *task) { l.failTask(t, reason) })
 
 	l.process.expiresAt, l.process.lastMap = l.now.Monotonic+l.config.addDrift(l.config.GracePeriod), l.clusterMap
-	l.entrySet.visitAll(func(e *entry) {
+	l.entrySet.VisitAll(func(e *entry) {
 		l.suspendHandle(e)
 		l.removeEntry(e)
 	})
@@ -71,7 +72,7 @@ func (l *Layer) holdWriteWithoutLease(p *pipeline, t *task) {
 	if l.isProbablyMember() || t == nil || t.isDone() || p.isLoading || p.awaitsConfirmation || p.turn.holder != 0 {
 		return
 	}
-	if t.request.Action == clientapi.Release || t.request.Action == clientapi.Execute && !isReadOnly(t.request.Operations) {
+	if t.request.Action == clientapi.Release || t.request.Action == clientapi.Execute && !record.AreReadOnly(t.request.Operations) {
 		p.awaitsConfirmation, p.unconfirmed = true, append(p.unconfirmed, job{})
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // makeRevocable returns metadata as the previous release would have stored it, with a replaced token that it may restore.
@@ -38,7 +39,7 @@ func TestRevocableTokenBecomesFinalBeforeAnyAnswer(t *testing.T) {
 }
 
 func TestUnsentReplyOfPreviousReleaseIsDiscard(t *testing.T) {
-	var decoded detachment
+	var decoded lookup.Detachment
 	require.NoError(t, wire.Header{Version: finalFormatVersion - 1}.Decode([]byte{7, 0, 1, 0}, &decoded))
-	require.Equal(t, detachment{Token: 7, IsDiscarded: true}, decoded)
+	require.Equal(t, lookup.Detachment{Token: 7, IsDiscarded: true}, decoded)
 }

@@ -4,11 +4,13 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // forward is a batch in flight, with the task of each call (O10).
 type forward struct {
-	batch batch
+	batch lookup.Batch
 	tasks []*task
 	// hasUnansweredAttempt is set once an attempt has ended without an answer.
 	// The batch may then have run, and can only be retried under its own id.
@@ -21,7 +23,7 @@ func (f *forward) hasPendingTask() bool {
 
 // startForward moves tasks from the head of the queue into a new batch.
 func (l *Layer) startForward(o *origin) {
-	f := &forward{batch: batch{
+	f := &forward{batch: lookup.Batch{
 		ID:        l.lastID + 1,
 		CreatedAt: max(l.now.UnixMilli(), o.floor+1),
 		Turn:      o.queue[0].request.Turn,
@@ -36,15 +38,15 @@ func (l *Layer) startForward(o *origin) {
 			continue
 		}
 		request := t.request
-		next := call{Operations: request.Operations, RequestID: request.RequestID, Fenced: request.Token != 0, Acknowledged: request.Acknowledged, Detached: request.detached}
+		next := lookup.Call{Operations: request.Operations, RequestID: request.RequestID, Fenced: request.Token != 0, Acknowledged: request.Acknowledged, Detached: request.detached}
 		if request.Action == clientapi.Release {
-			next = call{ReleasedToken: request.Token, IsAbandoned: request.IsAbandoned}
+			next = lookup.Call{ReleasedToken: request.Token, IsAbandoned: request.IsAbandoned}
 		}
 		if next.RequestID != "" {
 			next.Token = request.Token
 		}
-		isRepeatable := next.isRepeatable()
-		size += estimateSize(next.Operations)
+		isRepeatable := next.IsRepeatable()
+		size += record.MeasureOperations(next.Operations)
 		// A retried batch runs its reads again. They would then see the writes
 		// that follow them, so those go in the next batch.
 		isBlocked := hasOrderedRead && !isRepeatable
@@ -77,11 +79,11 @@ func (l *Layer) sendForward(o *origin) {
 	f := o.forward
 	for index, t := range f.tasks {
 		if !t.isDone() {
-			t.inDoubt = !f.batch.Calls[index].isRepeatable()
+			t.inDoubt = !f.batch.Calls[index].IsRepeatable()
 			t.request.AttemptCount++
 		}
 	}
-	message := &lookup{Purpose: purposeForward, Batch: f.batch}
+	message := &lookup.Request{Purpose: lookup.PurposeForward, Batch: f.batch}
 	message.Batch.MayMove = f.batch.MayMove && !f.hasUnansweredAttempt
 	l.stats.Forwards++
 	l.sendLookup(o, message)
@@ -91,7 +93,7 @@ func (l *Layer) sendForward(o *origin) {
 // earlier attempt may have run it. Such a batch is forwarded again, even to
 // this node, where its stored result decides.
 func (o *origin) dissolveForward() {
-	if f := o.forward; f != nil && (!f.hasUnansweredAttempt || f.batch.isRepeatable()) {
+	if f := o.forward; f != nil && (!f.hasUnansweredAttempt || f.batch.IsRepeatable()) {
 		o.requeue(f.tasks)
 	}
 }
@@ -119,7 +121,7 @@ func (l *Layer) failUnansweredForward(o *origin) {
 }
 
 // handleExecuted accepts the outcomes of any attempt of the present batch.
-func (l *Layer) handleExecuted(message *answer) {
+func (l *Layer) handleExecuted(message *lookup.Answer) {
 	o := l.origins[message.Key]
 	if o == nil || o.forward == nil || o.forward.batch.ID != message.BatchID || len(message.Outcomes) > len(o.forward.tasks) {
 		return
@@ -135,7 +137,7 @@ func (l *Layer) handleExecuted(message *answer) {
 		}
 	}
 	o.requeue(f.tasks[len(message.Outcomes):])
-	o.timer, o.refusalCount = retryTimer{}, 0
+	o.timer, o.refusalCount = lookup.RetryTimer{}, 0
 	o.slot.Complete(l.now.Monotonic)
 	l.endAttempt(o)
 }

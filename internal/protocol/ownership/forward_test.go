@@ -9,6 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 func TestPlainOperationMovesRecordUnlessHeld(t *testing.T) {
@@ -42,7 +43,7 @@ func TestForwardIsResolvedAfterOwnersCrash(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
 	increment := c.submit(nodeB, makeRequest(record.Increment(1)))
-	c.intercept(kindAnswer)
+	c.intercept(lookup.KindAnswer)
 
 	c.expel(nodeA)
 	c.runUntilIdle()
@@ -57,8 +58,8 @@ func TestRetriedReadDoesNotSeeLaterWrite(t *testing.T) {
 	c.submit(nodeB, makeRequest(record.Increment(1)))
 	read := c.submit(nodeB, makeRequest(record.Get()))
 	c.submit(nodeB, makeRequest(record.Increment(1)))
-	c.deliver(c.intercept(kindAnswer))
-	c.intercept(kindAnswer)
+	c.deliver(c.intercept(lookup.KindAnswer))
+	c.intercept(lookup.KindAnswer)
 
 	c.runFor(time.Second)
 

@@ -1,22 +1,25 @@
 package ownership
 
-import "github.com/roamkv/roamkv/internal/model/clustermap"
+import (
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
+)
 
 // This file is the owner's side of a transfer (O2, O4, O5).
 
-func (l *Layer) handleTransfer(message *transfer) {
+func (l *Layer) handleTransfer(message *lookup.Transfer) {
 	if !l.isCurrentTerm(message.Claim.Key, message.NewSequence) {
 		return
 	}
 	switch e := l.findEntry(message.Claim.Key); {
 	case e == nil:
 		if !l.deferUntilOwned(message.Claim, message) {
-			l.answerTransfer(message, transferReleased)
+			l.answerTransfer(message, lookup.TransferReleased)
 		}
 	case e.sequence >= message.NewSequence:
-		l.answerTransfer(message, transferReleased)
+		l.answerTransfer(message, lookup.TransferReleased)
 	case e.contention != nil && e.contention.refusedSequence >= message.NewSequence:
-		l.answerTransfer(message, transferRefused)
+		l.answerTransfer(message, lookup.TransferRefused)
 	case e.pipeline == nil || e.pipeline.transfer == nil:
 		p := l.startPipeline(e)
 		if p.transfer = message; !p.isLeaving {
@@ -26,10 +29,10 @@ func (l *Layer) handleTransfer(message *transfer) {
 	}
 }
 
-func (l *Layer) answerTransfer(message *transfer, result transferResult) {
+func (l *Layer) answerTransfer(message *lookup.Transfer, result lookup.TransferResult) {
 	key := message.Claim.Key
-	answered := &transferAnswer{Key: key, NewSequence: message.NewSequence, Result: result, Hops: message.Attempt.Hops + 1}
-	if result == transferRefused {
+	answered := &lookup.TransferAnswer{Key: key, NewSequence: message.NewSequence, Result: result, Hops: message.Attempt.Hops + 1}
+	if result == lookup.TransferRefused {
 		// The home awaits no earlier transfer than the last that was refused.
 		answered.Refusal = l.findEntry(key).contention.refusal
 	}
@@ -45,17 +48,17 @@ func (l *Layer) decideTransfer(e *entry) {
 		return
 	}
 	refused := l.checkTransfer(e, p.transfer)
-	if refused.Cause == notRefused {
+	if refused.Cause == lookup.NotRefused {
 		l.stopServing(e)
 		return
 	}
 	l.refuseTransfer(e, refused)
 }
 
-func (l *Layer) refuseTransfer(e *entry, refused refusal) {
+func (l *Layer) refuseTransfer(e *entry, refused lookup.Refusal) {
 	p, contended := e.pipeline, l.startContention(e)
 	contended.refusedSequence, contended.refusal = p.transfer.NewSequence, refused
-	l.answerTransfer(p.transfer, transferRefused)
+	l.answerTransfer(p.transfer, lookup.TransferRefused)
 	p.transfer, p.abandonAt = nil, 0
 }
 
@@ -80,7 +83,7 @@ func (l *Layer) giveUpRecord(e *entry) {
 	if l.replicator.Flush(e.key) {
 		l.stopServing(e)
 		if e.pipeline.abandonAt = l.now.Monotonic; e.pipeline.transfer != nil && l.drain == nil && l.isFlushBlocked(e) {
-			l.refuseTransfer(e, refusal{Cause: refusedWithoutLease})
+			l.refuseTransfer(e, lookup.Refusal{Cause: lookup.RefusedWithoutLease})
 			l.resumeServing(e)
 		}
 		return
@@ -91,18 +94,18 @@ func (l *Layer) giveUpRecord(e *entry) {
 	switch {
 	case message == nil:
 		l.stats.Releases++
-		l.sendDisowns(claim{Key: e.key, Sequence: e.sequence})
+		l.reporter.SendDisowns(lookup.Claim{Key: e.key, Sequence: e.sequence})
 	case l.drain != nil && l.drain.isAbrupt:
-		l.answerTransfer(message, transferReleased)
+		l.answerTransfer(message, lookup.TransferReleased)
 	case isIdle:
 		l.stats.MovesOut++
-		l.host.Send(message.Attempt.Origin, &handover{
-			Key: e.key, Attempt: message.Attempt.addHop(), Sequence: message.NewSequence,
+		l.host.Send(message.Attempt.Origin, &lookup.Handover{
+			Key: e.key, Attempt: message.Attempt.AddHop(), Sequence: message.NewSequence,
 			Copy: committed, RecentMoves: e.countMove(message.Purpose), IsUndelivered: isUndelivered,
 		})
-		l.answerTransfer(message, transferHandedOver)
+		l.answerTransfer(message, lookup.TransferHandedOver)
 	default:
-		l.answerTransfer(message, transferReleased)
+		l.answerTransfer(message, lookup.TransferReleased)
 	}
 }
 
@@ -131,7 +134,7 @@ func (l *Layer) resumeServing(e *entry) {
 // cancelOldTransfers keeps the records that were about to leave under an ended
 // home term, because the node has reported them to the new home (O8).
 func (l *Layer) cancelOldTransfers() {
-	l.pipelines.visitAll(func(p *pipeline) {
+	l.pipelines.VisitAll(func(p *pipeline) {
 		if e := p.entry; p.transfer != nil && !l.isCurrentTerm(e.key, p.transfer.NewSequence) {
 			l.resumeServing(e)
 		}

@@ -55,6 +55,7 @@ type testCluster struct {
 type testNode struct {
 	*Layer
 	cluster  *testCluster
+	sink     *replaceableSink
 	hasLease bool
 	// quorumCalls are the node's loads, writes and confirmations in flight.
 	quorumCalls []func()
@@ -95,6 +96,8 @@ func (c *testCluster) startNode(id clustermap.Incarnation, config Config) {
 
 func (c *testCluster) startIncarnation(id clustermap.Incarnation, config Config, process *Process) {
 	node := &testNode{cluster: c, hasLease: true}
+	node.sink = &replaceableSink{config.EventSink}
+	config.EventSink = node.sink
 	node.Layer = New(config, id, c.clusterMap, testHost{node, id}, testReplicator{node}, noTails{}, process)
 	c.nodes[id] = node
 }

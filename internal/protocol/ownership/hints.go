@@ -26,3 +26,10 @@ func (l *Layer) CountFreeHintSlots() int {
 	}
 	return freeCount
 }
+
+// Hint gives key an owner that has committed it (L12), and then calls done.
+func (l *Layer) Hint(key string, done func(error)) {
+	if l.beginCall() {
+		l.startHint(&Request{Key: key}, done)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file decides whose events a token causes if its client may not have received it (H21, H22).
@@ -135,14 +136,14 @@ func (l *Layer) DiscardHandle(key string, token uint64) {
 // discardFailedToken follows the failure of an acquire that has run. If the record is still here,
 // it does not leave before the discard, because a successor would inherit the token's own events.
 func (l *Layer) discardFailedToken(key string, token uint64) {
-	l.process.queueDetachment(key, detachment{Token: token, IsDiscarded: true})
+	l.process.queueDetachment(key, lookup.Detachment{Token: token, IsDiscarded: true})
 	if e := l.findEntry(key); e != nil && e.pipeline != nil {
 		e.pipeline.failedToken = token
 	}
 }
 
 // detachToken runs a call of the detach queue, which may be a repetition (H18, H21).
-func (l *Layer) detachToken(p *pipeline, d detachment) {
+func (l *Layer) detachToken(p *pipeline, d lookup.Detachment) {
 	previous := *p.latest.getToken()
 	if p.entry.handle != nil || !previous.isLive() || previous.Token != d.Token || previous.isDiscarded() {
 		return

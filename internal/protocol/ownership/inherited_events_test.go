@@ -10,6 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // failAcquire cancels an acquire with a loss event once the voters have its token.
@@ -21,7 +22,7 @@ func (c *testCluster) failAcquire(id clustermap.Incarnation, request Request) {
 	failed := c.submit(id, request)
 	c.runUntilIdle()
 	if node.findEntry(testKey).pipeline.isLoading {
-		takeFirst(&node.quorumCalls)()
+		collections.TakeFirst(&node.quorumCalls)()
 	}
 	c.stored[testKey] = *node.findEntry(testKey).pipeline.sent
 	node.Cancel(&failed.Request)

@@ -6,42 +6,27 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/support/keycount"
 )
 
 const (
-	// minFlappingCount acquires within a minute are more than a few reconnects explain.
-	minFlappingCount = 5
 	// slowRequestDuration exceeds the recovery from a crash.
 	slowRequestDuration = time.Second
-	// keyLogInterval is the least time between two log records of one kind.
-	keyLogInterval = 10 * time.Second
 )
 
 // keyDiagnostics lets an operator find the keys at fault among millions.
 type keyDiagnostics struct {
-	// acquires are counted at the home, the only node that sees all of a key's.
-	acquires, failures               keyCounter
-	flappingLog, failureLog, slowLog logLimiter
+	failures            keycount.Counter
+	failureLog, slowLog keycount.LogLimiter
 }
 
 // ProblemKeys are the keys that are acquired again and again, and those whose requests fail.
-type ProblemKeys struct{ Flapping, Failing []FrequentKey }
+type ProblemKeys struct{ Flapping, Failing []keycount.FrequentKey }
 
 // ListProblemKeys returns up to limit keys of each kind.
 func (l *Layer) ListProblemKeys(limit int) ProblemKeys {
 	d, now := &l.diagnostics, l.host.Now().Monotonic
-	return ProblemKeys{d.acquires.listMostFrequent(minFlappingCount, limit, now), d.failures.listMostFrequent(1, limit, now)}
-}
-
-// countLookup ignores conditional acquires, which continue a session.
-func (h *home) countLookup(message *lookup) {
-	if message.Purpose != purposeAcquire || message.Condition.Token != 0 {
-		return
-	}
-	d, now := &h.diagnostics, h.now.Monotonic
-	if count := d.acquires.add(message.Key, nil, now); count >= minFlappingCount && d.flappingLog.allowRecord(now) {
-		h.config.Logger.Warn("a record is acquired repeatedly", "key", message.Key, "count", count)
-	}
+	return ProblemKeys{l.home.ListFlappingKeys(limit, now), d.failures.ListMostFrequent(1, limit, now)}
 }
 
 // diagnoseTask runs as t completes with err.
@@ -50,10 +35,10 @@ func (l *Layer) diagnoseTask(t *task, err error) {
 	switch failure, duration := findFailure(request, err), now-t.submittedAt; {
 	case request.isInternal:
 	case failure != nil:
-		if d.failures.add(request.Key, failure, now); d.failureLog.allowRecord(now) {
+		if d.failures.Add(request.Key, failure, now); d.failureLog.AllowRecord(now) {
 			l.config.Logger.Warn("a request failed", "key", request.Key, "error", failure)
 		}
-	case duration >= slowRequestDuration && d.slowLog.allowRecord(now):
+	case duration >= slowRequestDuration && d.slowLog.AllowRecord(now):
 		l.config.Logger.Warn("a request was slow", "key", request.Key, "duration", duration)
 	}
 }
@@ -74,14 +59,4 @@ func findFailure(request *Request, err error) error {
 		}
 	}
 	return nil
-}
-
-type logLimiter struct{ nextAt time.Duration }
-
-func (l *logLimiter) allowRecord(now time.Duration) bool {
-	isAllowed := now >= l.nextAt
-	if isAllowed {
-		l.nextAt = now + keyLogInterval
-	}
-	return isAllowed
 }

@@ -2,7 +2,6 @@ package ownership
 
 import (
 	"log/slog"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -10,22 +9,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/record"
 )
-
-func TestCounterFindsFrequentKeyAmongManyAndForgetsIt(t *testing.T) {
-	const repeatCount, overflowCount = 50, 10
-	var counter keyCounter
-	for index := range overflowCount * maxCountedKeys {
-		if counter.add(strconv.Itoa(index), nil, 0); index%(overflowCount*maxCountedKeys/repeatCount) == 0 {
-			counter.add("frequent", nil, 0)
-		}
-	}
-	require.LessOrEqual(t, len(counter.current), maxCountedKeys)
-
-	listed := counter.listMostFrequent(2, 10, keyCountPeriod)
-	require.Len(t, listed, 1)
-	require.InDelta(t, repeatCount, listed[0].Count, overflowCount)
-	require.Empty(t, counter.listMostFrequent(1, 10, 2*keyCountPeriod))
-}
 
 func TestFailuresAreCountedAndLoggedOncePerInterval(t *testing.T) {
 	var log strings.Builder

@@ -7,16 +7,8 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
-
-func TestOnlySlowMembersReportsBypassDataLane(t *testing.T) {
-	const healthy, slow = 1, 2
-	clusterMap := &clustermap.Map{Members: []clustermap.Member{{Incarnation: healthy}, {Incarnation: slow, Demotion: clustermap.Slow}}}
-	require.Equal(t, wire.BulkLane, ChooseLane(clusterMap, slow, healthy, new(report)))
-	require.Equal(t, wire.BulkLane, ChooseLane(clusterMap, healthy, slow, new(reportAck)))
-	require.Equal(t, wire.DataLane, ChooseLane(clusterMap, healthy, slow, new(report)))
-	require.Equal(t, wire.DataLane, ChooseLane(clusterMap, slow, healthy, new(handover)))
-}
 
 func TestSlowMemberCompressesItsReport(t *testing.T) {
 	c := newTestCluster(t)
@@ -26,7 +18,7 @@ func TestSlowMemberCompressesItsReport(t *testing.T) {
 	delta.Members = []clustermap.Member{demoted}
 	c.changeMap(delta)
 	for _, sent := range c.packets {
-		var decoded report
+		var decoded lookup.Report
 		require.NoError(t, wire.Decode(sent.encoded, &decoded))
 		require.Equal(t, sent.from == nodeB, decoded.IsCompressed)
 	}

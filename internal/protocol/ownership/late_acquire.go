@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file keeps an acquire that its client may have abandoned from fencing that client's retry (H24).
@@ -72,7 +73,7 @@ func (l *Layer) isLateAcquire(p *pipeline, t *task) bool {
 }
 
 // isLateTransfer is the check of the current owner, which keeps the refusal from disturbing the holder.
-func (l *Layer) isLateTransfer(committed *state, message *transfer) bool {
+func (l *Layer) isLateTransfer(committed *state, message *lookup.Transfer) bool {
 	if !l.isAcquiredAfter(committed, message.ArrivalCutoff, message.Generation) {
 		return false
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 func makeRemoteAcquire(inputAge time.Duration) Request {
@@ -65,7 +66,7 @@ func TestAcquireWhoseLookupIsDelayedDoesNotFenceItsRetry(t *testing.T) {
 			c := newTestCluster(t)
 			request := makeRemoteAcquire(0)
 			request.SubmittedAt = c.now.Monotonic
-			abandoned, delayed := c.submit(nodeB, request), c.intercept(kindLookup)
+			abandoned, delayed := c.submit(nodeB, request), c.intercept(lookup.KindRequest)
 			c.tick(test.retryDelay)
 			retry := c.acquire(nodeA)
 
@@ -111,7 +112,7 @@ func TestTakeoverThatAwaitsExpulsionOfRecentHolderSucceeds(t *testing.T) {
 	c.acquire(nodeA)
 	takeover := c.submit(nodeB, makeRemoteAcquire(100*time.Millisecond))
 	for range 150 {
-		c.runUntilIdleExcept(kindTransfer)
+		c.runUntilIdleExcept(lookup.KindTransfer)
 		c.packets = nil
 		c.tick(10 * time.Millisecond)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 func TestOversizeRequestIsRefused(t *testing.T) {
@@ -128,10 +129,10 @@ func TestHotKeysHaveTheRatesOfTheSampledInterval(t *testing.T) {
 }
 
 func FuzzMessageEncodingRoundTrips(f *testing.F) {
-	f.Add(uint8(kindLookup), wire.Append(nil, &lookup{
-		Key: testKey, Purpose: purposeForward, Batch: batch{Calls: []call{{Operations: []record.Operation{record.Increment(1)}}}},
+	f.Add(uint8(lookup.KindRequest), wire.Append(nil, &lookup.Request{
+		Key: testKey, Purpose: lookup.PurposeForward, Batch: lookup.Batch{Calls: []lookup.Call{{Operations: []record.Operation{record.Increment(1)}}}},
 	}))
-	f.Add(uint8(kindReport), wire.Append(nil, &report{Pages: []reportPage{{Claims: []claim{{Key: testKey}}}}}))
+	f.Add(uint8(lookup.KindReport), wire.Append(nil, &lookup.Report{Pages: []lookup.ReportPage{{Claims: []lookup.Claim{{Key: testKey}}}}}))
 	f.Fuzz(func(t *testing.T, kind uint8, input []byte) {
 		message, decoded := NewMessage(wire.Kind(kind)), NewMessage(wire.Kind(kind))
 		if message == nil || wire.Decode(input, message) != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // locateAttempt is the lookup of a Locate. It moves nothing, so it does not hold
@@ -14,7 +15,7 @@ import (
 type locateAttempt struct {
 	singleTask
 	id    uint64
-	timer retryTimer
+	timer lookup.RetryTimer
 	// rejoined has the members that may have an unverified handle of the key, and have yet to answer.
 	rejoined []clustermap.Incarnation
 	// awaitsOwner is set until the owner, if there is one, has answered.
@@ -40,12 +41,12 @@ func (l *Layer) sendLocate(t *task) {
 			attempt.rejoined = append(attempt.rejoined, member.Incarnation)
 		}
 	}
-	attempt.timer.schedule(l.now.Monotonic, &l.config)
-	l.taskTimers[t.index] = min(t.deadline, attempt.timer.dueAt)
-	l.sendToHome(&lookup{Key: t.request.Key, Purpose: purposeLocate, ID: attempt.id, Timeout: attempt.timer.interval})
+	attempt.timer.Schedule(l.now.Monotonic, l.config.getBackoff())
+	l.taskTimers[t.Index] = min(t.deadline, attempt.timer.DueAt)
+	l.sendToHome(&lookup.Request{Key: t.request.Key, Purpose: lookup.PurposeLocate, ID: attempt.id, Timeout: attempt.timer.Interval})
 }
 
-func (l *Layer) handleLocated(message *answer) {
+func (l *Layer) handleLocated(message *lookup.Answer) {
 	t := l.locates[message.Attempt.ID]
 	if t == nil {
 		return

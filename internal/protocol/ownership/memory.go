@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file keeps the owned records within Config.MaxMemoryBytes. As they grow,
@@ -93,7 +94,7 @@ func (l *Layer) sweepEntries() {
 		return
 	}
 	l.sweeper.lastRunAt = l.now.Monotonic
-	var released []claim
+	var released []lookup.Claim
 	for range min(visitCount, len(l.entrySet)) {
 		if l.sweeper.nextIndex >= len(l.entrySet) {
 			l.sweeper.nextIndex = 0
@@ -114,7 +115,7 @@ func (l *Layer) sweepEntries() {
 			break
 		}
 	}
-	l.sendDisowns(released...)
+	l.reporter.SendDisowns(released...)
 }
 
 // getSweepTime returns the monotonic time in milliseconds, modulo 49 days.
@@ -161,7 +162,7 @@ func (l *Layer) EvictRecords(keys []string) {
 	if !l.beginCall() {
 		return
 	}
-	var released []claim
+	var released []lookup.Claim
 	for _, key := range keys {
 		switch e := l.findEntry(key); {
 		case e == nil || !e.canRelease():
@@ -172,15 +173,15 @@ func (l *Layer) EvictRecords(keys []string) {
 			released = append(released, l.releaseEntry(e))
 		}
 	}
-	l.sendDisowns(released...)
+	l.reporter.SendDisowns(released...)
 }
 
 // canRelease reports whether e has neither a handle nor a pipeline.
 func (e *entry) canRelease() bool { return e.pipeline == nil && e.handle == nil }
 
 // releaseEntry removes an idle entry, and returns the claim to disown.
-func (l *Layer) releaseEntry(e *entry) claim {
+func (l *Layer) releaseEntry(e *entry) lookup.Claim {
 	l.stats.Releases++
 	l.removeEntry(e)
-	return claim{Key: e.key, Sequence: e.sequence}
+	return lookup.Claim{Key: e.key, Sequence: e.sequence}
 }

@@ -41,7 +41,7 @@ func (l *Layer) answerMiss(p *pipeline) bool {
 	p.queued = nil
 	p.slot.Complete(l.now.Monotonic)
 	l.replicator.Cancel(p.entry.key) // It awaits a write-back (R18).
-	l.sendDisowns(l.releaseEntry(p.entry))
+	l.reporter.SendDisowns(l.releaseEntry(p.entry))
 	l.admitWaitingWork()
 	return true
 }
@@ -53,5 +53,5 @@ func needsWriteBack(j job) bool {
 	}
 	request := j.task.request
 	isPlain := request.Action == clientapi.Execute && request.Token == 0 && request.RequestID == "" && request.Turn == clientapi.NoTurn
-	return !isPlain || request.ConfirmRead || len(request.Operations) == 0 || !isReadOnly(request.Operations) || readsRevision(request.Operations)
+	return !isPlain || request.ConfirmRead || len(request.Operations) == 0 || !record.AreReadOnly(request.Operations) || readsRevision(request.Operations)
 }

@@ -7,13 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 func TestBatchOfEarlierIncarnationPrecedesLaterWrite(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeB)
 	c.submit(nodeA, makeRequest(record.Set("first", 0)))
-	delayed := c.intercept(kindForwardedBatch)
+	delayed := c.intercept(lookup.KindForwardedBatch)
 	rejoined := c.rejoin(nodeA)
 	c.changeMap(c.makeHomeChange(nodeC))
 	c.runFor(time.Second)

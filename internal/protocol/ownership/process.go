@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // Process is the state that outlasts an incarnation. A node has one, which it passes
@@ -52,12 +53,12 @@ func (p *Process) EndUnverified(key string, token uint64, reason clientapi.LossR
 // DiscardHandle is Layer.DiscardHandle for a handle that is not current.
 func (p *Process) DiscardHandle(key string, token uint64) {
 	p.unverified.End(key, token, clientapi.Released)
-	p.queueDetachment(key, detachment{Token: token, IsDiscarded: true})
+	p.queueDetachment(key, lookup.Detachment{Token: token, IsDiscarded: true})
 }
 
 // EndAllUnverified is EndUnverified for every handle.
 func (p *Process) EndAllUnverified(reason clientapi.LossReason) {
-	p.unverified.all.visitAll(func(h *unverifiedHandle) { p.EndUnverified(h.key, h.token, reason) })
+	p.unverified.all.VisitAll(func(h *unverifiedHandle) { p.EndUnverified(h.key, h.token, reason) })
 }
 
 // ExpireHandles ends the handles once the process has been outside the cluster for a

@@ -8,6 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 func (c *testCluster) submitIncrementWithoutTimeout() *testRequest {
@@ -25,7 +26,7 @@ func (c *testCluster) requireNoSecondRun(increment *testRequest) {
 func TestRaceReconfigurationCommitsDuringFirstWrite(t *testing.T) {
 	c := newTestCluster(t)
 	increment := c.submitIncrementWithoutTimeout()
-	c.intercept(kindLookup)
+	c.intercept(lookup.KindRequest)
 	c.now = c.now.Add(DefaultConfig().BatchWindow / 2)
 
 	c.commitReconfiguration()
@@ -43,7 +44,7 @@ func TestRaceBatchOfFastClockFollowsPurge(t *testing.T) {
 		c.now.Cluster += clockError
 		increment := c.submitIncrementWithoutTimeout()
 		c.now.Cluster -= clockError
-		c.intercept(kindAnswer)
+		c.intercept(lookup.KindAnswer)
 		c.now = c.now.Add(deletionDelay)
 		c.requireSuccess(c.call(nodeA, makeFencedRequest(handle, record.Delete())))
 

@@ -10,6 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // The harness asserts after every message that a record has at most one owner.
@@ -18,12 +19,12 @@ func TestRaceRefusedTransferIsDuplicated(t *testing.T) {
 	c := newTestCluster(t)
 	c.execute(nodeA, record.Set("value", 0))
 	c.submit(nodeB, makeRequest(record.Get()))
-	duplicate := c.intercept(kindTransfer)
+	duplicate := c.intercept(lookup.KindTransfer)
 	// The offer to B lapses, and is renewed after the refusal.
 	c.nodes[nodeA].findEntry(testKey).contention.offeredTo = nodeC
 	c.deliver(duplicate)
 	c.nodes[nodeA].findEntry(testKey).contention.offeredTo = nodeB
-	refusal := c.intercept(kindTransferAnswer)
+	refusal := c.intercept(lookup.KindTransferAnswer)
 
 	c.deliver(duplicate)
 	c.deliver(refusal)
@@ -38,7 +39,7 @@ func TestRaceOldTransferArrivesAfterReacquire(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
 	c.submit(nodeB, Request{Action: clientapi.Acquire})
-	duplicate := c.intercept(kindTransfer)
+	duplicate := c.intercept(lookup.KindTransfer)
 	c.deliver(duplicate)
 	c.runUntilIdle()
 	handle := c.acquire(nodeA)
@@ -55,7 +56,7 @@ func TestRaceOwnerIsExpelledAfterHandover(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
 	first := c.submit(nodeB, Request{Action: clientapi.Acquire})
-	c.intercept(kindTransferAnswer)
+	c.intercept(lookup.KindTransferAnswer)
 	c.requireSuccess(first)
 	second := c.submit(nodeC, Request{Action: clientapi.Acquire})
 	c.runUntilIdle()
@@ -72,7 +73,7 @@ func TestRaceReportIsRetransmittedAfterMove(t *testing.T) {
 	c.acquire(nodeA)
 	c.changeMap(c.makeHomeChange(nodeC))
 	duplicate := c.packets[1]
-	require.Equal(t, packet{nodeA, nodeC, kindReport, duplicate.encoded}, duplicate)
+	require.Equal(t, packet{nodeA, nodeC, lookup.KindReport, duplicate.encoded}, duplicate)
 	c.runUntilIdle()
 	handle := c.acquire(nodeB)
 
@@ -102,7 +103,7 @@ func TestRaceForwardedIncrementIsDuplicated(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
 	increment := c.submit(nodeB, makeRequest(record.Increment(1)))
-	for _, kind := range []wire.Kind{kindLookup, kindForwardedBatch} {
+	for _, kind := range []wire.Kind{lookup.KindRequest, lookup.KindForwardedBatch} {
 		duplicate := c.intercept(kind)
 		c.deliver(duplicate)
 		c.deliver(duplicate)
@@ -117,7 +118,7 @@ func TestRaceRefusedBatchIsDuplicated(t *testing.T) {
 	c := newTestCluster(t)
 	c.execute(nodeA, record.Set("0", 0))
 	increment := c.submit(nodeB, makeRequest(record.Increment(1)))
-	duplicate := c.intercept(kindForwardedBatch)
+	duplicate := c.intercept(lookup.KindForwardedBatch)
 	// The owner answers the first with an offer, and would run the second.
 	c.deliver(duplicate)
 	c.deliver(duplicate)
@@ -130,7 +131,7 @@ func TestRaceRefusedBatchIsDuplicated(t *testing.T) {
 func TestRaceLookupIsDuplicatedAfterLaterAcquire(t *testing.T) {
 	c := newTestCluster(t)
 	c.submit(nodeA, Request{Action: clientapi.Acquire})
-	duplicate := c.intercept(kindLookup)
+	duplicate := c.intercept(lookup.KindRequest)
 	c.deliver(duplicate)
 	handle := c.acquire(nodeB)
 
@@ -142,7 +143,7 @@ func TestRaceLookupIsDuplicatedAfterLaterAcquire(t *testing.T) {
 func TestRaceRequesterMissesGrantAndRetries(t *testing.T) {
 	c := newTestCluster(t)
 	acquire := c.submit(nodeA, Request{Action: clientapi.Acquire})
-	c.intercept(kindAnswer)
+	c.intercept(lookup.KindAnswer)
 
 	c.tick(DefaultConfig().MaxRetryInterval)
 	c.runUntilIdle()
@@ -157,7 +158,7 @@ func TestRaceEachGrantIsFollowedByTransfer(t *testing.T) {
 		acquires = append(acquires, c.submit(id, Request{Action: clientapi.Acquire}))
 	}
 	// The next contender's transfer overtakes the grant.
-	c.deliver(c.intercept(kindAnswer))
+	c.deliver(c.intercept(lookup.KindAnswer))
 	c.runUntilIdle()
 
 	for _, acquire := range acquires {
@@ -170,14 +171,14 @@ func TestRaceQueueWaitExceedsRetryInterval(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(homeNode)
 	c.submit(nodeA, Request{Action: clientapi.Acquire})
-	slowTransfer := c.intercept(kindTransfer)
+	slowTransfer := c.intercept(lookup.KindTransfer)
 	early := c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.runUntilIdle()
 	c.tick(DefaultConfig().MaxRetryInterval / 2)
 	late := c.submit(nodeC, Request{Action: clientapi.Acquire})
-	c.runUntilIdleExcept(kindTransfer)
+	c.runUntilIdleExcept(lookup.KindTransfer)
 	c.tick(DefaultConfig().MaxRetryInterval / 2)
-	c.runUntilIdleExcept(kindTransfer)
+	c.runUntilIdleExcept(lookup.KindTransfer)
 
 	c.deliver(slowTransfer)
 	c.runUntilIdle()
@@ -189,7 +190,7 @@ func TestRaceQueueWaitExceedsRetryInterval(t *testing.T) {
 // abandonGrant leaves the directory naming nodeA, which never accepted the record.
 func (c *testCluster) abandonGrant() {
 	acquire := c.submit(nodeA, Request{Action: clientapi.Acquire})
-	c.intercept(kindAnswer)
+	c.intercept(lookup.KindAnswer)
 	c.nodes[nodeA].Cancel(&acquire.Request)
 	c.tick(DefaultConfig().MaxRetryInterval)
 	require.Equal(c.t, nodeA, c.locate().Owner)
@@ -213,7 +214,7 @@ func TestRaceAuditCrossesGrant(t *testing.T) {
 	c := newTestCluster(t)
 	c.tick(DefaultConfig().AuditInterval - time.Millisecond)
 	acquire := c.submit(nodeA, Request{Action: clientapi.Acquire})
-	grant := c.intercept(kindAnswer)
+	grant := c.intercept(lookup.KindAnswer)
 	c.tick(time.Millisecond)
 	c.runUntilIdle()
 
@@ -227,9 +228,9 @@ func TestRaceAuditReleaseCrossesTransfer(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
 	c.tick(DefaultConfig().AuditInterval)
-	staleAudit := c.intercept(kindAudit)
+	staleAudit := c.intercept(lookup.KindAudit)
 	first := c.submit(nodeB, Request{Action: clientapi.Acquire})
-	released := c.intercept(kindTransferAnswer)
+	released := c.intercept(lookup.KindTransferAnswer)
 	// A no longer holds the record, so it disowns it.
 	c.deliver(staleAudit)
 	second := c.submit(nodeC, Request{Action: clientapi.Acquire})
@@ -246,7 +247,7 @@ func TestRaceAuditReleaseCrossesTransfer(t *testing.T) {
 func TestRaceDuplicateGrantRestartsLoad(t *testing.T) {
 	c := newTestCluster(t)
 	c.submit(nodeA, Request{Action: clientapi.Acquire})
-	duplicate := c.intercept(kindAnswer)
+	duplicate := c.intercept(lookup.KindAnswer)
 	c.deliver(duplicate)
 	c.execute(nodeA, record.Increment(1))
 	c.acquire(nodeB)
@@ -285,7 +286,7 @@ func TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight(t *testing.T) {
 func TestRaceHomeMovesWithoutExpulsion(t *testing.T) {
 	c := newTestCluster(t)
 	c.submit(nodeA, Request{Action: clientapi.Acquire})
-	oldGrant := c.intercept(kindAnswer)
+	oldGrant := c.intercept(lookup.KindAnswer)
 	c.changeMap(c.makeHomeChange(nodeC))
 	c.runUntilIdle()
 	handle := c.acquire(nodeB)
@@ -315,7 +316,7 @@ func TestRaceLookupPrecedesOwnersReport(t *testing.T) {
 	handle := c.acquire(nodeA)
 	c.changeMap(c.makeHomeChange(nodeC))
 	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
-	c.runUntilIdleExcept(kindReport)
+	c.runUntilIdleExcept(lookup.KindReport)
 	require.False(t, acquire.isDone)
 
 	c.runUntilIdle()
@@ -342,7 +343,7 @@ func TestRaceForwardIsRetriedAfterItsResultsAreDropped(t *testing.T) {
 		c := newTestCluster(t)
 		c.acquire(nodeA)
 		increment := c.submit(nodeB, Request{Timeout: time.Hour, Operations: []record.Operation{record.Increment(1)}})
-		c.intercept(kindAnswer)
+		c.intercept(lookup.KindAnswer)
 		c.now = c.now.Add(DefaultConfig().BatchWindow)
 		c.execute(nodeA, record.Delete())
 		if isPurged {

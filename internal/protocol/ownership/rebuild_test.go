@@ -9,6 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 func TestRaceReportOfEarlierTermArrivesLate(t *testing.T) {
@@ -48,7 +49,7 @@ func TestRaceHomeChangesDuringTransfer(t *testing.T) {
 		c := newTestCluster(t)
 		handle := c.acquire(nodeA)
 		acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
-		oldTransfer := c.intercept(kindTransfer)
+		oldTransfer := c.intercept(lookup.KindTransfer)
 		c.nodes[nodeB].Cancel(&acquire.Request)
 		c.changeMap(c.makeHomeChange(nodeC))
 

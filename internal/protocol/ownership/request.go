@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // Request is one call of a client. The layer owns it from Submit until Done.
@@ -96,24 +97,5 @@ type Request struct {
 	// resumed is the handle that an Acquire attaches in place of a new one (H6).
 	resumed *unverifiedHandle
 	// detached, if not zero, is the only effect of an Execute without operations (H18).
-	detached detachment
-}
-
-// isReadOnly reports whether running operations can never change a record.
-func isReadOnly(operations []record.Operation) bool {
-	for index := range operations {
-		if !operations[index].IsReadOnly() {
-			return false
-		}
-	}
-	return true
-}
-
-// estimateSize returns the approximate encoded size of operations.
-func estimateSize(operations []record.Operation) int {
-	size := 0
-	for index := range operations {
-		size += operations[index].Size()
-	}
-	return size
+	detached lookup.Detachment
 }

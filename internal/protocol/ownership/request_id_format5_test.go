@@ -10,17 +10,18 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // forwardAsPreviousRelease forwards an increment from nodeB to the owner, with the fields that edit sets.
-func (c *testCluster) forwardAsPreviousRelease(edit func(*call)) *testRequest {
+func (c *testCluster) forwardAsPreviousRelease(edit func(*lookup.Call)) *testRequest {
 	pending := c.submit(nodeB, makeRequestWithID("replaced", record.Increment(1)))
-	var forwarded forwardedBatch
-	require.NoError(c.t, wire.Decode(c.intercept(kindForwardedBatch).encoded, &forwarded))
+	var forwarded lookup.ForwardedBatch
+	require.NoError(c.t, wire.Decode(c.intercept(lookup.KindForwardedBatch).encoded, &forwarded))
 	edit(&forwarded.Batch.Calls[0])
 	header, body, err := wire.SplitFrame(wire.AppendFrame(nil, wire.Header{Version: 5}, &forwarded))
 	require.NoError(c.t, err)
-	var received forwardedBatch
+	var received lookup.ForwardedBatch
 	require.NoError(c.t, header.Decode(body, &received))
 	c.nodes[nodeA].Receive(homeNode, &received)
 	c.runUntilIdle()
@@ -28,7 +29,7 @@ func (c *testCluster) forwardAsPreviousRelease(edit func(*call)) *testRequest {
 }
 
 func (c *testCluster) forwardPlainID(firstSeenAt int64) *testRequest {
-	return c.forwardAsPreviousRelease(func(sent *call) { sent.RequestID, sent.FirstSeenAt = "plain", firstSeenAt })
+	return c.forwardAsPreviousRelease(func(sent *lookup.Call) { sent.RequestID, sent.FirstSeenAt = "plain", firstSeenAt })
 }
 
 func newFormat5Cluster(t *testing.T) *testCluster {
@@ -77,7 +78,7 @@ func TestForwardedRefusalOfPlainNumberReturnsOnlyFirstResults(t *testing.T) {
 	c := newFormat5Cluster(t)
 	c.requireSuccess(c.call(nodeA, makeRequestWithID("applied", record.Increment(1))))
 	forwardRefused := func(name string) *testRequest {
-		return c.forwardAsPreviousRelease(func(sent *call) {
+		return c.forwardAsPreviousRelease(func(sent *lookup.Call) {
 			sent.RequestID, sent.Token, sent.Fenced = c.resolveRequestID(name), format5RepeatOnlyToken, true
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file makes the refusal of a live token final for its request id (O15). A node
@@ -26,7 +27,7 @@ func (r *requestLog) hasRefusal(id idDigest, token uint64) bool {
 
 // mayAcceptToken reports whether token is live.
 func (s *state) mayAcceptToken(token uint64) bool {
-	return token != 0 && s.checkAcquire(clientapi.Condition{Token: token}, 0).Cause == notRefused
+	return token != 0 && s.checkAcquire(clientapi.Condition{Token: token}, 0).Cause == lookup.NotRefused
 }
 
 // refuseFencedRequest logs the refusal of id, if token is live.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // This file resumes unverified handles, and holds back their calls until then (H6, H7, H17).
@@ -90,7 +91,7 @@ func (l *Layer) queueResume(o *origin, h *unverifiedHandle) bool {
 // of p. It moves the calls that wait for h behind the resume, so that one write commits all (H17).
 func (l *Layer) shareResumeCommit(p *pipeline, h *unverifiedHandle) {
 	for o := l.origins[h.key]; o != nil && o.dropCompletedTasks() && l.findAwaitedHandle(o.queue[0]) == h; {
-		p.enqueue(job{task: takeFirst(&o.queue)})
+		p.enqueue(job{task: collections.TakeFirst(&o.queue)})
 	}
 }
 
@@ -116,7 +117,7 @@ func (l *Layer) tickHandles() {
 // advanceResumes runs the calls whose handle has resumed or ended, and continues the sweep.
 func (l *Layer) advanceResumes() {
 	for len(l.unverified.changed) > 0 {
-		h := takeFirst(&l.unverified.changed)
+		h := collections.TakeFirst(&l.unverified.changed)
 		if h.resume != nil && !l.unverified.isPending(h) {
 			l.completeTask(h.resume, nil)
 		}
@@ -125,7 +126,7 @@ func (l *Layer) advanceResumes() {
 		}
 	}
 	for len(l.resumeSweep.urgent) > 0 && l.scheduler.CountFreeSlots(admission.Sweeps) > 0 {
-		if h := takeFirst(&l.resumeSweep.urgent); h.resume == nil && l.unverified.isPending(h) {
+		if h := collections.TakeFirst(&l.resumeSweep.urgent); h.resume == nil && l.unverified.isPending(h) {
 			l.startSweptResume(h)
 		}
 	}

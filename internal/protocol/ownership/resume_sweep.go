@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/presence"
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // resumeSweep schedules the resumes for which no caller waits (H17). Its window
@@ -74,7 +75,7 @@ func (s *resumeSweep) awaitReport(h *unverifiedHandle, now time.Duration) {
 
 // tick expedites the handles whose records left until overdueUntil, and one paced handle.
 func (s *resumeSweep) tick(overdueUntil time.Duration) {
-	for ; len(s.unreported) > 0; takeFirst(&s.unreported) {
+	for ; len(s.unreported) > 0; collections.TakeFirst(&s.unreported) {
 		if next := s.unreported[0]; next.handle.recordLeftAt == next.recordLeftAt && s.handles.isPending(next.handle) {
 			if next.recordLeftAt > overdueUntil {
 				break
@@ -83,7 +84,7 @@ func (s *resumeSweep) tick(overdueUntil time.Duration) {
 		}
 	}
 	for len(s.paced) > 0 && len(s.urgent) == 0 {
-		if h := takeFirst(&s.paced); !h.isUrgent && s.handles.isPending(h) {
+		if h := collections.TakeFirst(&s.paced); !h.isUrgent && s.handles.isPending(h) {
 			s.expedite(h)
 		}
 	}

@@ -50,7 +50,7 @@ func describeExcessOverSettings(key string, operations []record.Operation, param
 	}
 	return cmp.Or(
 		describeExcess("key", len(key), parameters.MaxKeyBytes),
-		describeExcess("request", estimateSize(operations), getMaxRequestBytes(parameters.MaxRecordBytes)),
+		describeExcess("request", record.MeasureOperations(operations), getMaxRequestBytes(parameters.MaxRecordBytes)),
 	)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/presence"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file collects the evidence of outages that no map shows, such as slow reads (N6).
@@ -87,7 +88,7 @@ func (l *Layer) getStallEnd(p *pipeline) int64 {
 	token, endTime, isOverdue := p.latest.getToken(), p.latest.getEndTime(), l.isHintOverdue(&p.latest)
 	if p.hasAcquirer() {
 		request := p.acquirer.request
-		isContinuation := request.Condition.Token != 0 && p.latest.checkAcquire(request.Condition, request.Generation).Cause == notRefused
+		isContinuation := request.Condition.Token != 0 && p.latest.checkAcquire(request.Condition, request.Generation).Cause == lookup.NotRefused
 		// If the hint is overdue too, earlier attempts may have failed at other nodes.
 		if isContinuation && (isOverdue || l.convertToClusterTime(p.acquirer.submittedAt) < endTime) {
 			return l.now.UnixMilli()

@@ -4,6 +4,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
+	"github.com/roamkv/roamkv/internal/protocol/events"
 )
 
 // Stats is a snapshot of the layer's gauges and counters.
@@ -46,7 +47,7 @@ type Stats struct {
 	Timeouts        uint64
 	UnknownOutcomes uint64
 
-	Events EventStats
+	Events events.Stats
 	// EndedHandles is added by the node.
 	EndedHandles EndedHandleCounts
 	// Memory has the limit at which the node takes no new records. HomeQueue is in bytes too.
@@ -73,14 +74,15 @@ func (l *Layer) Stats() Stats {
 		stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
 	}
 	stats.IsAtMemoryLimit = !l.hasRoomForRecord()
-	stats.Events = l.eventRouter.getStats()
+	stats.Events = l.eventRouter.GetStats(l.now.Monotonic)
 	stats.Memory = clientapi.NewUsage(l.getReservedBytes(), l.config.MaxMemoryBytes/100*admissionPercent)
-	stats.HomeQueue = clientapi.NewUsage(l.home.queuedBytes, l.config.MaxQueuedBytes)
 	stats.QueueLengths = map[string]int{"detachments": l.process.countDetachments(), "event_hints": len(l.eventTimers.hints)}
 	for class, name := range queueNames {
 		stats.QueueLengths[name] = l.scheduler.CountWaiting(admission.Class(class))
 	}
-	l.home.addStats(&stats)
+	homeStats := l.home.GetStats()
+	stats.DirectoryEntries, stats.RebuildingPartitions = homeStats.DirectoryEntries, homeStats.RebuildingPartitions
+	stats.Refusals, stats.HomeQueue = stats.Refusals+homeStats.Refusals, homeStats.Queue
 	return stats
 }
 

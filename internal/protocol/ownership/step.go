@@ -36,7 +36,7 @@ func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged b
 	context := l.buildRecordContext(p)
 	if s.isAcquire {
 		context.Held, context.HasSession, context.HasHandle = true, true, true
-	} else if !isReadOnly(s.operations) {
+	} else if !record.AreReadOnly(s.operations) {
 		context.Suspension = l.getIdleSuspension(p)
 	}
 	const fixedCostBytes = 512

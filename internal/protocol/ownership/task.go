@@ -7,12 +7,13 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // task is a request in progress. Queues keep pointing to a task after it has
 // timed out, by which time the client may have reused the request.
 type task struct {
-	setIndex
+	collections.SetIndex
 	// request is nil once the task has completed.
 	request *Request
 	// serial rises in the order of submission.
@@ -63,7 +64,7 @@ func (l *Layer) addTask(request *Request) *task {
 	request.task = &task{
 		request: request, serial: l.lastSerial, submittedAt: l.now.Monotonic, deadline: l.config.GetDeadline(request, l.now.Monotonic),
 	}
-	l.tasks.add(request.task)
+	l.tasks.Add(request.task)
 	l.taskTimers = append(l.taskTimers, request.task.deadline)
 	return request.task
 }
@@ -101,7 +102,7 @@ func (l *Layer) FailAcquires(reason string) {
 	if !l.beginCall() {
 		return
 	}
-	l.tasks.visitAll(func(t *task) {
+	l.tasks.VisitAll(func(t *task) {
 		if t.request.Action == clientapi.Acquire && !t.request.isInternal {
 			l.failTask(t, reason)
 		}
@@ -206,9 +207,9 @@ func (l *Layer) removeTask(t *task) *Request {
 	request := t.request
 	t.request, request.task = nil, nil
 	last := len(l.tasks) - 1
-	l.taskTimers[t.index] = l.taskTimers[last]
+	l.taskTimers[t.Index] = l.taskTimers[last]
 	l.taskTimers = l.taskTimers[:last]
-	l.tasks.remove(t)
+	l.tasks.Remove(t)
 	if t.locate != nil {
 		delete(l.locates, t.locate.id)
 		t.locate.slot.Complete(l.now.Monotonic)
@@ -265,7 +266,7 @@ func (l *Layer) tickTasks() {
 			l.failTask(t, "the request timed out")
 		case t.locate == nil:
 			l.taskTimers[index] = t.getFailureTime()
-		case t.locate.timer.isDue(l.now.Monotonic, l.host, l.findPartition(t.request.Key).Home):
+		case t.locate.timer.IsDue(l.now.Monotonic, l.host, l.findPartition(t.request.Key).Home):
 			l.sendLocate(t)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file takes a record's last token through its states (H1):
@@ -141,7 +142,7 @@ func (l *Layer) endToken(p *pipeline, reason clientapi.LossReason) {
 func (l *Layer) applyExpiry(p *pipeline) {
 	if token := p.failedToken; token != 0 {
 		p.failedToken = 0
-		l.detachToken(p, detachment{Token: token, IsDiscarded: true})
+		l.detachToken(p, lookup.Detachment{Token: token, IsDiscarded: true})
 	}
 	l.disarmInheritance(p)
 	if p.latest.holder != 0 && !p.hasHolder() {

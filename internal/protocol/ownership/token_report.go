@@ -7,6 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // This file tells a process what has become of a token that was attached to it (H19).
@@ -99,7 +100,7 @@ func (r *tokenReporter) getBacklog(process clustermap.Incarnation) *reportBacklo
 func (r *tokenReporter) tick() {
 	for len(r.repeats) > 0 && r.repeats[0].dueAt <= r.now.Monotonic {
 		// An entry that has been removed has no committed copy.
-		if next := takeFirst(&r.repeats); next.entry.hasCommitted() {
+		if next := collections.TakeFirst(&r.repeats); next.entry.hasCommitted() {
 			r.sendReport(next.entry, next.process)
 		}
 	}
@@ -116,7 +117,7 @@ func (r *tokenReporter) advanceBacklog(b *reportBacklog) (isFinished bool) {
 	if r.host.HasConsumed(member.Incarnation, b.sentAt) {
 		b.sentAt = r.now.Monotonic
 		for range min(len(b.reports), r.config.MaxKeysPerMessage) {
-			r.host.Send(member.Incarnation, takeFirst(&b.reports))
+			r.host.Send(member.Incarnation, collections.TakeFirst(&b.reports))
 		}
 	}
 	return len(b.reports) == 0

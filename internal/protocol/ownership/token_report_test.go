@@ -9,6 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 func requireCurrent(t *testing.T, h *Handle) {
@@ -55,7 +56,7 @@ func TestRaceLookupOfFailedAcquireFollowsItsRetry(t *testing.T) {
 	c := newTestCluster(t)
 	request := Request{Action: clientapi.Acquire, Generation: 7, Timeout: 500 * time.Millisecond}
 	first := c.submit(nodeA, request)
-	delayedLookup := c.intercept(kindLookup)
+	delayedLookup := c.intercept(lookup.KindRequest)
 	c.runFor(600 * time.Millisecond)
 	require.ErrorIs(t, first.Err, clientapi.ErrUnavailable)
 	handle := c.requireSuccess(c.call(nodeB, request)).Handle
@@ -96,7 +97,7 @@ func TestRaceConditionalAcquireIsRefusedAfterItsTransfer(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
 	refused := c.submit(nodeB, makeConditionalAcquire(handle))
-	c.intercept(kindHandover)
+	c.intercept(lookup.KindHandover)
 	c.runFor(DefaultConfig().MaxRetryInterval / 2)
 	require.False(t, isLost(handle), "no acquire has committed")
 

@@ -11,6 +11,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 var (
@@ -114,7 +115,7 @@ func TestReleaseRunsAtAnyOwner(t *testing.T) {
 	require.Equal(t, uint64(1), c.nodes[nodeB].Stats().Commits, "a refused release costs no write")
 
 	release := c.submit(nodeC, makeRelease(current))
-	c.intercept(kindAnswer)
+	c.intercept(lookup.KindAnswer)
 	c.runFor(time.Second)
 	c.requireSuccess(release)
 	require.Equal(t, clientapi.Released, current.LossReason())

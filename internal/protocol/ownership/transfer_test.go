@@ -8,16 +8,17 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 func TestRaceOldTransferAnswerIsDuplicated(t *testing.T) {
 	c := newTestCluster(t)
 	c.abandonGrant()
 	first := c.submit(nodeB, Request{Action: clientapi.Acquire})
-	released := c.intercept(kindTransferAnswer)
+	released := c.intercept(lookup.KindTransferAnswer)
 	c.deliver(released)
 	second := c.submit(nodeC, Request{Action: clientapi.Acquire})
-	slowTransfer := c.intercept(kindTransfer)
+	slowTransfer := c.intercept(lookup.KindTransfer)
 
 	c.deliver(released)
 	c.runUntilIdle()
@@ -45,7 +46,7 @@ func TestLostTransferIsRetransmitted(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
 	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
-	c.intercept(kindTransfer)
+	c.intercept(lookup.KindTransfer)
 
 	c.runFor(time.Second)
 
@@ -76,7 +77,7 @@ func TestRaceReleasedWriteHasReachedVoters(t *testing.T) {
 func TestRaceTransferOvertakesGrant(t *testing.T) {
 	c := newTestCluster(t)
 	first := c.submit(nodeA, Request{Action: clientapi.Acquire})
-	grant := c.intercept(kindAnswer)
+	grant := c.intercept(lookup.KindAnswer)
 	second := c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.runUntilIdle()
 
@@ -140,7 +141,7 @@ func TestRaceReleaseIsDuplicatedAfterReacquire(t *testing.T) {
 	c := newTestCluster(t)
 	c.abandonGrant()
 	c.submit(nodeB, makeRequest(record.Get()))
-	duplicate := c.intercept(kindDisown)
+	duplicate := c.intercept(lookup.KindDisown)
 	c.deliver(duplicate)
 	handle := c.acquire(nodeA)
 
@@ -154,7 +155,7 @@ func TestRaceMoveFollowsAcquire(t *testing.T) {
 	c := newTestCluster(t)
 	c.execute(nodeA, record.Set("value", 0))
 	read := c.submit(nodeB, makeRequest(record.Get()))
-	offer := c.intercept(kindAnswer)
+	offer := c.intercept(lookup.KindAnswer)
 	handle := c.acquire(nodeA)
 
 	c.requireNoMove(func() { c.deliver(offer) })

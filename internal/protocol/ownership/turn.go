@@ -6,6 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 // duringTurn is the Turn of a forwarded batch of reads that its origin sends while it has a turn.
@@ -35,7 +36,7 @@ func (l *Layer) getTurn(j *job) (clientapi.Turn, clustermap.Incarnation) {
 func (t *task) mayRunDuringTurn() bool {
 	r := t.request
 	return r != nil && r.HasNoPredecessor && r.Turn == clientapi.NoTurn && r.Action == clientapi.Execute &&
-		r.RequestID == "" && len(r.Operations) > 0 && isReadOnly(r.Operations)
+		r.RequestID == "" && len(r.Operations) > 0 && record.AreReadOnly(r.Operations)
 }
 
 // isTurnRead reports whether this node has a turn at the remote owner of o, during which it forwards t.

@@ -5,13 +5,14 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // unverifiedHandle is a handle whose record has left the node, by an expulsion (H6)
 // or a transfer (H20). Only the record can tell whether its token is still valid.
 type unverifiedHandle struct {
 	*Handle
-	setIndex
+	collections.SetIndex
 	// isUrgent is set unless the handle waits for its turn in the sweep.
 	isUrgent bool
 	// absenceLimit is the longest absence of the process that leaves the token attached (H14).
@@ -30,7 +31,7 @@ type unverifiedHandle struct {
 type unverifiedHandles struct {
 	byKey map[string]*unverifiedHandle
 	// all has the same handles, in a deterministic order.
-	all indexedSet[*unverifiedHandle]
+	all collections.IndexedSet[*unverifiedHandle]
 	// recordBytes is the sum over all, which counts towards Config.MaxMemoryBytes.
 	recordBytes int64
 	// changed has those whose waiting calls may be able to continue (H7).
@@ -44,7 +45,7 @@ func (u *unverifiedHandles) add(h *unverifiedHandle) {
 		u.byKey = map[string]*unverifiedHandle{}
 	}
 	u.byKey[h.key] = h
-	u.all.add(h)
+	u.all.Add(h)
 	u.recordBytes += h.recordBytes
 }
 
@@ -69,7 +70,7 @@ func (u *unverifiedHandles) End(key string, token uint64, reason clientapi.LossR
 
 func (u *unverifiedHandles) remove(h *unverifiedHandle) {
 	delete(u.byKey, h.key)
-	u.all.remove(h)
+	u.all.Remove(h)
 	u.recordBytes -= h.recordBytes
 	u.changed = append(u.changed, h)
 }

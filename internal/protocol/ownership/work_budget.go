@@ -45,7 +45,7 @@ func (l *Layer) chargeWork(p *pipeline, work int) {
 
 // estimateWork is the work of copying the record of p for each of operations.
 func (p *pipeline) estimateWork(operations []record.Operation) int {
-	return len(operations)*(record.OperationWork+len(p.latest.record)) + estimateSize(operations)
+	return len(operations)*(record.OperationWork+len(p.latest.record)) + record.MeasureOperations(operations)
 }
 
 // exceedsWorkBudget reports whether operations must wait for a refill. Cheap ones never do.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/events"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
@@ -42,7 +43,7 @@ func New(host Host, maxWait time.Duration) *Inbox {
 }
 
 // GetEventSink returns the side of the inbox that the core fills.
-func (i *Inbox) GetEventSink() ownership.EventSink { return i.queue }
+func (i *Inbox) GetEventSink() events.Sink { return i.queue }
 
 // GetEventUsage counts the events that wait for a subscriber, and the acknowledgements that wait for their commits.
 func (i *Inbox) GetEventUsage() (queued, acknowledgements clientapi.Usage) {

@@ -45,7 +45,7 @@ type queuedEvent struct {
 
 func (e *queuedEvent) getKey() eventKey { return eventKey{e.Key, e.ID} }
 
-// eventQueue implements ownership.EventSink. It holds each event until a subscriber takes
+// eventQueue implements events.Sink. It holds each event until a subscriber takes
 // it, and then remembers the taker, so that a repeat goes to another (N12).
 type eventQueue struct {
 	// maxWait is the age at which an event is dropped, because its acknowledgement

@@ -7,6 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/support/keycount"
 )
 
 const (
@@ -56,14 +57,14 @@ type HotKey struct {
 	IsContended         bool    `json:"contended"`
 }
 
-// FrequentKey is an ownership.FrequentKey that survives JSON.
+// FrequentKey is an keycount.FrequentKey that survives JSON.
 type FrequentKey struct {
 	Key   []byte `json:"key"`
 	Count int    `json:"count"`
 	Error string `json:"error,omitempty"`
 }
 
-func convertFrequentKeys(keys []ownership.FrequentKey) (converted []FrequentKey) {
+func convertFrequentKeys(keys []keycount.FrequentKey) (converted []FrequentKey) {
 	for index, key := range keys {
 		if converted = append(converted, FrequentKey{Key: []byte(key.Key), Count: key.Count}); key.LastError != nil {
 			converted[index].Error = key.LastError.Error()

@@ -12,7 +12,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B2 the load of an acquire leaves at its grant", "ownership.TestBacklogOfLoadsHoldsBackLookups",
-		forceTrue("protocol/ownership#admitLoad", "o.purpose != purposeAcquire"),
+		forceTrue("protocol/ownership#admitLoad", "o.purpose != lookup.PurposeAcquire"),
 	},
 	{
 		"B2 any number of loads wait", "ownership.TestBacklogOfLoadsHoldsBackLookups",
@@ -64,7 +64,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B4 a queued lookup is sent again", "ownership.TestLookupWaitsForCongestedHome",
-		forceTrue("protocol/ownership", "host.HasConsumed(receiver, t.sentAt)"),
+		forceTrue("protocol/lookup", "network.HasConsumed(receiver, t.sentAt)"),
 	},
 	{
 		"B5 a write that fits the log's reserve waits for voters", "simulator.TestCongestedVotersBlockNoWriteThatFitsReserve",

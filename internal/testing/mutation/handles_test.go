@@ -144,7 +144,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H11 a new owner does not repeat the events", "ownership.TestRaceEventPrecedesDeletionAcquireAndCrash",
-		forceFalse("protocol/ownership", "outbox.find(p.entry.key, event.ID) == nil"),
+		forceFalse("protocol/ownership", "!l.eventRouter.HasEvent(p.entry.key, event.ID)"),
 	},
 	{
 		"H11 voters do not see a pending event", "ownership.TestEventIsRepeatedUntilAcknowledged",

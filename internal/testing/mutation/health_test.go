@@ -124,7 +124,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"R17 a slow member's report is not compressed", "ownership.TestSlowMemberCompressesItsReport",
-		forceFalse("protocol/ownership", "isSlowMember(l.clusterMap, l.self)"),
+		forceFalse("protocol/home", "lookup.IsSlowMember(r.clusterMap, r.self)"),
 	},
 	{
 		"D2 pings have no padding", "simulator.TestSlowMemberStaysDemotedInIdleClusterUntilItIsRepaired",

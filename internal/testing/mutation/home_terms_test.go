@@ -16,6 +16,6 @@ var homeTermMutations = []mutation{
 	},
 	{
 		"M24 a home exceeds the sequences of its term", "simulator.TestTokensRiseThroughExhaustedTerms",
-		replaceText("protocol/ownership", "d.lastCounter == h.clusterMap.Settings.GetMaxCounter()", "false"),
+		replaceText("protocol/home", "d.lastCounter == h.clusterMap.Settings.GetMaxCounter()", "false"),
 	},
 }

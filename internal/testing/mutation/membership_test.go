@@ -106,7 +106,7 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M4 a former home keeps its directory", "ownership.TestRaceHomeMovesWithoutExpulsion",
-		skipStatement("protocol/ownership", "delete(h.directories, id)"),
+		skipStatement("protocol/home", "delete(h.directories, id)"),
 	},
 	{
 		"M5 an expelled node keeps its incarnation", "membership.TestExpelledNodeRejoinsAsNewIncarnation",

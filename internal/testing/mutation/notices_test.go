@@ -32,15 +32,15 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N4 an event stays at its owner", "ownership.TestEventsFollowSubscriber",
-		skipStatement("protocol/ownership", "r.host.Send(recipient, &eventBatch{Events: events})"),
+		skipStatement("protocol/events", "r.network.Send(recipient, &Batch{Events: events})"),
 	},
 	{
 		"N4 an expelled subscriber keeps receiving events", "ownership.TestCreditEndsWithItsMember",
-		forceFalse("protocol/ownership", "!clusterMap.IsMember(listed.member)"),
+		forceFalse("protocol/events", "!clusterMap.IsMember(listed.member)"),
 	},
 	{
 		"N4 a lost query is not repeated", "ownership.TestQueryForSubscribersIsRepeated",
-		forceFalse("protocol/ownership", "r.now.Monotonic >= r.queriedAt+r.config.EventRetryInterval"),
+		forceFalse("protocol/events", "r.now >= r.queriedAt+r.config.RepeatInterval"),
 	},
 	{
 		"N5 voters hint only at the limit", "replication.TestVoterHintsWhenAbsenceReachesLimit",
@@ -97,7 +97,7 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N12 a repeat returns to the failing subscriber", "ownership.TestEventsAvoidFailingSubscribers",
-		skipStatement("protocol/ownership", "r.subscribers.setFailureTime(d.recipient, r.now.Monotonic)"),
+		skipStatement("protocol/events", "r.subscribers.setFailureTime(d.recipient, r.now)"),
 	},
 	{
 		"N12 a repeat returns to the failing client", "inbox.TestRepeatsVisitEachLocalSubscriber",
@@ -109,7 +109,7 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N4 events stay with a subscriber that has left", "ownership.TestUnclaimedEventIsRoutedAgainAtOnce",
-		skipStatement("protocol/ownership", "l.eventRouter.reclaimEvents()"),
+		skipStatement("protocol/events", "r.reclaimEvents()"),
 	},
 	{
 		"N11 the events of a record share a due time", "ownership.TestEachEventOfMovingRecordHasItsOwnDueTime",
@@ -129,6 +129,6 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N4 a full subscriber gives credits", "ownership.TestBacklogOfSlowSubscriberIsDeliveredOnce",
-		replaceText("protocol/ownership", "r.config.EventSink.CountFreeSlots() / maxEventsPerBatch", "1"),
+		replaceText("protocol/events", "r.config.Sink.CountFreeSlots() / MaxBatchLength", "1"),
 	},
 }

@@ -212,23 +212,23 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L10 a grant does not wait for the listed owner's tail", "simulator.TestGrantWaitsForTail",
-		forceFalse("protocol/ownership", "h.tails.AwaitsTail(lastOwner, d.partition)"),
+		forceFalse("protocol/home", "h.tails.AwaitsTail(lastOwner, d.partition)"),
 	},
 	{
 		"L10 an expulsion ends a transfer without the tail", "simulator.TestGrantWaitsForTail",
-		forceFalse("protocol/ownership", "h.awaitsTail(d, pending.owner)"),
+		forceFalse("protocol/home", "h.awaitsTail(d, pending.owner)"),
 	},
 	{
 		"L10 the audit removes an owner without a tail", "simulator.TestGrantWaitsForTail",
-		forceFalse("protocol/ownership", "h.awaitsTail(d, listed.owner)"),
+		forceFalse("protocol/home", "h.awaitsTail(d, listed.owner)"),
 	},
 	{
 		"L10 a new home ignores sealed logs", "simulator.TestGrantWaitsForTail",
-		skipStatement("protocol/ownership", "d.unlistedOwners = append(d.unlistedOwners, log.ID.Owner)"),
+		skipStatement("protocol/home", "d.unlistedOwners = append(d.unlistedOwners, log.ID.Owner)"),
 	},
 	{
 		"L10 a home ignores the log of an unreported member", "simulator.TestRaceOwnerIsExpelledBeforeItsReport",
-		skipStatement("protocol/ownership", "d.unlistedOwners = append(d.unlistedOwners, member)"),
+		skipStatement("protocol/home", "d.unlistedOwners = append(d.unlistedOwners, member)"),
 	},
 	{
 		"L11 a load applies an older entry", "simulator.TestRaceDirectWriteFollowsEntry",

@@ -6,7 +6,7 @@ import "slices"
 var ownershipMutations = []mutation{
 	{
 		"O1 a transfer keeps the sequence", "ownership.TestAcquireFencesEarlierHandle",
-		replaceText("protocol/ownership", "d.lastCounter++", "d.lastCounter = 1"),
+		replaceText("protocol/home", "d.lastCounter++", "d.lastCounter = 1"),
 	},
 	{
 		"O1 a sequence omits the home term", "ownership.TestLossOfHomeLeavesHandleUndisturbed",
@@ -29,7 +29,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O2 the home accepts an answer for another sequence", "ownership.TestRaceOldTransferAnswerIsDuplicated",
-		forceTrue("protocol/ownership", "pending.message.NewSequence == message.NewSequence"),
+		forceTrue("protocol/home", "pending.message.NewSequence == message.NewSequence"),
 	},
 	{
 		"O2 a handover does not wait for writes", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
@@ -61,15 +61,15 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O3 a lookup is served during a transfer", "ownership.TestRaceOwnerIsExpelledAfterHandover",
-		forceTrue("protocol/ownership", "d.queues[message.Key] == nil"),
+		forceTrue("protocol/home", "d.queues[message.Key] == nil"),
 	},
 	{
 		"O3 a retry loses its position", "ownership.TestRaceQueueWaitExceedsRetryInterval",
-		replaceText("protocol/ownership", "queue.waiting[index] = request", "queue.waiting = append(slices.Delete(queue.waiting, index, index+1), request)"),
+		replaceText("protocol/home", "queue.waiting[index] = request", "queue.waiting = append(slices.Delete(queue.waiting, index, index+1), request)"),
 	},
 	{
 		"O3 a transfer is not retransmitted", "ownership.TestLostTransferIsRetransmitted",
-		skipStatement("protocol/ownership", "l.home.retransmitTransfers()"),
+		skipStatement("protocol/ownership", "l.home.RetransmitTransfers(l.now.Monotonic)"),
 	},
 	{
 		"O4 a record with uncommitted writes is handed over", "ownership.TestRaceReleasedWriteHasReachedVoters",
@@ -133,19 +133,19 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O8 a report applies twice", "ownership.TestRaceReportIsRetransmittedAfterMove",
-		replaceText("protocol/ownership", "ack.Pages = append(", "for _, named := range page.Claims { d.listings.put(named.Key, listing{owner: from, sequence: named.Sequence}) }; ack.Pages = append("),
+		replaceText("protocol/home", "ack.Pages = append(", "for _, named := range page.Claims { d.listings.put(named.Key, listing{owner: from, sequence: named.Sequence}) }; ack.Pages = append("),
 	},
 	{
 		"O8 a key is unowned before all have reported", "ownership.TestRaceLookupPrecedesOwnersReport simulator.TestRaceDrainMovesHome",
-		forceTrue("protocol/ownership", "len(d.unreported) == 0"),
+		forceTrue("protocol/home", "len(d.unreported) == 0"),
 	},
 	{
 		"O8 a report of an earlier term counts", "ownership.TestRaceReportOfEarlierTermArrivesLate",
-		forceFalse("protocol/ownership", "d.term != page.ID.Term"),
+		forceFalse("protocol/home", "d.term != page.ID.Term"),
 	},
 	{
 		"O8 a report omits a record that is loading", "ownership.TestRaceHomeChangesDuringLoad",
-		replaceText("protocol/ownership", "; pending != nil {", "; pending != nil && e.hasCommitted() {"),
+		replaceText("protocol/home", "; pending != nil {", "; pending != nil && e.hasCommitted() {"),
 	},
 	{
 		"O8 a grant of an earlier term is accepted", "ownership.TestRaceHomeMovesWithoutExpulsion",
@@ -164,23 +164,23 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O8 the home waits for a member that never reports", "ownership.TestRaceJoinAndHomeChangeShareEpoch simulator.TestRaceJoinAndHomeChangeShareEpoch",
-		replaceText("protocol/ownership", "h.mustReport(member, partition) {", "h.mustReport(member, partition) || member.JoinEpoch == partition.HomeEpoch && d.term > 1 {"),
+		replaceText("protocol/home", "mustReport(h.clusterMap, member, partition) {", "mustReport(h.clusterMap, member, partition) || member.JoinEpoch == partition.HomeEpoch && d.term > 1 {"),
 	},
 	{
 		"O8 a node's first map causes no report", "ownership.TestRaceFirstMapFollowsHomeChange",
-		replaceText("protocol/ownership", "l.startReports(changed)", "if previous.Epoch > 0 { l.startReports(changed) }"),
+		replaceText("protocol/ownership", "l.reporter.InstallMap(next, changed,", "l.reporter.InstallMap(next, changed[:len(changed)*int(min(1, previous.Epoch))],"),
 	},
 	{
 		"O9 an expulsion cancels the transfer", "ownership.TestRaceOwnerIsExpelledAfterHandover",
-		replaceText("protocol/ownership", "pending, transferReleased,", "pending, transferRefused,"),
+		replaceText("protocol/home", "pending, lookup.TransferReleased,", "pending, transferRefused,"),
 	},
 	{
 		"O9 an expelled owner's entry stays valid", "ownership.TestForwardIsResolvedAfterOwnersCrash",
-		forceFalse("protocol/ownership", "!h.clusterMap.IsMember(current.owner)"),
+		forceFalse("protocol/home", "!h.clusterMap.IsMember(current.owner)"),
 	},
 	{
 		"O10 the home handles a lookup twice", "ownership.TestRaceLookupIsDuplicatedAfterLaterAcquire",
-		forceFalse("protocol/ownership", "message.ID <= h.lastLookupID[from]"),
+		forceFalse("protocol/home", "message.ID <= h.lastLookupID[from]"),
 	},
 	{
 		"O10 the owner handles a forwarded batch twice", "ownership.TestRaceRefusedBatchIsDuplicated",
@@ -195,7 +195,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O10 a node does not disown a record that it never got", "ownership.TestRaceDirectoryNamesNodeThatNeverAccepted",
-		skipStatement("protocol/ownership", "l.sendDisowns(message.Claim)"),
+		skipStatement("protocol/ownership", "l.reporter.SendDisowns(message.Claim)"),
 	},
 	{
 		"O10 a batch runs after its origin has owned the record", "ownership.TestRaceTimedOutBatchArrivesAfterRecordHasReturned",
@@ -215,15 +215,15 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O11 the home never audits", "ownership.TestRaceDirectoryNamesNodeThatNeverAccepted",
-		skipStatement("protocol/ownership", "l.home.auditDirectories()"),
+		skipStatement("protocol/ownership", "l.home.AuditDirectories(l.now.Monotonic)"),
 	},
 	{
 		"O11 a release applies during a transfer", "ownership.TestRaceAuditReleaseCrossesTransfer",
-		forceTrue("protocol/ownership", "d.findTransfer(key) == nil"),
+		forceTrue("protocol/home", "d.findTransfer(key) == nil"),
 	},
 	{
 		"O11 a release applies to any sequence", "ownership.TestRaceReleaseIsDuplicatedAfterReacquire",
-		forceTrue("protocol/ownership", "listed.sequence == named.Sequence"),
+		forceTrue("protocol/home", "listed.sequence == named.Sequence"),
 	},
 	{
 		"O11 an audit disowns a record that is on its way", "ownership.TestRaceAuditCrossesGrant",
@@ -238,7 +238,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O12 an offer stands after the record gets a handle", "ownership.TestRaceMoveFollowsAcquire",
-		replaceText("protocol/ownership", "if message.Purpose == purposeMove {", "if false {"),
+		replaceText("protocol/ownership", "if message.Purpose == lookup.PurposeMove {", "if false {"),
 	},
 	{
 		"O12 a contended record moves freely", "ownership.TestContendedRecordStaysThenFollowsDominantNodeThenCools",

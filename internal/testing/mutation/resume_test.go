@@ -12,7 +12,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"B2 a read takes the position of a first write", "ownership.TestOnlyFirstWriteAfterAcquirePassesBacklog",
-		replaceText("protocol/ownership", "awaitsFirstWrite && !isReadOnly(request.Operations)", "awaitsFirstWrite"),
+		replaceText("protocol/ownership", "p.entry.handle.awaitsFirstWrite && !record.AreReadOnly(request.Operations)", "p.entry.handle.awaitsFirstWrite"),
 	},
 	{
 		"B2 an acquire waits with an earlier write of its key", "ownership.TestAcquirePassesBacklogWithEarlierWriteOfItsKey",

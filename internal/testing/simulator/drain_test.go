@@ -75,7 +75,7 @@ func TestDrainLeavesNoOutcomeUnknown(t *testing.T) {
 		drainedCore.Drain(0)
 		s.runFor(2 * chosen.config.Ownership.RequestTimeout)
 		require.True(t, drainedCore.IsReadyToLeave())
-		answers := s.holdMessages("ownership.answer")
+		answers := s.holdMessages("lookup.Answer")
 		started := s.startOperation(draining, &operation{key: key, action: actionIncrement})
 
 		drainedCore.SetAwaitsFrontEnds(false)

@@ -9,6 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/health"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -50,7 +51,7 @@ func (c *cluster) delayKindTo(n *node, kind wire.Kind) (deliver func()) {
 func (e *experiment) watchBurstKeys() (isLookedUp, isLoading map[string]bool) {
 	isLookedUp, isLoading = map[string]bool{}, map[string]bool{}
 	e.network.intercept = func(sent *packet) bool {
-		if lookup, isLookup := sent.message.(*ownership.Lookup); isLookup && strings.HasPrefix(lookup.Key, burstKeyPrefix) {
+		if lookup, isLookup := sent.message.(*lookup.Request); isLookup && strings.HasPrefix(lookup.Key, burstKeyPrefix) {
 			isLookedUp[lookup.Key] = true
 		} else if load, isLoad := sent.message.(*replication.LoadRequest); isLoad && strings.HasPrefix(load.Key, burstKeyPrefix) {
 			isLoading[load.Key] = true

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -30,8 +30,8 @@ func (e *experiment) beginFailures(acquirers []*node) (end func()) {
 		switch message := sent.message.(type) {
 		case *replication.WriteReply:
 			return slices.Contains(acquirers, e.network.listeners[sent.toAddress])
-		case *ownership.Lookup:
-			return slices.Contains(acquirers, sent.source) && message.Purpose != ownership.PurposeAcquire
+		case *lookup.Request:
+			return slices.Contains(acquirers, sent.source) && message.Purpose != lookup.PurposeAcquire
 		}
 		return false
 	}

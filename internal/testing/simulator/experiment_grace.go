@@ -7,7 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
@@ -123,7 +123,7 @@ func (e *experiment) restartNextOwner() {
 	e.runFor(2 * e.lease)
 	e.restartAfterExpulsion(holder)
 	e.execute(holder.process, &operation{key: graceKey})
-	e.network.intercept = func(sent *packet) bool { return getMessageName(sent.message) == "ownership.subscription" }
+	e.network.intercept = func(sent *packet) bool { return getMessageName(sent.message) == "events.Subscription" }
 	e.expectWithin(dueAt-e.now+4*tickInterval, "N5: the end of a token at its deadline", func() bool { return e.getSession().getLiveToken() == 0 })
 	e.runFor(e.lease / 2)
 	e.network.intercept = nil
@@ -151,7 +151,7 @@ func (e *experiment) awaitHint() {
 func (e *experiment) dropHintsOfFirstVoter() {
 	var muted *node
 	e.network.intercept = func(sent *packet) bool {
-		lookup, isLookup := sent.message.(*ownership.Lookup)
+		lookup, isLookup := sent.message.(*lookup.Request)
 		if !isLookup || lookup.Key != graceKey {
 			return false
 		}
@@ -176,7 +176,7 @@ func (e *experiment) awaitPreload() {
 	stored, isHinted := e.getSession(), false
 	e.expectWithin(graceLeases*e.lease, "N5: a load before the limit", func() bool { return e.getSession() != stored })
 	e.network.intercept = func(sent *packet) bool {
-		lookup, isLookup := sent.message.(*ownership.Lookup)
+		lookup, isLookup := sent.message.(*lookup.Request)
 		isHinted = isHinted || isLookup && lookup.Key == graceKey
 		return false
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file has the experiments in which a request id is repeated for longer than its record
@@ -64,7 +64,7 @@ func (e *experiment) expireRequestIDs(owner, successor *node) {
 // holdLookups drops the lookups of n.
 func (e *experiment) holdLookups(n *node) (end func()) {
 	e.network.intercept = func(sent *packet) bool {
-		_, isLookup := sent.message.(*ownership.Lookup)
+		_, isLookup := sent.message.(*lookup.Request)
 		return isLookup && sent.source == n
 	}
 	return func() { e.network.intercept = nil }
@@ -75,7 +75,7 @@ func (e *experiment) retryWhileCutOff() {
 	increment, owner, others := e.prepareRepeat()
 	caller := others[0]
 	e.stop()
-	endCut := e.network.addCut(&cut{sources: e.nodes, targets: []*node{caller}, kind: new(ownership.Answer).Kind()})
+	endCut := e.network.addCut(&cut{sources: e.nodes, targets: []*node{caller}, kind: new(lookup.Answer).Kind()})
 	e.history.recordCall(increment)
 	isFinal := e.retryUntilFinal(caller.process, increment)
 	e.runFor(e.lease / 2)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/protocol/health"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
@@ -50,7 +51,7 @@ func (e *experiment) rejoinWithHandles() {
 	hasAnswered, isReported, isLookedUp := false, false, map[string]bool{takenKey: true}
 	e.network.intercept = func(sent *packet) bool {
 		switch message := sent.message.(type) {
-		case *ownership.Lookup:
+		case *lookup.Request:
 			isLookedUp[message.Key] = true
 		case *health.Ping:
 			isFromHolder := sent.source == holder.node && e.invariants.newest.IsMember(sent.getSender())
@@ -95,7 +96,7 @@ func (e *experiment) delayResume() {
 	e.stop()
 	token := e.execute(n.process, &operation{key: key, action: actionAcquire}).token
 	e.awaitTruncation()
-	deliverGrants := e.delayKindTo(n, new(ownership.Answer).Kind())
+	deliverGrants := e.delayKindTo(n, new(lookup.Answer).Kind())
 	e.expelByPause(n, 5*e.lease)
 	e.awaitRejoin(n)
 	e.runFor(e.drawDuration(timeout, 2*timeout))

@@ -294,7 +294,7 @@ func TestRaceOwnerIsExpelledBeforeItsReport(t *testing.T) {
 		// The next home is in the older group, which must therefore survive.
 		s.holders, s.successors, s.owner = s.successors, s.holders, s.successors[0]
 		s.writeDirtyRecord()
-		formerHome, reports := s.getHome(s.key), s.holdMessages("ownership.report")
+		formerHome, reports := s.getHome(s.key), s.holdMessages("lookup.Report")
 		s.cutPower(formerHome)
 		s.awaitExpulsion(formerHome)
 		term := s.getPartition(s.key).HomeTerm

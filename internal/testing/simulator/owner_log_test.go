@@ -340,7 +340,7 @@ func TestRaceDirtyRecordIsAskedToLeave(t *testing.T) {
 			runLogScript(t, chosen, func(s *logScript) {
 				token := s.writeDirtyRecord()
 				resumeFlushes := s.dropMessagesTo(replication.KindWriteRequest, s.voters...)
-				s.holdMessages("ownership.handover")
+				s.holdMessages("lookup.Handover")
 				askToLeave(s, token)
 				s.runFor(5 * s.lease)
 				require.Len(t, s.owner.process.core.ListOwned(), 1)

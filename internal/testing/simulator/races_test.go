@@ -18,7 +18,7 @@ func TestRaceGrantDelayedPastRestart(t *testing.T) {
 		key := s.findKey()
 		others := s.listOthers(s.getHome(key))
 		requester, competitor := others[0], others[1]
-		grants := s.holdMessages("ownership.answer")
+		grants := s.holdMessages("lookup.Answer")
 		s.startOperation(requester, &operation{key: key, action: actionAcquire})
 		s.await("the grant", func() bool { return len(*grants) > 0 })
 		s.network.intercept = nil
@@ -27,7 +27,7 @@ func TestRaceGrantDelayedPastRestart(t *testing.T) {
 		s.awaitHealth()
 		competitorToken := s.acquireAndIncrement(competitor, key)
 
-		lookups := s.holdMessages("ownership.lookup")
+		lookups := s.holdMessages("lookup.Request")
 		acquire := s.startOperation(requester, &operation{key: key, action: actionAcquire})
 		s.network.deliver((*grants)[0])
 		require.Empty(t, requester.process.core.ListOwned())
@@ -47,7 +47,7 @@ func TestRaceDrainMovesHome(t *testing.T) {
 		others := s.listOthers(home)
 		token := s.acquireAndIncrement(others[0], key)
 
-		reports := s.holdMessages("ownership.report")
+		reports := s.holdMessages("lookup.Report")
 		home.process.core.Drain(time.Minute)
 		s.await("a new home", func() bool { return s.getHome(key) != home })
 		// The old home serves until the nodes have installed the map.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -27,7 +27,7 @@ func (r *flowRules) checkDemotedVoters(s *step) {
 		}
 	}
 	// In any other step, a load may be a retransmission to one voter.
-	grant, isAnswer := s.getHandled().(*ownership.Answer)
+	grant, isAnswer := s.getHandled().(*lookup.Answer)
 	if !isAnswer {
 		return
 	}
@@ -46,7 +46,7 @@ func (r *flowRules) checkDemotedVoters(s *step) {
 type slowMemberRules struct{ *process }
 
 func (r slowMemberRules) checkStep(s *step) {
-	for sent, report := range listSent[*ownership.Report](s) {
+	for sent, report := range listSent[*lookup.Report](s) {
 		member := s.after.installed.FindMember(sent.getSender())
 		if !s.installsMap() && member.Demotion.Has(clustermap.Slow|clustermap.Saturated) && !report.IsCompressed {
 			r.failRule("R17", "is demoted as %v, but sent an uncompressed report", member.Demotion)

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -29,7 +29,7 @@ func newEntryRules(owner *logOwnerRules) *entryRules {
 
 // checkStep follows that of logOwnerRules.
 func (r *entryRules) checkStep(s *step) {
-	if grant, isAnswer := s.getReceived().(*ownership.Answer); isAnswer && grant.Entries != "" {
+	if grant, isAnswer := s.getReceived().(*lookup.Answer); isAnswer && grant.Entries != "" {
 		r.hasEntries[keySequence{grant.Key, grant.Sequence}] = true
 	}
 	for _, load := range listSent[*replication.LoadRequest](s) {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -15,7 +16,7 @@ type floorRules struct {
 
 func (r floorRules) checkStep(s *step) {
 	switch message := s.getReceived().(type) {
-	case *ownership.Answer:
+	case *lookup.Answer:
 		if message.Entries != "" {
 			r.cutoffs[keySequence{message.Key, message.Sequence}] = 0
 		}

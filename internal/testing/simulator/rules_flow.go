@@ -7,7 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/health"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -62,7 +62,7 @@ func (r *flowRules) checkFrame(s *step, sent *packet) {
 		if state := r.getLink(sent.getRecipient()); !message.IsReply && message.SentAt != 0 {
 			state.lastPingAt = message.SentAt
 		}
-	case *replication.WriteRequest, *replication.ConfirmRequest, *ownership.Transfer:
+	case *replication.WriteRequest, *replication.ConfirmRequest, *lookup.Transfer:
 		r.checkRetransmission(s, sent)
 	}
 }

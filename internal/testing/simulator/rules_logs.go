@@ -7,8 +7,8 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -99,8 +99,8 @@ func (r tailRules) checkStep(s *step) {
 			r.checkTail(report.Log)
 		}
 	}
-	for _, answer := range listSent[*ownership.Answer](s) {
-		if answer.AnswerKind == ownership.AnswerGranted {
+	for _, answer := range listSent[*lookup.Answer](s) {
+		if answer.AnswerKind == lookup.AnswerGranted {
 			r.checkGrant(s, answer)
 		}
 	}
@@ -123,7 +123,7 @@ func (r tailRules) checkTail(id clustermap.LogID) {
 	}
 }
 
-func (r tailRules) checkGrant(s *step, grant *ownership.Answer) {
+func (r tailRules) checkGrant(s *step, grant *lookup.Answer) {
 	c, committed := r.cluster, r.cluster.invariants.commits[grant.Key].Version
 	if grant.Entries != "" {
 		r.countLogEvent("grants with entries")

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
@@ -49,10 +50,10 @@ func (r *memoryRules) checkStep(s *step) {
 			r.failRule("O11", "refused %v for its memory, although it has %+v and %+v", o, s.after.owned, after)
 		}
 	}
-	for _, lookup := range listSent[*ownership.Lookup](s) {
+	for _, request := range listSent[*lookup.Request](s) {
 		// An earlier request on the key may have passed the check before the memory was full.
 		isOnlyRequest := !slices.ContainsFunc(r.attempts, func(other *attempt) bool { return other != s.submitted && other.operation.key == o.key })
-		if lookup.Key == o.key && lookup.Purpose == ownership.PurposeAcquire && isOnlyRequest && !hadHandle && !hasHandle && min(bytesBefore, bytesAfter) >= limitBytes {
+		if request.Key == o.key && request.Purpose == lookup.PurposeAcquire && isOnlyRequest && !hadHandle && !hasHandle && min(bytesBefore, bytesAfter) >= limitBytes {
 			r.failRule("O11", "began %v, although it has %+v and %+v", o, s.after.owned, after)
 		}
 	}
@@ -66,7 +67,7 @@ func (r *memoryRules) checkUnverifiedSize(s *step, record ownership.UnverifiedRe
 	}
 	// The record can have arrived or committed in the step in which it left.
 	if !owned.IsIdle {
-		for _, handover := range listSent[*ownership.Handover](s) {
+		for _, handover := range listSent[*lookup.Handover](s) {
 			if handover.Key == record.Key && estimateRecordBytes(record.Key, &handover.Copy) == record.MemoryBytes {
 				return
 			}

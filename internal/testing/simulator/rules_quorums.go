@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
@@ -143,8 +144,8 @@ func (r *quorumRules) recordReplies(received *packet) {
 		r.addReply(quorumRequestID{owner: owner, id: message.ID}, quorumReply{voter, message.ConfigNumber})
 	case *ownerlog.AppendReply:
 		r.recordAppendReply(voter, message)
-	case *ownership.Answer:
-		if message.AnswerKind == ownership.AnswerExecuted {
+	case *lookup.Answer:
+		if message.AnswerKind == lookup.AnswerExecuted {
 			r.forwardedStep[message.Key] = r.step.index
 		}
 	}

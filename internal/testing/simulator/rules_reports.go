@@ -8,6 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -40,7 +41,7 @@ func (r *reportRules) checkStep(s *step) {
 			released[owned.Key] = max(released[owned.Key], owned.Sequence)
 		}
 	}
-	if handover, isHandover := s.getHandled().(*ownership.Handover); isHandover && !s.before.hasSequence(handover.Key, handover.Sequence) {
+	if handover, isHandover := s.getHandled().(*lookup.Handover); isHandover && !s.before.hasSequence(handover.Key, handover.Sequence) {
 		holder := (&recordVersion{Copy: handover.Copy}).getHolder()
 		if member := s.after.installed.FindMemberByProcess(holder); member != nil && member.Incarnation != s.after.self {
 			r.unreported[keySequence{handover.Key, handover.Sequence}] = member.Incarnation
@@ -73,7 +74,7 @@ func (r *reportRules) checkStep(s *step) {
 // recordLoad expects a report with the first commit of a record that was loaded with another member's token.
 func (r *reportRules) recordLoad(s *step) {
 	switch message := s.getReceived().(type) {
-	case *ownership.Answer:
+	case *lookup.Answer:
 		if message.Entries != "" {
 			r.loadedHolders[keySequence{message.Key, message.Sequence}] = 0
 		}
@@ -146,18 +147,18 @@ func (r *reportRules) checkEarlyResumes(s *step) {
 	if report, isReport := s.getReceived().(*ownership.TokenReport); isReport {
 		maps.DeleteFunc(r.handedOverAt, func(held keyToken, _ time.Duration) bool { return held.key == report.Key })
 	}
-	for _, handover := range listSent[*ownership.Handover](s) {
+	for _, handover := range listSent[*lookup.Handover](s) {
 		if owned, _ := s.before.findOwned(handover.Key); owned.Token != 0 {
 			r.handedOverAt[keyToken{owned.Key, owned.Token}] = s.now.Monotonic
 		}
 	}
-	for _, lookup := range listSent[*ownership.Lookup](s) {
-		handedOverAt, isAwaiting := r.handedOverAt[keyToken{lookup.Key, lookup.Condition.Token}]
+	for _, request := range listSent[*lookup.Request](s) {
+		handedOverAt, isAwaiting := r.handedOverAt[keyToken{request.Key, request.Condition.Token}]
 		isClients := slices.ContainsFunc(slices.Concat(r.attempts, s.completed), func(a *attempt) bool {
-			return a.operation.key == lookup.Key && a.operation.condition == lookup.Condition
+			return a.operation.key == request.Key && a.operation.condition == request.Condition
 		})
 		if isAwaiting && !isClients && s.now.Monotonic < handedOverAt+r.cluster.settings.config.Ownership.RetryInterval {
-			r.failRule("H20", "resumes %#x of %q without awaiting a report", lookup.Condition.Token, lookup.Key)
+			r.failRule("H20", "resumes %#x of %q without awaiting a report", request.Condition.Token, request.Key)
 		}
 	}
 }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -35,9 +35,9 @@ func (r *requestRules) checkStep(s *step) {
 	} else {
 		r.checkSubmission(s, s.submitted.operation)
 	}
-	for _, lookup := range listSent[*ownership.Lookup](s) {
-		if batch := &lookup.Batch; len(batch.Calls) > 0 && batch.CreatedAt == 0 {
-			r.failRule("O19", "forwarded a batch of %q without a creation time", lookup.Key)
+	for _, request := range listSent[*lookup.Request](s) {
+		if batch := &request.Batch; len(batch.Calls) > 0 && batch.CreatedAt == 0 {
+			r.failRule("O19", "forwarded a batch of %q without a creation time", request.Key)
 		}
 	}
 	for _, completed := range s.completed {
@@ -52,10 +52,10 @@ func (r *requestRules) checkStep(s *step) {
 
 func (r *requestRules) checkSubmission(s *step, o *operation) {
 	config := &r.cluster.settings.config.Ownership
-	for _, lookup := range listSent[*ownership.Lookup](s) {
+	for _, request := range listSent[*lookup.Request](s) {
 		// A submission can send the resume that precedes it, which has its own window.
-		mayBeResume := lookup.Condition.Token != 0 && (lookup.Condition != o.condition || r.holdsKey(o.key))
-		if lookup.Key == o.key && lookup.Purpose == ownership.PurposeAcquire && o.action == actionAcquire && !mayBeResume {
+		mayBeResume := request.Condition.Token != 0 && (request.Condition != o.condition || r.holdsKey(o.key))
+		if request.Key == o.key && request.Purpose == lookup.PurposeAcquire && o.action == actionAcquire && !mayBeResume {
 			r.acquireCount++
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -25,7 +26,7 @@ type keySequence struct {
 }
 
 type receivedTransfer struct {
-	*ownership.Transfer
+	*lookup.Transfer
 	receivedAt time.Duration
 	// wasHeld is set if the record had a handle at receivedAt.
 	wasHeld, wasRefused bool
@@ -37,10 +38,10 @@ func newTransferRules(p *process) *transferRules {
 
 func (r *transferRules) checkStep(s *step) {
 	switch message := s.getReceived().(type) {
-	case *ownership.Transfer:
+	case *lookup.Transfer:
 		owned, _ := s.before.findOwned(message.Claim.Key)
 		storeIfAbsent(r.transfers, keySequence{message.Claim.Key, message.NewSequence}, &receivedTransfer{Transfer: message, receivedAt: s.now.Monotonic, wasHeld: owned.Token != 0})
-	case *ownership.Handover:
+	case *lookup.Handover:
 		isAccepted := s.getHandled() != nil && !s.before.hasSequence(message.Key, message.Sequence) && s.after.hasSequence(message.Key, message.Sequence)
 		if isAccepted && message.RecentMoves >= r.cluster.settings.config.Ownership.Damping.FreeMoves {
 			r.contendedAt[keySequence{message.Key, message.Sequence}] = s.now.Monotonic
@@ -52,13 +53,13 @@ func (r *transferRules) checkStep(s *step) {
 			r.written[message.Key] = message.Copy.Version
 		case *replication.LoadRequest:
 			r.written[message.Key] = versioned.Version{Sequence: message.Sequence}
-		case *ownership.Handover:
+		case *lookup.Handover:
 			r.checkHandover(s, message)
-		case *ownership.TransferAnswer:
+		case *lookup.TransferAnswer:
 			r.checkTransferAnswer(s, message)
-		case *ownership.Answer:
+		case *lookup.Answer:
 			r.checkOffer(s, message)
-		case *ownership.ReportAck:
+		case *lookup.ReportAck:
 			for _, page := range message.Pages {
 				if term := s.after.installed.Partitions[page.Partition].HomeTerm; page.Term != term {
 					r.failRule("O8", "accepted the report %+v in home term %d", page, term)
@@ -68,7 +69,7 @@ func (r *transferRules) checkStep(s *step) {
 	}
 }
 
-func (r *transferRules) checkHandover(s *step, message *ownership.Handover) {
+func (r *transferRules) checkHandover(s *step, message *lookup.Handover) {
 	switch term := s.after.getPartition(message.Key).HomeTerm; {
 	case s.after.installed.Settings.GetTerm(message.Sequence) != term:
 		r.failRule("O8", "handed over %q under sequence %#x in home term %d", message.Key, message.Sequence, term)
@@ -86,9 +87,9 @@ func (r *transferRules) checkHandover(s *step, message *ownership.Handover) {
 }
 
 // checkHeldHandover asserts that only an acquire that can succeed takes a record from its handle (O2, O12, H3).
-func (r *transferRules) checkHeldHandover(transfer *ownership.Transfer, metadata *ownership.Metadata) {
+func (r *transferRules) checkHeldHandover(transfer *lookup.Transfer, metadata *ownership.Metadata) {
 	switch condition := transfer.Condition; {
-	case transfer.Purpose == ownership.PurposeMove:
+	case transfer.Purpose == lookup.PurposeMove:
 		r.failRule("O12", "handed over the held record %q for an operation by key", transfer.Claim.Key)
 	case transfer.Generation != 0 && transfer.Generation < metadata.Generation:
 		r.failRule("O2", "handed over %q for the generation %d, although it has %d", transfer.Claim.Key, transfer.Generation, metadata.Generation)
@@ -97,20 +98,20 @@ func (r *transferRules) checkHeldHandover(transfer *ownership.Transfer, metadata
 	}
 }
 
-func (r *transferRules) checkTransferAnswer(s *step, answer *ownership.TransferAnswer) {
+func (r *transferRules) checkTransferAnswer(s *step, answer *lookup.TransferAnswer) {
 	transfer := r.transfers[keySequence{answer.Key, answer.NewSequence}]
 	switch {
 	case s.installsMap():
-	case answer.Result == ownership.TransferReleased:
+	case answer.Result == lookup.TransferReleased:
 		r.checkRelease(s, answer, s.now.Monotonic-transfer.receivedAt)
-	case answer.Refusal.Cause == ownership.RefusedForToken && !transfer.wasRefused:
+	case answer.Refusal.Cause == lookup.RefusedForToken && !transfer.wasRefused:
 		r.checkRefusal(s, answer.Key, transfer.Condition)
 	}
-	transfer.wasRefused = transfer.wasRefused || answer.Result == ownership.TransferRefused
+	transfer.wasRefused = transfer.wasRefused || answer.Result == lookup.TransferRefused
 }
 
 // checkRelease asserts that a transfer has waited for the owner's load (O5) and writes (O4).
-func (r *transferRules) checkRelease(s *step, answer *ownership.TransferAnswer, waitTime time.Duration) {
+func (r *transferRules) checkRelease(s *step, answer *lookup.TransferAnswer, waitTime time.Duration) {
 	owned, wasOwned := s.before.findOwned(answer.Key)
 	if !wasOwned || owned.IsIdle || owned.Sequence >= answer.NewSequence || r.core.IsDraining() {
 		return
@@ -139,14 +140,14 @@ func (r *transferRules) checkRefusal(s *step, key string, condition clientapi.Co
 	}
 }
 
-func (r *transferRules) checkOffer(s *step, answer *ownership.Answer) {
+func (r *transferRules) checkOffer(s *step, answer *lookup.Answer) {
 	owned, _ := s.before.findOwned(answer.Key)
 	arrivedAt, isContended := r.contendedAt[keySequence{answer.Key, owned.Sequence}]
 	holdTime := s.now.Monotonic - arrivedAt
-	if after, _ := s.after.findOwned(answer.Key); answer.AnswerKind == ownership.AnswerOffered && owned.Token != 0 && after.Token == owned.Token {
+	if after, _ := s.after.findOwned(answer.Key); answer.AnswerKind == lookup.AnswerOffered && owned.Token != 0 && after.Token == owned.Token {
 		r.failRule("O12", "offered the held record %q", answer.Key)
 	}
-	if answer.AnswerKind == ownership.AnswerOffered && isContended && !s.installsMap() && holdTime < r.cluster.settings.config.Ownership.Damping.MinHoldTime {
+	if answer.AnswerKind == lookup.AnswerOffered && isContended && !s.installsMap() && holdTime < r.cluster.settings.config.Ownership.Damping.MinHoldTime {
 		r.failRule("O12", "offered the contended record %q after %v", answer.Key, holdTime)
 	}
 }

@@ -107,7 +107,7 @@ func (s *script) readValue(n *node, key string) int64 {
 	return s.execute(n.process, &operation{key: key}).observed.value
 }
 
-// holdMessages takes the messages of one type, such as "ownership.answer", off
+// holdMessages takes the messages of one type, such as "lookup.Answer", off
 // the network until the next call or releaseMessages.
 func (s *script) holdMessages(name string) *[]*packet {
 	held := new([]*packet)

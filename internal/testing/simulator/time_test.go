@@ -149,7 +149,7 @@ func TestRaceTimeGoesBack(t *testing.T) {
 		owner, origin := others[0], others[1]
 		s.execute(owner.process, &operation{key: "expiring", action: actionSetExpiring, timeToLive: tickInterval})
 		token := s.acquireAndIncrement(owner, key)
-		s.holdMessages("ownership.answer")
+		s.holdMessages("lookup.Answer")
 		forwarded := s.startOperation(origin, &operation{key: key, action: actionIncrement})
 		s.runFor(s.settings.leaseDuration / 2)
 		s.network.intercept = nil

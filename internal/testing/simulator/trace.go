@@ -30,7 +30,7 @@ func (c *cluster) tracePacket(verb string, sent *packet) {
 	c.tracef("%s %s>%s%s %s %+q", verb, sent.fromAddress, sent.toAddress, route, getMessageName(message), fmt.Sprintf("%+v", message))
 }
 
-// getMessageName returns the package and type of message, as in "ownership.answer".
+// getMessageName returns the package and type of message, as in "lookup.Answer".
 func getMessageName(message wire.Message) string {
 	return strings.TrimPrefix(fmt.Sprintf("%T", message), "*")
 }

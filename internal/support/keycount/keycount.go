@@ -1,4 +1,5 @@
-package ownership
+// Package keycount finds the keys to which something happens most often, and limits the log records about them.
+package keycount
 
 import (
 	"cmp"
@@ -23,14 +24,14 @@ type FrequentKey struct {
 	LastError error
 }
 
-// keyCounter finds the most frequent keys in bounded memory, with the algorithm of Misra and
+// Counter finds the most frequent keys in bounded memory, with the algorithm of Misra and
 // Gries. A count is too low by at most the total over maxCountedKeys. Its zero value is empty.
-type keyCounter struct {
+type Counter struct {
 	current, previous map[string]FrequentKey
 	period            int64
 }
 
-func (c *keyCounter) advance(now time.Duration) {
+func (c *Counter) advance(now time.Duration) {
 	period := int64(now / keyCountPeriod)
 	if period == c.period && c.current != nil {
 		return
@@ -41,8 +42,8 @@ func (c *keyCounter) advance(now time.Duration) {
 	c.current, c.period = map[string]FrequentKey{}, period
 }
 
-// add returns the new count of key.
-func (c *keyCounter) add(key string, err error, now time.Duration) int {
+// Add returns the new count of key.
+func (c *Counter) Add(key string, err error, now time.Duration) int {
 	c.advance(now)
 	counted, isCounted := c.current[key]
 	switch {
@@ -57,7 +58,7 @@ func (c *keyCounter) add(key string, err error, now time.Duration) int {
 	return counted.Count + 1 + c.previous[key].Count
 }
 
-func (c *keyCounter) decrementAll() {
+func (c *Counter) decrementAll() {
 	for key, counted := range c.current {
 		if counted.Count--; counted.Count == 0 {
 			delete(c.current, key)
@@ -67,8 +68,8 @@ func (c *keyCounter) decrementAll() {
 	}
 }
 
-// listMostFrequent returns up to limit keys that have at least minCount, the most frequent first.
-func (c *keyCounter) listMostFrequent(minCount, limit int, now time.Duration) (keys []FrequentKey) {
+// ListMostFrequent returns up to limit keys that have at least minCount, the most frequent first.
+func (c *Counter) ListMostFrequent(minCount, limit int, now time.Duration) (keys []FrequentKey) {
 	c.advance(now)
 	totals := maps.Clone(c.current)
 	for key, earlier := range c.previous {
@@ -81,4 +82,19 @@ func (c *keyCounter) listMostFrequent(minCount, limit int, now time.Duration) (k
 	maps.DeleteFunc(totals, func(_ string, counted FrequentKey) bool { return counted.Count < minCount })
 	keys = slices.SortedFunc(maps.Values(totals), func(a, b FrequentKey) int { return cmp.Or(b.Count-a.Count, cmp.Compare(a.Key, b.Key)) })
 	return keys[:min(len(keys), limit)]
+}
+
+// keyLogInterval is the least time between two log records of one kind.
+const keyLogInterval = 10 * time.Second
+
+// LogLimiter limits the log records of one kind.
+type LogLimiter struct{ nextAt time.Duration }
+
+// AllowRecord reports whether a record may be logged at now, and then counts it.
+func (l *LogLimiter) AllowRecord(now time.Duration) bool {
+	isAllowed := now >= l.nextAt
+	if isAllowed {
+		l.nextAt = now + keyLogInterval
+	}
+	return isAllowed
 }

@@ -1,29 +1,30 @@
-package ownership
+package lookup
 
 import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
-// ChooseLane returns the lane for a message of this layer. Every key without an
+// ChooseLane returns the lane for message. Every key without an
 // owner waits for a slow member's reports (O8), so those bypass its backlog (D1).
 func ChooseLane(clusterMap *clustermap.Map, from, to clustermap.Incarnation, message wire.Message) wire.Lane {
 	var reporter clustermap.Incarnation
 	switch message.(type) {
-	case *report:
+	case *Report:
 		reporter = from
-	case *reportAck:
+	case *ReportAck:
 		reporter = to
 	default:
 		return wire.DataLane
 	}
-	if isSlowMember(clusterMap, reporter) {
+	if IsSlowMember(clusterMap, reporter) {
 		return wire.BulkLane
 	}
 	return wire.DataLane
 }
 
-func isSlowMember(clusterMap *clustermap.Map, incarnation clustermap.Incarnation) bool {
+// IsSlowMember reports whether the link of incarnation is slow or saturated (D1).
+func IsSlowMember(clusterMap *clustermap.Map, incarnation clustermap.Incarnation) bool {
 	member := clusterMap.FindMember(incarnation)
 	return member != nil && member.Demotion.Has(clustermap.Slow|clustermap.Saturated)
 }

@@ -1,9 +1,10 @@
-package ownership
+package home
 
 import (
 	"iter"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/support/keytable"
 )
 
@@ -14,8 +15,8 @@ type listing struct {
 	lookupID uint64
 }
 
-func (s listing) makeClaim(key string) claim {
-	return claim{Key: key, Sequence: s.sequence, LookupID: s.lookupID}
+func (s listing) makeClaim(key string) lookup.Claim {
+	return lookup.Claim{Key: key, Sequence: s.sequence, LookupID: s.lookupID}
 }
 
 func decodeListing(row keytable.Row) listing {

@@ -1,17 +1,18 @@
-package ownership
+package home
 
 import (
 	"maps"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file rebuilds a partition's directory in a new home term (O8).
 
 // resetDirectory discards the directory of an ended term (M4), and starts an
 // empty one if this node is the new home.
-func (h *home) resetDirectory(id clustermap.PartitionID) {
+func (h *Home) resetDirectory(id clustermap.PartitionID) {
 	if old := h.directories[id]; old != nil {
 		for _, key := range slices.Sorted(maps.Keys(old.queues)) {
 			queue := old.queues[key]
@@ -19,7 +20,7 @@ func (h *home) resetDirectory(id clustermap.PartitionID) {
 				h.queuedBytes -= request.estimateSize()
 			}
 			if queue.transfer != nil {
-				h.transfers.remove(queue.transfer)
+				h.transfers.Remove(queue.transfer)
 			}
 		}
 		delete(h.directories, id)
@@ -36,18 +37,18 @@ func (h *home) resetDirectory(id clustermap.PartitionID) {
 		unreported: map[clustermap.Incarnation]uint32{},
 	}
 	for index := range h.clusterMap.Members {
-		if member := &h.clusterMap.Members[index]; h.mustReport(member, partition) {
+		if member := &h.clusterMap.Members[index]; mustReport(h.clusterMap, member, partition) {
 			d.unreported[member.Incarnation] = 0
 		}
 	}
 	for _, log := range h.clusterMap.ListSealedLogs() {
 		d.unlistedOwners = append(d.unlistedOwners, log.ID.Owner)
 	}
-	h.directories[id], h.rebuildStartedAt = d, h.now.Monotonic
+	h.directories[id], h.rebuildStartedAt = d, h.now
 }
 
-func (h *home) handleReport(from clustermap.Incarnation, message *report) {
-	var ack reportAck
+func (h *Home) handleReport(from clustermap.Incarnation, message *lookup.Report) {
+	var ack lookup.ReportAck
 	wasRebuilding := h.isRebuilding()
 	for _, page := range message.Pages {
 		d := h.directories[page.ID.Partition]
@@ -60,14 +61,14 @@ func (h *home) handleReport(from clustermap.Incarnation, message *report) {
 		}
 		ack.Pages = append(ack.Pages, page.ID)
 	}
-	h.host.Send(from, &ack)
+	h.network.Send(from, &ack)
 	if wasRebuilding && !h.isRebuilding() {
-		h.config.Logger.Info("directories rebuilt", "epoch", h.clusterMap.Epoch, "duration", h.now.Monotonic-h.rebuildStartedAt,
+		h.config.Logger.Info("directories rebuilt", "epoch", h.clusterMap.Epoch, "duration", h.now-h.rebuildStartedAt,
 			"last_reporter", h.clusterMap.FindMember(from).Name)
 	}
 }
 
-func (h *home) isRebuilding() bool {
+func (h *Home) isRebuilding() bool {
 	for _, d := range h.directories {
 		if len(d.unreported) > 0 {
 			return true
@@ -76,7 +77,7 @@ func (h *home) isRebuilding() bool {
 	return false
 }
 
-func (h *home) applyReportPage(d *directory, from clustermap.Incarnation, page reportPage) {
+func (h *Home) applyReportPage(d *directory, from clustermap.Incarnation, page lookup.ReportPage) {
 	for _, reported := range page.Claims {
 		d.listings.put(reported.Key, listing{owner: from, sequence: reported.Sequence})
 		h.serveQueue(d, reported.Key)
@@ -87,7 +88,7 @@ func (h *home) applyReportPage(d *directory, from clustermap.Incarnation, page r
 	}
 }
 
-func (h *home) markReported(d *directory, member clustermap.Incarnation) {
+func (h *Home) markReported(d *directory, member clustermap.Incarnation) {
 	delete(d.unreported, member)
 	if len(d.unreported) > 0 {
 		return
@@ -96,13 +97,13 @@ func (h *home) markReported(d *directory, member clustermap.Incarnation) {
 	h.serveQueues(d)
 }
 
-func (h *home) serveQueues(d *directory) {
+func (h *Home) serveQueues(d *directory) {
 	for _, key := range slices.Sorted(maps.Keys(d.queues)) {
 		h.serveQueue(d, key)
 	}
 }
 
-func (h *home) forgetUnreportedMembers() {
+func (h *Home) forgetUnreportedMembers() {
 	for _, d := range h.directories {
 		for member := range d.unreported {
 			if !h.clusterMap.IsMember(member) {
@@ -111,4 +112,9 @@ func (h *home) forgetUnreportedMembers() {
 			}
 		}
 	}
+}
+
+// mustReport reports whether member could own a record from an earlier term.
+func mustReport(clusterMap *clustermap.Map, member *clustermap.Member, partition *clustermap.Partition) bool {
+	return member.JoinEpoch < partition.HomeEpoch && partition.HomeTerm > clusterMap.Settings.FirstHomeTerm
 }

@@ -1,4 +1,4 @@
-package ownership
+package events
 
 import (
 	"container/heap"
@@ -9,9 +9,9 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// delivery is what an owner knows of one unacknowledged event. None of it is stored,
+// Delivery is what an owner knows of one unacknowledged event. None of it is stored,
 // so neither a wait for a subscriber nor a repeat costs a write (N11).
-type delivery struct {
+type Delivery struct {
 	event clientapi.Event
 	// dueAt is the monotonic time of the next attempt, and firstDueAt that of the first.
 	dueAt, firstDueAt time.Duration
@@ -22,13 +22,13 @@ type delivery struct {
 	heapIndex   int
 }
 
-// eventOutbox has a delivery for each event of the node's records.
-type eventOutbox struct {
-	byKey    map[string][]*delivery
+// outbox has a delivery for each event of the node's records.
+type outbox struct {
+	byKey    map[string][]*Delivery
 	schedule deliveryHeap
 }
 
-func (o *eventOutbox) find(key string, id clientapi.EventID) *delivery {
+func (o *outbox) find(key string, id clientapi.EventID) *Delivery {
 	for _, d := range o.byKey[key] {
 		if d.event.ID == id {
 			return d
@@ -38,11 +38,11 @@ func (o *eventOutbox) find(key string, id clientapi.EventID) *delivery {
 }
 
 // add holds event back until the next markCommitted of its key.
-func (o *eventOutbox) add(event clientapi.Event, dueAt time.Duration) {
-	o.byKey[event.Key] = append(o.byKey[event.Key], &delivery{event: event, dueAt: dueAt, firstDueAt: dueAt})
+func (o *outbox) add(event clientapi.Event, dueAt time.Duration) {
+	o.byKey[event.Key] = append(o.byKey[event.Key], &Delivery{event: event, dueAt: dueAt, firstDueAt: dueAt})
 }
 
-func (o *eventOutbox) markCommitted(key string) {
+func (o *outbox) markCommitted(key string) {
 	for _, d := range o.byKey[key] {
 		if !d.isCommitted {
 			d.isCommitted = true
@@ -51,31 +51,31 @@ func (o *eventOutbox) markCommitted(key string) {
 	}
 }
 
-func (o *eventOutbox) remove(d *delivery) {
+func (o *outbox) remove(d *Delivery) {
 	if d.isCommitted {
 		heap.Remove(&o.schedule, d.heapIndex)
 	}
 	key := d.event.Key
-	if o.byKey[key] = slices.DeleteFunc(o.byKey[key], func(other *delivery) bool { return other == d }); len(o.byKey[key]) == 0 {
+	if o.byKey[key] = slices.DeleteFunc(o.byKey[key], func(other *Delivery) bool { return other == d }); len(o.byKey[key]) == 0 {
 		delete(o.byKey, key)
 	}
 }
 
 // findDue returns the delivery that has been due for longest, or nil.
-func (o *eventOutbox) findDue(now time.Duration) *delivery {
+func (o *outbox) findDue(now time.Duration) *Delivery {
 	if len(o.schedule) == 0 || o.schedule[0].dueAt > now {
 		return nil
 	}
 	return o.schedule[0]
 }
 
-func (o *eventOutbox) markSent(d *delivery, recipient clustermap.Incarnation, repeatAt time.Duration) {
+func (o *outbox) markSent(d *Delivery, recipient clustermap.Incarnation, repeatAt time.Duration) {
 	d.recipient, d.dueAt = recipient, repeatAt
 	heap.Fix(&o.schedule, d.heapIndex)
 }
 
 // deliveryHeap implements heap.Interface.
-type deliveryHeap []*delivery
+type deliveryHeap []*Delivery
 
 func (h *deliveryHeap) Len() int           { return len(*h) }
 func (h *deliveryHeap) Less(a, b int) bool { return (*h)[a].dueAt < (*h)[b].dueAt }
@@ -86,7 +86,7 @@ func (h *deliveryHeap) Swap(a, b int) {
 }
 
 func (h *deliveryHeap) Push(element any) {
-	pushed := element.(*delivery)
+	pushed := element.(*Delivery)
 	pushed.heapIndex, *h = len(*h), append(*h, pushed)
 }
 

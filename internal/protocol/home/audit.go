@@ -1,4 +1,4 @@
-package ownership
+package home
 
 import (
 	"maps"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file removes directory entries that name no real owner (O11).
@@ -16,11 +17,13 @@ type auditor struct {
 	nextPartition clustermap.PartitionID
 }
 
-func (h *home) auditDirectories() {
-	if len(h.directories) == 0 || h.now.Monotonic-h.auditor.lastRunAt < h.config.AuditInterval/time.Duration(len(h.directories)) {
+// AuditDirectories runs on each tick.
+func (h *Home) AuditDirectories(now time.Duration) {
+	h.now = now
+	if len(h.directories) == 0 || h.now-h.auditor.lastRunAt < h.config.AuditInterval/time.Duration(len(h.directories)) {
 		return
 	}
-	h.auditor.lastRunAt = h.now.Monotonic
+	h.auditor.lastRunAt = h.now
 	var d *directory
 	for d == nil {
 		d = h.directories[h.auditor.nextPartition]
@@ -34,12 +37,12 @@ func (h *home) auditDirectories() {
 			d.removeListing(key)
 		}
 	}
-	claims.visitChunks(h.config.MaxKeysPerMessage, func(owner clustermap.Incarnation, chunk []claim) {
-		h.host.Send(owner, &audit{Claims: chunk})
+	claims.visitChunks(h.config.MaxKeysPerMessage, func(owner clustermap.Incarnation, chunk []lookup.Claim) {
+		h.network.Send(owner, &lookup.Audit{Claims: chunk})
 	})
 }
 
-func (h *home) handleDisown(from clustermap.Incarnation, message *disown) {
+func (h *Home) handleDisown(from clustermap.Incarnation, message *lookup.Disown) {
 	for _, named := range message.Claims {
 		d := h.findDirectory(named.Key)
 		if d == nil {
@@ -60,9 +63,9 @@ func (d *directory) removeListing(key string) {
 }
 
 // claimsByNode groups claims by the node to which they will be sent.
-type claimsByNode map[clustermap.Incarnation][]claim
+type claimsByNode map[clustermap.Incarnation][]lookup.Claim
 
-func (c claimsByNode) visitChunks(chunkSize int, visit func(clustermap.Incarnation, []claim)) {
+func (c claimsByNode) visitChunks(chunkSize int, visit func(clustermap.Incarnation, []lookup.Claim)) {
 	for _, node := range slices.Sorted(maps.Keys(c)) {
 		for chunk := range slices.Chunk(c[node], chunkSize) {
 			visit(node, chunk)

@@ -1,0 +1,36 @@
+package events
+
+import (
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// The kinds of the messages.
+const (
+	KindSubscription = wire.FirstEventKind + iota
+	KindBatch
+)
+
+// NewMessage returns an empty message of the given kind, or nil if the kind is not this package's.
+func NewMessage(kind wire.Kind) wire.Message {
+	switch kind {
+	case KindSubscription:
+		return new(Subscription)
+	case KindBatch:
+		return new(Batch)
+	}
+	return nil
+}
+
+// Subscription gives its receiver a credit for one Batch, or else asks it for one.
+// A member answers that request once it has a subscriber with room for the batch.
+type Subscription struct{ IsCredit bool }
+
+func (*Subscription) Kind() wire.Kind      { return KindSubscription }
+func (m *Subscription) Code(c *wire.Codec) { wire.Bool(c, &m.IsCredit) }
+
+// Batch goes to a member that has given a credit.
+type Batch struct{ Events []clientapi.Event }
+
+func (*Batch) Kind() wire.Kind      { return KindBatch }
+func (m *Batch) Code(c *wire.Codec) { wire.Slice(c, &m.Events, wire.Struct) }

@@ -1,0 +1,66 @@
+package events
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
+
+// This file follows the events that the node's records store.
+
+// AddEvent holds a new event back until the next MarkCommitted of its key.
+func (r *Router) AddEvent(event clientapi.Event, now time.Duration) {
+	r.stats.Created++
+	r.outbox.add(event, now)
+}
+
+// AdoptEvent is AddEvent for the event of a former owner, which is due at dueAt.
+func (r *Router) AdoptEvent(event clientapi.Event, dueAt time.Duration) { r.outbox.add(event, dueAt) }
+
+// HasEvent reports whether the event has been added or adopted, and is still pending.
+func (r *Router) HasEvent(key string, id clientapi.EventID) bool {
+	return r.outbox.find(key, id) != nil
+}
+
+// MarkCommitted follows the commit of the events of key.
+func (r *Router) MarkCommitted(key string) { r.outbox.markCommitted(key) }
+
+// RecordAcknowledgement ends the repeats of an event.
+func (r *Router) RecordAcknowledgement(key string, id clientapi.EventID) {
+	r.stats.Acknowledged++
+	if d := r.outbox.find(key, id); d != nil {
+		r.subscribers.setFailureTime(d.recipient, 0)
+		r.outbox.remove(d)
+	}
+}
+
+// RecordDrop ends the repeats of an event that its record has given up.
+func (r *Router) RecordDrop(key string, id clientapi.EventID) {
+	r.stats.Dropped++
+	if d := r.outbox.find(key, id); d != nil {
+		r.outbox.remove(d)
+	}
+}
+
+// RemoveRecord returns the deliveries of a record that leaves. Those that are due are
+// still sent, so a move delays none.
+func (r *Router) RemoveRecord(key string, now time.Duration) []*Delivery {
+	r.now = now
+	removed := slices.Clone(r.outbox.byKey[key])
+	for _, d := range removed {
+		if r.outbox.remove(d); d.isCommitted && d.dueAt <= r.now {
+			r.queueStray(d)
+		}
+	}
+	return removed
+}
+
+// RecordFailures counts those of removed against their recipients that are pending again, because their record has returned (N12).
+func (r *Router) RecordFailures(removed []*Delivery, now time.Duration) {
+	for _, d := range removed {
+		if r.HasEvent(d.event.Key, d.event.ID) {
+			r.subscribers.setFailureTime(d.recipient, now)
+		}
+	}
+}
