@@ -20,6 +20,8 @@ type absences struct {
 	hasUnconfirmed bool
 	// othersStartedAt is no earlier than the removal of any process that startedAt lacks.
 	othersStartedAt int64
+	// isComplete is false from the start of this process, or a skipped join, until WithAbsences.
+	isComplete bool
 }
 
 func (a *absences) getStart(process clustermap.Incarnation) int64 {
@@ -70,9 +72,14 @@ func (a *absences) confirm(now int64) bool {
 	for process, start := range a.startedAt {
 		a.startedAt[process] = min(start, now)
 	}
+	a.dropOldest()
+	return true
+}
+
+// dropOldest changes startedAt in place, so that must not be shared yet.
+func (a *absences) dropOldest() {
 	if excessCount := len(a.startedAt) - maxAbsences; excessCount > 0 {
-		a.othersStartedAt = slices.Sorted(maps.Values(a.startedAt))[excessCount-1]
+		a.othersStartedAt = max(a.othersStartedAt, slices.Sorted(maps.Values(a.startedAt))[excessCount-1])
 		maps.DeleteFunc(a.startedAt, func(_ clustermap.Incarnation, start int64) bool { return start <= a.othersStartedAt })
 	}
-	return true
 }

@@ -41,9 +41,7 @@ type Timeline struct {
 	// acquirability differs from availability only for blockedLogs. See GetAcquirableSince.
 	acquirability availability
 	blockedLogs   []clustermap.LogID
-	// exited has the latest processes that are known to have ended.
-	exited   Exits
-	revision uint64
+	revision      uint64
 }
 
 // NewTimeline returns the timeline of a process that has no map. More than maxGap
@@ -72,28 +70,6 @@ func (t *Timeline) WithMap(next *clustermap.Map) *Timeline {
 	return &updated
 }
 
-// WithRemoval returns the timeline after the removal of a member of process. reason is 0 if it is unknown.
-func (t *Timeline) WithRemoval(process clustermap.Incarnation, reason clustermap.Reason) *Timeline {
-	updated := *t
-	updated.exited = t.exited.WithRemoval(process, reason)
-	return &updated
-}
-
-// WithExits returns the timeline after another node has reported exits (H22).
-func (t *Timeline) WithExits(exits Exits) *Timeline {
-	updated := *t
-	updated.exited = t.exited.merge(exits)
-	return &updated
-}
-
-// GetExits returns the processes for which HasExited is true.
-func (t *Timeline) GetExits() Exits { return t.exited }
-
-// HasExited reports whether process is known to have ended, so that its absence is no pause.
-func (t *Timeline) HasExited(process clustermap.Incarnation) bool {
-	return slices.Contains(t.exited, process)
-}
-
 // WithGrant returns the timeline after the newest grant. A grant of another epoch
 // confirms nothing, because a process may have rejoined in between.
 func (t *Timeline) WithGrant(grant Grant) *Timeline {
@@ -103,7 +79,7 @@ func (t *Timeline) WithGrant(grant Grant) *Timeline {
 	updated := *t
 	if grant.Time < t.confirmedAt-t.maxGap {
 		// Cluster time was stepped back (T8), so the recorded times are in the future.
-		updated = *NewTimeline(time.Duration(t.maxGap) * time.Millisecond).WithMap(t.clusterMap).WithExits(t.exited)
+		updated = *NewTimeline(time.Duration(t.maxGap) * time.Millisecond).WithMap(t.clusterMap)
 	}
 	if t.IsOutdated(grant.Time) {
 		updated.connectedSince = grant.Time

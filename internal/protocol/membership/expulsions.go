@@ -73,7 +73,6 @@ func (l *Layer) recordExpulsions(next *clustermap.Map, change *mapChange) {
 		if removal.Reason != 0 && removal.Reason != clustermap.ReasonLeft {
 			l.stats.Expulsions++
 		}
-		l.timeline.Store(l.GetTimeline().WithRemoval(member.GetProcess(), removal.Reason))
 		log.entries = append(log.entries, removal)
 	}
 	if len(log.entries) > countBefore && next.Epoch > l.maps.current.Epoch+1 {

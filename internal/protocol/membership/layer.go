@@ -148,6 +148,10 @@ func (l *Layer) receiveUnlessStopped(fromAddress string, message wire.Message) {
 		l.handleJoinReply(fromAddress, message)
 	case *leaseReply:
 		l.handleLeaseReply(fromAddress, message)
+	case *absenceRequest:
+		l.handleAbsenceRequest(fromAddress, message)
+	case *absenceReply:
+		l.handleAbsenceReply(message)
 	case *contactMessage:
 		l.handleContactMessage(fromAddress, message)
 	case *coordinatorMessage:

@@ -83,7 +83,7 @@ func (l *Layer) handleMapRequest(fromAddress string, request *mapRequest) {
 		if m.encoded == nil {
 			m.encoded = wire.EncodeVersioned(m.current.GetFormatVersion(), m.current)
 		}
-		update.FullMap, update.Exits = m.encoded, l.GetTimeline().GetExits()
+		update.FullMap = m.encoded
 	}
 	l.host.Send(fromAddress, update)
 }
@@ -100,7 +100,6 @@ func (l *Layer) handleMapUpdate(fromAddress string, update *mapUpdate) {
 		full := new(clustermap.Map)
 		if l.checkDecoded(wire.DecodeVersioned(update.FullMap, l.config.MaxFormatVersion, full)) && full.Settings.ClusterID == l.config.ClusterID {
 			l.installFullMap(full)
-			l.timeline.Store(l.GetTimeline().WithExits(update.Exits))
 		}
 		return
 	}

@@ -165,7 +165,6 @@ func (l *Layer) handleJoinReply(fromAddress string, reply *joinReply) {
 		return
 	}
 	l.endZoneCheck()
-	l.timeline.Store(l.GetTimeline().WithExits(reply.Exits))
 	m.incarnation, m.directContactAt, m.nextRequestAt = reply.Incarnation, l.now.Monotonic, l.now.Monotonic
 	l.recordContact(l.now) // It has no role yet.
 	l.tickMember()

@@ -5,7 +5,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 	"github.com/roamkv/roamkv/internal/protocol/health"
@@ -64,6 +63,10 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(contactMessage)
 	case watcherNoticeKind:
 		return new(watcherNotice)
+	case absenceRequestKind:
+		return new(absenceRequest)
+	case absenceReplyKind:
+		return new(absenceReply)
 	case termRequestKind:
 		return new(termRequest)
 	case exitNoticeKind:
@@ -176,8 +179,6 @@ type joinReply struct {
 	// HolderAddress is set if a node with the same name keeps renewing.
 	HolderAddress string
 	RequiresZone  bool
-	// Exits accompanies an Incarnation, and is that of Epoch (H22).
-	Exits presence.Exits
 }
 
 func (*joinReply) Kind() wire.Kind { return joinReplyKind }
@@ -190,7 +191,7 @@ func (m *joinReply) Code(c *wire.Codec) {
 	wire.String(c, &m.HolderAddress)
 	wire.Bool(c, &m.RequiresZone)
 	if c.Version() >= 5 {
-		m.Exits.Code(c)
+		skipExits(c)
 	}
 }
 
@@ -300,8 +301,6 @@ type mapUpdate struct {
 	Changes [][]byte
 	// ForwardTo lists addresses to which the recipient forwards the update.
 	ForwardTo []string
-	// Exits accompanies FullMap, which lacks the reasons of removals (H22).
-	Exits presence.Exits
 }
 
 func (*mapUpdate) Kind() wire.Kind { return mapUpdateKind }
@@ -312,7 +311,7 @@ func (m *mapUpdate) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Changes, wire.Bytes)
 	wire.Slice(c, &m.ForwardTo, wire.String)
 	if c.Version() >= 5 {
-		m.Exits.Code(c)
+		skipExits(c)
 	}
 }
 

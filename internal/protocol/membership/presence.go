@@ -20,6 +20,7 @@ func (l *Layer) confirmTimeline(reply *leaseReply) {
 		l.timeline.Store(l.GetTimeline().WithGrant(presence.Grant{
 			Epoch: reply.Epoch, Time: reply.Time.Time.Milliseconds(), AvailableSince: cmp.Or(reply.AvailableSince, presence.Never),
 		}))
+		l.requestAbsences()
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 )
@@ -31,8 +30,6 @@ type replicatedState struct {
 	// FormerAddresses is oldest first. It decides nothing, so it may differ between
 	// coordinators before the format that stores it.
 	FormerAddresses []formerAddress
-	// Exits is for joining nodes (H22). It may differ likewise, by lacking exits.
-	Exits presence.Exits
 }
 
 func decodeState(snapshot []byte, maxVersion uint32) (*replicatedState, error) {
@@ -65,7 +62,7 @@ func (s *replicatedState) Code(c *wire.Codec) {
 	if c.Version() >= 5 {
 		wire.Slice(c, &s.FormerAddresses, wire.Struct)
 		s.Committed.CodeClocks(c)
-		s.Exits.Code(c)
+		skipExits(c)
 	}
 	if s.LeaseScalingSize <= 0 {
 		c.Fail("state has LeaseScalingSize %d, expected a positive value", s.LeaseScalingSize)
@@ -114,11 +111,8 @@ func (s *replicatedState) applyMapChange(change *mapChange) error {
 	if err != nil {
 		return err
 	}
-	for index, incarnation := range change.Delta.Removed {
+	for _, incarnation := range change.Delta.Removed {
 		delete(s.Tokens, incarnation)
-		if member := s.Map.FindMember(incarnation); member != nil {
-			s.Exits = s.Exits.WithRemoval(member.GetProcess(), change.Reasons[index])
-		}
 	}
 	for index, member := range change.Delta.Members {
 		if member.Incarnation > s.Map.LastIncarnation {
@@ -129,4 +123,11 @@ func (s *replicatedState) applyMapChange(change *mapChange) error {
 	s.Map = next
 	s.PeakMemberCount = max(s.PeakMemberCount, len(next.Members))
 	return nil
+}
+
+// skipExits codes the list of ended processes, which only format 5 has, as empty.
+func skipExits(c *wire.Codec) {
+	if c.Version() == 5 {
+		wire.Slice(c, new([]clustermap.Incarnation), wire.Uint)
+	}
 }

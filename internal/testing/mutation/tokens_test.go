@@ -27,6 +27,14 @@ var tokenMutations = []mutation{
 		replaceText("model/presence", "return a.othersStartedAt", "return 0"),
 	},
 	{
+		"H15 a restarted node counts from its own start", "membership.TestRestartedNodeCountsEarlierAbsence",
+		skipStatement("protocol/membership", "l.requestAbsences()"),
+	},
+	{
+		"H15 a node adopts the absences of another map", "presence.TestAbsencesOfAnotherEpochAreIgnored",
+		forceFalse("model/presence", "list.Epoch != t.clusterMap.Epoch"),
+	},
+	{
 		"H16 an owner detaches any token without a handle", "ownership.TestRaceRecordIsLoadedLongBeforeResume",
 		replaceText("protocol/ownership", "if limit == 0 {", "if true {"),
 	},
