@@ -185,7 +185,9 @@ func (w *workload) isHeld(held keyToken) bool {
 func (h *history) checkReportedTokens(operations []*operation) {
 	for _, o := range operations {
 		reportedAt, isReported := h.reportedAt[keyToken{o.key, max(o.token, o.condition.Token)}]
-		if isReported && o.outcome == outcomeSucceeded && (o.callIndex > reportedAt || o.action == actionAcquire || o.action == actionRelease && !o.isAbandoned) {
+		// A continuation without an event of its own keeps the inherited one if its node fails around its reply (H22).
+		mustDisarm := o.action == actionAcquire && (o.options.ReportsLoss || !slices.ContainsFunc(o.attempts, (*attempt).mayCauseInheritedEvent))
+		if isReported && o.outcome == outcomeSucceeded && (o.callIndex > reportedAt || mustDisarm || o.action == actionRelease && !o.isAbandoned) {
 			h.cluster.fail("H11: %v succeeded, although an event names its token", o)
 		}
 	}
