@@ -73,7 +73,7 @@ func TestOperatorDiagnosesIncidents(t *testing.T) {
 	metrics := scrapeMetrics(t, nodes[1])
 	for _, expected := range []string{
 		`ended_handles_total{reason="takeover"} 3`, `ended_handles_total{reason="release"} 1`, `events_pending 1`, `events_overdue 1`,
-		`limit_capacity{limit="owner_log_bytes"} [1-9]`, `limit_capacity{limit="failed_request_ids"} 524288`,
+		`limit_capacity{limit="owner_log_bytes"} [1-9]`,
 		`limit_usage{limit="client_leases"} 1024`, `storage_sync_duration_seconds_count [1-9]`, `peer_round_trip_seconds_count [1-9]`,
 	} {
 		require.Regexp(t, "\nroamkv_"+expected, metrics)

@@ -1,35 +1,34 @@
 package ownership
 
 import (
-	"fmt"
-
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
+	"github.com/roamkv/roamkv/internal/protocol/requestlog"
 )
 
 // This file keeps an earlier attempt of an Update from committing after a repeat has returned
 // its closure's error (O15). The repeat logs its id for the record's revision. A commit with
 // that id and revision then ends the revision, so it conflicts, and only a waiting caller tries again.
 
-// stopAbandonedUpdate precedes s, whose id is not in the log. It returns statusApplied if s may run.
-func (l *Layer) stopAbandonedUpdate(p *pipeline, id idDigest, s *step) status {
+// stopAbandonedUpdate precedes s, whose id is not in the log. It returns lookup.StatusApplied if s may run.
+func (l *Layer) stopAbandonedUpdate(p *pipeline, request *requestlog.Request, s *step) lookup.Status {
 	last := len(s.operations) - 1
 	if last < 1 || s.operations[last].Kind != record.KindReplace || !s.operations[last-1].ChecksRevision() {
-		return statusApplied
+		return lookup.StatusApplied
 	}
 	guard, revision := &s.operations[last-1], p.latest.record.Revision()
-	marker := computeIDDigest(fmt.Sprintf("%x %d %d", id, revision.Sequence, revision.Counter))
-	_, _, isAbandoned := p.entry.requests.findRequest(marker)
+	isAbandoned := p.entry.requests.IsAbandoned(request, revision)
 	switch {
 	case !isAbandoned && isSameRevision(guard, record.RejectAnyRevision()):
-		if result := l.checkGrowth(p, &step{hasRequestID: true, results: make([]record.Result, 1)}, p.latest.record); result != statusApplied {
+		if result := l.checkGrowth(p, &step{hasRequestID: true, results: make([]record.Result, 1)}, p.latest.record); result != lookup.StatusApplied {
 			return result
 		}
-		l.logRefusal(p, loggedRequest{id: marker})
+		p.entry.startRequestLog().AbandonUpdate(new(l.buildWriteContext(p)), request, revision)
 		p.markChanged()
 	case isAbandoned && isSameRevision(guard, record.RequireRevision(revision)):
 		l.setRecord(p, p.latest.record.WithRevision(p.getNextVersion()))
 	}
-	return statusApplied
+	return lookup.StatusApplied
 }
 
 func isSameRevision(guard *record.Operation, other record.Operation) bool {

@@ -126,7 +126,7 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 		token.Retried = request.Condition
 	}
 
-	if result := l.applyChangesOfAcquire(p, request); result != statusApplied || hasFailure(request.Results) {
+	if result := l.applyChangesOfAcquire(p, request); result != lookup.StatusApplied || hasFailure(request.Results) {
 		return l.convertStatus(result, request)
 	}
 	t.inDoubt = true

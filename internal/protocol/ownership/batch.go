@@ -161,7 +161,7 @@ func (l *Layer) replayCalls(p *pipeline, calls []lookup.Call, remembered []strin
 			outcomes[index] = l.executeCall(p, &calls[index])
 			size += len(outcomes[index])
 		default:
-			outcomes[index] = l.encodeString(&outcome{Status: statusAnswerFull})
+			outcomes[index] = l.encodeString(&lookup.Outcome{Status: lookup.StatusAnswerFull})
 		}
 	}
 	return outcomes

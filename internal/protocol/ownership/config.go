@@ -9,6 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/events"
 	"github.com/roamkv/roamkv/internal/protocol/home"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
+	"github.com/roamkv/roamkv/internal/protocol/requestlog"
 )
 
 // Config holds the timeouts and limits of the layer.
@@ -206,10 +207,6 @@ func (c *Config) addDrift(period time.Duration) time.Duration {
 	return period + time.Duration(float64(period)*c.MaxClockDrift)
 }
 
-// getRepeatPeriod returns for how long clients may repeat a request id. The rest of
-// RetryWindow allows for the differences between clocks.
-func (c *Config) getRepeatPeriod() time.Duration { return c.RetryWindow * 3 / 4 }
-
 // GetMaxEventWait returns for how long an event may wait for its subscriber, and then its
 // acknowledgement for its commit. That leaves the subscriber as long before the repeat.
 func (c *Config) GetMaxEventWait() time.Duration { return c.EventRetryInterval / 3 }
@@ -234,4 +231,8 @@ func (c *Config) getHomeConfig() home.Config {
 
 func (c *Config) getEventConfig() events.Config {
 	return events.Config{Sink: c.EventSink, RepeatInterval: c.EventRetryInterval, MaxWait: c.GetMaxEventWait(), QueryTimeout: c.RetryInterval}
+}
+
+func (c *Config) getLogConfig() requestlog.Config {
+	return requestlog.Config{RetryWindow: c.RetryWindow, MaxBytes: c.MaxRequestLogBytes}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/requestlog"
 	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
@@ -38,7 +39,7 @@ type entry struct {
 	holder   uint64
 	metadata string
 	// requests is nil unless the record has request ids.
-	requests *requestLog
+	requests *requestlog.Log
 
 	// handle is the current handle, from the commit of its acquire or resume.
 	handle *Handle
@@ -87,14 +88,7 @@ func (l *Layer) removeEntry(e *entry) {
 // setCommitted publishes copied to readers.
 func (l *Layer) setCommitted(e *entry, copied *versioned.Copy) {
 	l.countBytes(e, -1)
-	if e.requests == nil {
-		e.requests = openRequestLog(copied.Log)
-	}
-	if e.requests.isEmpty() && copied.Log.Data == "" {
-		e.requests = nil
-	} else {
-		e.requests.committed = copied.Log
-	}
+	e.requests = e.requests.WithCommitted(copied.Log)
 	e.version, e.deadline, e.holder, e.metadata = copied.Version, copied.Deadline, copied.Holder, copied.Metadata
 	e.readable.store(record.Record(copied.Value), e.isServing())
 	l.countBytes(e, 1)
@@ -121,7 +115,7 @@ func (e *entry) getCommitted() versioned.Copy {
 		Header:   versioned.Header{Version: e.version, Deadline: e.deadline, Holder: e.holder, Tombstone: !value.Exists()},
 		Value:    string(value),
 		Metadata: e.metadata,
-		Log:      e.requests.getCommitted(),
+		Log:      e.requests.GetCommitted(),
 	}
 }
 

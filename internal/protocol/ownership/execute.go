@@ -41,7 +41,7 @@ func (l *Layer) buildRecordContext(p *pipeline) record.Context {
 
 // setRecord is the only way to change the latest record.
 func (l *Layer) setRecord(p *pipeline, next record.Record) {
-	l.logUndo(p, next)
+	p.entry.requests.RecordChange(l.config.getLogConfig(), p.latest.record, next)
 	l.suspendIdleTimeout(p, next)
 	p.latest.record = next
 	p.markChanged()
@@ -94,8 +94,8 @@ func (l *Layer) executeCall(p *pipeline, c *lookup.Call) string {
 	}
 	s := step{operations: c.Operations, results: make([]record.Result, len(c.Operations)), token: c.Token, firstSeenAt: c.FirstSeenAt}
 	s.isFenced = c.Fenced || c.ReleasedToken != 0 && !l.releaseToken(p, c.ReleasedToken, c.IsAbandoned)
-	if result, _ := l.applyOnce(p, c.RequestID, s); result != statusApplied {
-		return l.encodeString(&outcome{Status: result})
+	if result, _ := l.applyOnce(p, c.RequestID, s); result != lookup.StatusApplied {
+		return l.encodeString(&lookup.Outcome{Status: result})
 	}
-	return l.encodeString(&outcome{Results: s.results})
+	return l.encodeString(&lookup.Outcome{Results: s.results})
 }

@@ -1,5 +1,7 @@
 package ownership
 
+import "github.com/roamkv/roamkv/internal/model/clustermap"
+
 // This file serves only clusters in format 5, whose nodes of the previous release still undo failed acquires.
 
 // finalFormatVersion is the first format in which no node restores a replaced token, and tokens store their arrival.
@@ -26,3 +28,6 @@ func (l *Layer) mayBeLateInFormat5(p *pipeline, request *Request) bool {
 	isOrdered := request.Condition.Token != 0 || request.Generation > p.latest.getMetadata().Generation
 	return !isOrdered && process != 0 && !l.host.GetTimeline().IsAbsent(process)
 }
+
+// ownersCheckKeySize reports whether every owner applies the key limit to a request with an id (O14).
+func ownersCheckKeySize(clusterMap *clustermap.Map) bool { return clusterMap.GetFormatVersion() > 5 }

@@ -1,6 +1,9 @@
 package ownership
 
-import "github.com/roamkv/roamkv/internal/model/record"
+import (
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
+)
 
 // This file keeps a session's idle timeout while its record must not have it (Q1).
 //
@@ -41,7 +44,7 @@ func (s *state) setIdleSuspension(suspension *record.IdleSuspension) {
 // applyChangesOfAcquire is applyOnce for an acquire. A session that continues gets its
 // timeout back, and a new one inherits none from a record without contents. A repeat
 // continues the session of its first run, whose changes it does not apply again.
-func (l *Layer) applyChangesOfAcquire(p *pipeline, request *Request) status {
+func (l *Layer) applyChangesOfAcquire(p *pipeline, request *Request) lookup.Status {
 	previous, suspendedTimeout := p.latest.record, p.latest.getToken().SuspendedIdleTimeout
 	prepared := previous
 	if request.Condition.Token == 0 && !l.hasLoggedRequest(p, request.RequestID) {
@@ -55,7 +58,7 @@ func (l *Layer) applyChangesOfAcquire(p *pipeline, request *Request) status {
 	}
 	s := step{operations: request.Operations, results: request.Results, isAcquire: true}
 	result, _ := l.applyOnce(p, request.RequestID, s)
-	if hasChanged && (result != statusApplied || hasFailure(s.results)) {
+	if hasChanged && (result != lookup.StatusApplied || hasFailure(s.results)) {
 		l.setRecord(p, previous)
 		p.latest.getToken().SuspendedIdleTimeout = suspendedTimeout
 	}

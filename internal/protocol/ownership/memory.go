@@ -70,7 +70,7 @@ func (l *Layer) refuseAcquireAtMemoryLimit(t *task) bool {
 // estimateSize returns the heap bytes that e keeps alive.
 func (e *entry) estimateSize() int64 {
 	const overheadBytes = 224
-	return int64(overheadBytes + len(e.key) + len(e.readable.get()) + len(e.metadata) + e.requests.estimateSize())
+	return int64(overheadBytes + len(e.key) + len(e.readable.get()) + len(e.metadata) + e.requests.EstimateSize())
 }
 
 // sweeper visits the entries in turn, and releases those that have no handle
@@ -142,11 +142,7 @@ func (l *Layer) visitEntry(e *entry, minIdleTime time.Duration) bool {
 // A held record would otherwise keep them for as long as its device is silent.
 func (l *Layer) dropExpiredResults(e *entry) {
 	const minTrimmedMetadataBytes = 1 << 10
-	retention := l.getRequestRetention(e, e.requests.getCommittedExpiry())
-	lastExpiry := retention.preferredUntil
-	if l.getSpareLogBytes() == 0 {
-		lastExpiry = retention.requiredUntil
-	}
+	lastExpiry := e.requests.GetCommittedRetentionEnd(new(l.buildLogContext(e)))
 	if len(e.metadata) >= minTrimmedMetadataBytes {
 		lastExpiry = max(lastExpiry, decodeMetadata(e.metadata).getLastExpiry())
 	}

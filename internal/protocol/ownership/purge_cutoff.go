@@ -11,13 +11,13 @@ import (
 func (l *Layer) setPurgedFloors(p *pipeline) {
 	m, partition := p.latest.getMetadata(), l.clusterMap.Partitions[p.entry.partition]
 	m.Floor = max(0, partition.PurgeCutoff-l.config.BatchWindow.Milliseconds())
-	m.RequestFloor = uint64(max(0, partition.PurgeCutoff-l.config.getRepeatPeriod().Milliseconds()))
+	m.RequestFloor = uint64(max(0, partition.PurgeCutoff-l.config.getLogConfig().GetRepeatPeriod().Milliseconds()))
 }
 
 // getFloorDeadline returns the lowest cutoff from which setPurgedFloors covers the floor
 // and the batches of m, or 0 if the cutoff of partition does.
 func (l *Layer) getFloorDeadline(m *recordMetadata, partition clustermap.PartitionID) int64 {
-	floor, deadline := m.Floor, l.getRetentionEnd(int64(m.RequestFloor))
+	floor, deadline := m.Floor, l.config.getLogConfig().GetRetentionEnd(int64(m.RequestFloor))
 	for index := range m.Batches {
 		floor = max(floor, m.Batches[index].CreatedAt)
 	}

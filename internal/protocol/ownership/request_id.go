@@ -1,159 +1,117 @@
 package ownership
 
 import (
-	"cmp"
-	"hash/crc32"
-
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/model/versioned"
-	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
+	"github.com/roamkv/roamkv/internal/protocol/requestlog"
 )
 
-// This file decides what a request with an id returns (O14 to O16).
-
-// fingerprint tells a repeat from another request with the same id (O16).
-type fingerprint struct {
-	// shape covers all that gives the results their meaning: the kinds of the operations,
-	// the field or lock that each names, their flags, and the labels of reads.
-	shape uint32
-	// arguments covers the rest, without what a repeat may have renewed: the revision
-	// and the lock token in its guards. Its lowest bit is derivedArgumentsBit.
-	arguments uint32
-}
-
-// derivedArgumentsBit marks a step that requires a revision which its client has read. That
-// client computed the arguments from the revision, and computes others for a repeat.
-const derivedArgumentsBit = 1
-
-func (f fingerprint) matches(other fingerprint) bool {
-	areEqual := f.arguments|derivedArgumentsBit == other.arguments|derivedArgumentsBit
-	return f.shape == other.shape && (areEqual || f.arguments&other.arguments&derivedArgumentsBit != 0)
-}
-
-// computeFingerprint returns the fingerprint that a request log stores. The shape of format 4 lacks
-// flags and labels, so a step whose results depend on them matches it only with equal arguments.
-func (l *Layer) computeFingerprint(operations []record.Operation, isFormat4 bool) (computed fingerprint) {
-	var operation record.Operation
-	isShapeComplete := true
-	l.scratch = l.scratch[:0]
-	for index := range operations {
-		if operation = operations[index].Normalize(); isFormat4 {
-			operation = operation.WithoutLabel()
-		}
-		start := len(l.scratch)
-		l.scratch = append(append(l.scratch, byte(operation.Kind), byte(len(operation.Name))), operation.Name...)
-		end := len(l.scratch)
-		if l.scratch = appendResultFormat(l.scratch, &operation); isFormat4 {
-			isShapeComplete = isShapeComplete && len(l.scratch) == end && operation.Kind != record.KindRead && operation.Kind != record.KindReadQueue
-			l.scratch = l.scratch[:end]
-		}
-		computed.shape = crc32.Update(computed.shape, crc32.IEEETable, l.scratch[start:])
-		if operation.ChecksRevision() && operation.Flags&record.IndependentArguments == 0 {
-			computed.arguments = derivedArgumentsBit
-		} else if !operation.ChecksRevision() && (!operation.IsGuard() || index == len(operations)-1) {
-			l.scratch = wire.Append(l.scratch, &operation)
-		}
-	}
-	if !isShapeComplete {
-		computed.arguments = 0
-	}
-	computed.arguments |= versioned.ComputeChecksum(aliasString(l.scratch)) &^ derivedArgumentsBit
-	return computed
-}
-
-// appendResultFormat appends the flags and the label of operation, if it has any.
-func appendResultFormat(buffer []byte, operation *record.Operation) []byte {
-	format := record.Operation{Flags: operation.GetResultFlags()}
-	if operation.IsReadOnly() {
-		format.Value, format.Fields = operation.Value, operation.Fields
-	}
-	if operation.IsGuard() || operation.Kind == record.KindReplace || format.Flags == 0 && format.Value == "" {
-		return buffer
-	}
-	return wire.Append(buffer, new(format))
-}
-
-// matchesWithoutLabels reports whether first belongs to a run of operations whose owner or origin had format 4.
-func (l *Layer) matchesWithoutLabels(first fingerprint, operations []record.Operation) bool {
-	unlabeled := make([]record.Operation, len(operations))
-	for index, operation := range operations {
-		unlabeled[index] = operation.WithoutLabel()
-	}
-	return first.matches(l.computeFingerprint(unlabeled, true)) || first.matches(l.computeFingerprint(unlabeled, false))
-}
+// This file runs a request with an id at most once, by its record's request log (O14, O15).
 
 // applyOnce is applyOperations, unless the record has run requestID. It then fills
 // results with those of the first run, and changes nothing.
 //
 // isWritten reports whether this run or the first has changed the latest state.
-func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status, isWritten bool) {
+func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result lookup.Status, isWritten bool) {
 	if requestID == "" {
 		return l.applyOperations(p, s)
 	}
-	e := p.entry
-	l.dropExpiredRequests(p)
-	current := loggedRequest{id: computeIDDigest(requestID), fingerprint: l.computeFingerprint(s.operations, false)}
-	if first, following, found := e.requests.findRequest(current.id); found {
-		if !first.fingerprint.matches(current.fingerprint) && !l.matchesWithoutLabels(first.fingerprint, s.operations) {
-			return statusRequestIDReused, false
+	e, context := p.entry, l.buildWriteContext(p)
+	request := requestlog.Request{ID: requestID, Operations: s.operations, Token: s.token, FirstSeenAt: s.firstSeenAt}
+	request.ComputeFingerprint(&l.scratch)
+	e.requests.DropExpired(&context)
+	if repeat, isFound := e.requests.FindRepeat(&request, p.latest.record); isFound {
+		if l.chargeWork(p, repeat.Work); repeat.Status != lookup.StatusApplied {
+			if repeat.Err != nil {
+				l.config.Logger.Error("a logged result is invalid, so its repeat has an unknown outcome", "key", e.key, "error", repeat.Err)
+			}
+			return repeat.Status, false
 		}
-		l.chargeWork(p, len(first.outcome))
-		results, err := s.restoreResults(first.outcome, following, p.latest.record)
-		if err != nil {
-			l.config.Logger.Error("a logged result is invalid, so its repeat has an unknown outcome", "key", e.key, "error", err)
-			return statusRequestIDExpired, false
-		}
-		if index := s.findRead(); index >= 0 && index < len(results) {
-			l.chargeWork(p, len(following)+len(results[index].Value))
-		}
+		copy(s.results, repeat.Results)
 		p.outsideChanges.inLatest = p.outsideChanges.inLatest || s.isAcquire // O18
-		return s.copyResults(results)
+		return lookup.StatusApplied, true
 	}
-	switch result = l.checkRequestAge(p, requestID, &s); {
-	case result != statusApplied:
+	switch result = e.requests.CheckAge(&context, &request); {
+	case p.latest.containsFormat2RequestID(requestID, l.now.UnixMilli()):
+		return lookup.StatusRequestIDExpired, false
+	case result != lookup.StatusApplied:
 		return result, false
-	case s.token != 0 && e.requests.hasRefusal(current.id, s.token):
-		return statusFenced, false
+	case s.token != 0 && e.requests.HasRefusal(&request):
+		return lookup.StatusFenced, false
 	case s.isFenced:
-		return l.refuseFencedRequest(p, current.id, s.token), false
+		return p.refuseFencedRequest(&context, &request), false
 	}
-	if result = l.stopAbandonedUpdate(p, current.id, &s); result != statusApplied {
+	if result = l.stopAbandonedUpdate(p, &request, &s); result != lookup.StatusApplied {
 		return result, false
 	}
 	s.hasRequestID = true
 	previous := p.latest.record
-	if result, _ = l.applyOperations(p, s); result != statusApplied || record.HasFailedGuard(s.results) {
+	if result, _ = l.applyOperations(p, s); result != lookup.StatusApplied || record.HasFailedGuard(s.results) {
 		return result, false // O15
 	}
 	// Any other failure is logged, or a delayed first attempt could still succeed.
-	e.startRequestLog()
-	l.logRequest(p, current, &s, previous)
+	e.startRequestLog().AddRequest(&context, &request, s.results, previous, p.latest.record, &l.scratch)
 	p.markChanged()
-	return statusApplied, true
+	return lookup.StatusApplied, true
 }
 
-// restoreResults decodes the logged outcome of the first run of s. following is the rest of the log.
-func (s *step) restoreResults(encoded string, following []byte, latest record.Record) (_ []record.Result, err error) {
-	var first outcome
-	if err = wire.Decode([]byte(encoded), &first); err != nil {
-		return nil, err
+// hasLoggedRequest reports whether applyOnce would find requestID.
+func (l *Layer) hasLoggedRequest(p *pipeline, requestID string) bool {
+	if requestID == "" {
+		return false
 	}
-	if index := s.findRead(); index >= 0 && index < len(first.Results) {
-		first.Results[index].Value, err = restoreRead(first.Results[index].Value, following, latest)
-	}
-	for index := range min(len(s.operations), len(first.Results)) {
-		if result := &first.Results[index]; s.operations[index].Kind == record.KindRead && result.Failure == record.NoFailure {
-			err = cmp.Or(err, result.Record().Validate())
-		}
-	}
-	return first.Results, err
+	p.entry.requests.DropExpired(new(l.buildWriteContext(p)))
+	return p.entry.requests.HasRequest(requestID)
 }
 
-// copyResults returns the results of a first run to its repeat.
-func (s step) copyResults(first []record.Result) (result status, isWritten bool) {
-	if len(first) != len(s.operations) {
-		return statusRequestIDReused, false
+// refuseFencedRequest logs the refusal of request if its token is live, because an earlier attempt may still wait at the handle's node.
+func (p *pipeline) refuseFencedRequest(context *requestlog.Context, request *requestlog.Request) lookup.Status {
+	if !p.latest.mayAcceptToken(request.Token) {
+		return lookup.StatusFenced
 	}
-	copy(s.results, first)
-	return statusApplied, true
+	if p.entry.requests.IsFull(context.Config, len(p.latest.record)) {
+		return lookup.StatusRequestLogFull
+	}
+	p.entry.startRequestLog().AddRefusal(context, request)
+	p.markChanged()
+	return lookup.StatusFenced
+}
+
+// buildLogContext is for the calls that only read the request log of e.
+func (l *Layer) buildLogContext(e *entry) requestlog.Context {
+	return requestlog.Context{
+		Config: l.config.getLogConfig(), Now: l.now, Timeline: l.host.GetTimeline(), Partition: e.partition,
+		FormatVersion: l.clusterMap.GetFormatVersion(), IsMemoryShort: l.staysAbove(forcedEvictionPercent),
+	}
+}
+
+// buildWriteContext is for the calls that change the latest request log of p.
+func (l *Layer) buildWriteContext(p *pipeline) requestlog.Context {
+	context := l.buildLogContext(p.entry)
+	context.BaseEnd, context.Record = p.getBase().Log.End, &p.latest
+	return context
+}
+
+// GetRequestFloor implements requestlog.FloorSource.
+func (s *state) GetRequestFloor() int64 { return int64(s.getMetadata().RequestFloor) }
+
+// storeRequestFloor adds the requests that were dropped to the write that omits them.
+func (p *pipeline) storeRequestFloor() {
+	if floor, hasRisen := p.entry.requests.TakeFloor(&p.latest); hasRisen {
+		p.latest.getMetadata().RequestFloor = uint64(floor)
+	}
+}
+
+// startRequestLog returns the log of e, which it creates if there is none.
+func (e *entry) startRequestLog() *requestlog.Log {
+	if e.requests == nil {
+		e.requests = new(requestlog.Log)
+	}
+	return e.requests
+}
+
+// mayAcceptToken reports whether token is live.
+func (s *state) mayAcceptToken(token uint64) bool {
+	return token != 0 && s.checkAcquire(clientapi.Condition{Token: token}, 0).Cause == lookup.NotRefused
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
+	"github.com/roamkv/roamkv/internal/protocol/requestlog"
 )
 
 // forwardAsPreviousRelease forwards an increment from nodeB to the owner, with the fields that edit sets.
@@ -79,7 +80,7 @@ func TestForwardedRefusalOfPlainNumberReturnsOnlyFirstResults(t *testing.T) {
 	c.requireSuccess(c.call(nodeA, makeRequestWithID("applied", record.Increment(1))))
 	forwardRefused := func(name string) *testRequest {
 		return c.forwardAsPreviousRelease(func(sent *lookup.Call) {
-			sent.RequestID, sent.Token, sent.Fenced = c.resolveRequestID(name), format5RepeatOnlyToken, true
+			sent.RequestID, sent.Token, sent.Fenced = c.resolveRequestID(name), requestlog.Format5RepeatOnlyToken, true
 		})
 	}
 

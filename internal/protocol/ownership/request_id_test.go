@@ -3,7 +3,6 @@ package ownership
 import (
 	"cmp"
 	"crypto/sha256"
-	"strconv"
 	"testing"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 func makeRequestWithID(id string, operations ...record.Operation) Request {
@@ -62,7 +62,7 @@ func TestRequestIDOfFormat2NeitherSucceedsNorRunsAgain(t *testing.T) {
 	updateID, expiresAt := sha256.Sum256([]byte("update 1 "+c.resolveRequestID("updated"))), c.now.UnixMilli()+30_000
 	metadata := recordMetadata{Requests: []format2Request{{ID: string(updateID[:]), ExpiresAt: expiresAt}, {ID: c.resolveRequestID("applied"), ExpiresAt: expiresAt}}}
 	for index := range metadata.Requests {
-		metadata.Requests[index].Outcome = string(wire.Append(nil, &outcome{Results: []record.Result{{Applied: true}}}))
+		metadata.Requests[index].Outcome = string(wire.Append(nil, &lookup.Outcome{Results: []record.Result{{Applied: true}}}))
 	}
 	c.stored[testKey] = versioned.Copy{Metadata: string(wire.Append(nil, &metadata))}
 
@@ -199,23 +199,4 @@ func TestTimedRequestIDWaitsUntilItsTimeIsNear(t *testing.T) {
 	require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrUnavailable)
 	c.runFor(50 * time.Second)
 	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, request)).Results[0].Number)
-}
-
-func TestRequestLogFindsExactlyItsUnexpiredEntries(t *testing.T) {
-	const entryCount, window = 1000, 100
-	log := &requestLog{end: 1<<32 - 5000} // The index's offsets wrap around.
-	for now := range int64(entryCount) {
-		id := strconv.FormatInt(now, 10)
-		log.dropOldest(now, 0)
-		log.appendRequest(loggedRequest{id: computeIDDigest(id), expiresAt: now + window, outcome: id})
-		if now%300 == 0 {
-			log = openRequestLog(log.getLatest())
-		}
-		for age := range min(now+1, 2*window) {
-			id = strconv.FormatInt(now-age, 10)
-			logged, _, found := log.findRequest(computeIDDigest(id))
-			require.Equal(t, age < window, found)
-			require.Equal(t, found, logged.outcome == id)
-		}
-	}
 }

@@ -55,8 +55,10 @@ func (p *pipeline) markChanged() {
 // encodeState returns the copy of the latest state that voters store.
 func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 	s, requests := &p.latest, p.entry.requests
-	l.dropExpiredRequests(p)
-	l.storeRequestFloor(p)
+	if !requests.IsEmpty() {
+		requests.DropExpired(new(l.buildWriteContext(p)))
+	}
+	p.storeRequestFloor()
 	p.dropInheritance(storedInheritance)
 	s.updateHolderDeadline()
 	l.updateHolderEventsBit(s)
@@ -71,7 +73,7 @@ func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 		Header:   versioned.Header{Version: s.version, Deadline: s.record.ExpiresAt(), Holder: s.holder, Tombstone: isTombstone},
 		Value:    string(s.record),
 		Metadata: s.metadata,
-		Log:      requests.getLatest(),
+		Log:      requests.GetLatest(),
 	}
 	if isTombstone {
 		copied.Deadline = l.getTombstoneDeadline(p)

@@ -1,6 +1,9 @@
 package ownership
 
-import "github.com/roamkv/roamkv/internal/model/record"
+import (
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
+)
 
 // step is the operations of one request, whether it is local, forwarded or an acquire.
 type step struct {
@@ -19,19 +22,19 @@ type step struct {
 }
 
 // applyOperations runs s on the latest record, and reports whether that has changed.
-func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged bool) {
+func (l *Layer) applyOperations(p *pipeline, s step) (result lookup.Status, isChanged bool) {
 	if s.isFenced {
-		return statusFenced, false
+		return lookup.StatusFenced, false
 	}
 	if s.hasRequestID && l.failOversizedStep(p.entry.key, &s) {
 		return l.checkGrowth(p, &s, p.latest.record), false
 	}
 	if l.hasPrematureExpiry(s.operations) {
-		return statusTimeAhead, false
+		return lookup.StatusTimeAhead, false
 	}
 	if !l.retainWatchedRevision(p, s.operations) {
 		l.stats.Refusals++
-		return statusMemoryFull, false
+		return lookup.StatusMemoryFull, false
 	}
 	context := l.buildRecordContext(p)
 	if s.isAcquire {
@@ -47,7 +50,7 @@ func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged b
 	if s.isAcquire && hasFailure(s.results) {
 		next, isChanged = p.latest.record, false
 	}
-	if result = l.checkGrowth(p, &s, next); result != statusApplied || !isChanged {
+	if result = l.checkGrowth(p, &s, next); result != lookup.StatusApplied || !isChanged {
 		return result, false
 	}
 	if !s.usesHandle && !s.isAcquire {
@@ -59,38 +62,24 @@ func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged b
 	if !s.isAcquire {
 		l.followIdleTimeout(p, previous, s.operations)
 	}
-	return statusApplied, true
+	return lookup.StatusApplied, true
 }
 
 // checkGrowth applies the limits to next, and to the results that s will log.
-func (l *Layer) checkGrowth(p *pipeline, s *step, next record.Record) status {
+func (l *Layer) checkGrowth(p *pipeline, s *step, next record.Record) lookup.Status {
 	addedBytes := len(next) - len(p.latest.record)
 	if s.hasRequestID && !record.HasFailedGuard(s.results) {
-		requests := p.entry.requests
-		resultBytes := record.MeasureResults(s.results)
-		if maxKeptBytes := l.getMaxLogBytes(p, next) - resultBytes; len(requests.getLatest().Data) > maxKeptBytes {
-			l.trimRequestLog(p, uint64(max(0, maxKeptBytes)))
+		addedLogBytes, hasSpace := p.entry.requests.MakeSpace(new(l.buildWriteContext(p)), s.results, max(len(p.latest.record), len(next)))
+		if !hasSpace {
+			return lookup.StatusRequestLogFull
 		}
-		logBytes := len(requests.getLatest().Data)
-		if logBytes > 0 && logBytes+resultBytes > l.getMaxLogBytes(p, next) {
-			return statusRequestLogFull
-		}
-		expiredBytes := max(0, len(requests.getCommitted().Data)-logBytes)
-		addedBytes += heapBytesPerLogByte * (resultBytes - expiredBytes)
+		addedBytes += addedLogBytes
 	}
 	if addedBytes > 0 && l.staysAbove(growthPercent) {
 		l.stats.Refusals++
-		return statusMemoryFull
+		return lookup.StatusMemoryFull
 	}
-	return statusApplied
-}
-
-// getMaxLogBytes returns the limit of the request log of p, for a step that leads to next.
-func (l *Layer) getMaxLogBytes(p *pipeline, next record.Record) int {
-	if p.entry.requests.needsUndo() {
-		return l.config.MaxRequestLogBytes - max(len(p.latest.record), len(next)) // room for a lastUndo
-	}
-	return l.config.MaxRequestLogBytes
+	return lookup.StatusApplied
 }
 
 func hasFailure(results []record.Result) bool {

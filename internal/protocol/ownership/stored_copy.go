@@ -6,6 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/requestlog"
 )
 
 // This file keeps an invalid copy from reaching the decoders, which trust an owned record.
@@ -14,7 +15,7 @@ import (
 // validateCopy reports whether the value, the metadata and the request log of copied can be decoded.
 func validateCopy(copied *versioned.Copy) error {
 	_, err := parseMetadata(copied.Metadata)
-	return cmp.Or(record.Record(copied.Value).Validate(), err, validateRequestLog(copied.Log))
+	return cmp.Or(record.Record(copied.Value).Validate(), err, requestlog.Validate(copied.Log))
 }
 
 // OnInvalidLoad fails the requests that wait for the load of key, and gives the record up.

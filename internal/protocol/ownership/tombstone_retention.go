@@ -17,7 +17,7 @@ import (
 func (l *Layer) getTombstoneDeadline(p *pipeline) int64 {
 	s, m := &p.latest, p.latest.getMetadata()
 	deadline := max(
-		l.getRequestRetention(p.entry, p.entry.requests.getLastExpiry()).preferredUntil,
+		p.entry.requests.GetRetentionEnd(new(l.buildLogContext(p.entry))),
 		m.getLastExpiry(),
 		l.getFloorDeadline(m, p.entry.partition),
 		s.record.RetainUntil(),
@@ -32,7 +32,9 @@ func (l *Layer) getTombstoneDeadline(p *pipeline) int64 {
 }
 
 // getWatchPeriod returns for how many milliseconds after a read of its revision a tombstone at least stays.
-func (l *Layer) getWatchPeriod() int64 { return 2 * l.config.getRepeatPeriod().Milliseconds() }
+func (l *Layer) getWatchPeriod() int64 {
+	return 2 * l.config.getLogConfig().GetRepeatPeriod().Milliseconds()
+}
 
 // getWatchDeadline limits watchedUntil, which may be an earlier deadline that had another cause.
 func (l *Layer) getWatchDeadline(s *state) int64 {

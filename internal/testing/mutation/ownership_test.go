@@ -246,15 +246,15 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O14 a request id runs twice", "ownership.TestFencedRequestWithIDReturnsFirstResult",
-		replaceText("protocol/ownership", "logged.id == id", "false"),
+		replaceText("protocol/requestlog", "logged.id == id", "false"),
 	},
 	{
 		"O14 a tombstone drops its request log", "ownership.TestRaceIncrementIsRetriedAfterDelete",
-		replaceText("protocol/ownership", "l.storeRequestFloor(p)", "if !s.record.Exists() && requests != nil { requests.data, requests.offsets = nil, nil }"),
+		replaceText("protocol/ownership", "p.storeRequestFloor()", "if !s.record.Exists() && requests != nil { *requests = *new(entry).startRequestLog() }"),
 	},
 	{
 		"O14 a tombstone is purged inside the retry window", "ownership.TestRaceIncrementIsRetriedAfterDelete",
-		replaceText("protocol/ownership", "p.entry.requests.getLastExpiry()", "0"),
+		replaceText("protocol/requestlog", "r.getRetention(c, r.getLastExpiry()).preferredUntil", "0"),
 	},
 	{
 		"O14 a failed conditional write is not logged", "ownership.TestRaceFailedCompareAndSwapIsRetried",
@@ -270,19 +270,19 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O20 an expired request id keeps out a new one", "ownership.TestExpiredRequestIDMakesSpaceForLargeResult",
-		replaceText("protocol/ownership", "uint64(max(0, maxKeptBytes))", "1<<40"),
+		replaceText("protocol/requestlog", "uint64(max(0, maxKeptBytes))", "1<<40"),
 	},
 	{
 		"O15 a refusal applies to every token", "ownership.TestRaceRepeatOnOtherNodePrecedesFirstAttempt",
-		replaceText("protocol/ownership", "^token)", "^1)"),
+		replaceText("protocol/requestlog", "^token)", "^1)"),
 	},
 	{
 		"O15 the refusal of a live token is not logged", "ownership.TestRaceRepeatOnOtherNodePrecedesFirstAttempt",
-		forceTrue("protocol/ownership", "!p.latest.mayAcceptToken(token)"),
+		forceTrue("protocol/ownership", "!p.latest.mayAcceptToken(request.Token)"),
 	},
 	{
 		"O15 an Update commits after the closure of its repeat has failed", "ownership.TestFailedRepeatOfUpdateStopsDelayedFirstAttempt",
-		skipStatement("protocol/ownership", "l.logRefusal(p, loggedRequest{id: marker})"),
+		skipStatement("protocol/requestlog", "r.appendRequest(loggedRequest{id: combineWithRevision(request.digest, revision), expiresAt: context.getExpiry()})"),
 	},
 	{
 		"O19 a tombstone is purged before its floor", "ownership.TestRaceBatchOfFastClockFollowsPurge",
@@ -298,19 +298,19 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O20 an uncommitted request id expires", "ownership.TestRequestIDIsKeptUntilItCommits",
-		replaceText("protocol/ownership", "requests.end-p.getBase().Log.End", "uint64(0)"),
+		replaceText("protocol/requestlog", "r.end-c.BaseEnd", "uint64(0)"),
 	},
 	{
 		"O20 a request id expires in an outage", "ownership.TestRequestIDIsRetainedAgainAfterOutage simulator.TestRequestIDOutlastsOutage",
-		replaceText("protocol/ownership", "return retention\n", "return requestRetention{storedExpiry, l.getRetentionEnd(storedExpiry)}\n"),
+		replaceText("protocol/requestlog", "return retention\n", "return requestRetention{storedExpiry, c.GetRetentionEnd(storedExpiry)}\n"),
 	},
 	{
 		"O20 no request id expires beside a blocked log", "simulator.TestRequestIDsExpireBesideBlockedLog",
-		forceFalse("protocol/ownership#getPartitionOutageExpiry", "timeline.HasBlockedLog()"),
+		forceFalse("protocol/requestlog#getPartitionOutageExpiry", "timeline.HasBlockedLog()"),
 	},
 	{
 		"O20 a request id expires while its record waits for a log", "simulator.TestRequestIDOutlastsOneOfTwoBlockedLogs",
-		replaceText("protocol/ownership", "max(timeline.GetAcquirableSince(e.partition), e.requests.ownedSince)", "0"),
+		replaceText("protocol/requestlog", "max(timeline.GetAcquirableSince(c.Partition), r.ownedSince)", "0"),
 	},
 	{
 		"O20 a recovery purges request ids", "simulator.TestRequestIDOutlastsOutage",
@@ -318,11 +318,11 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O22 a forgotten request id runs again", "ownership.TestRepeatOfForgottenRequestIDHasUnknownOutcome",
-		skipStatement("protocol/ownership", "l.storeRequestFloor(p)"),
+		skipStatement("protocol/ownership", "p.storeRequestFloor()"),
 	},
 	{
 		"O22 the time of a request id is ignored", "ownership.TestTimedRequestIDIsNotAppliedAgainAtAnyTime simulator.TestRequestIDOfIsolatedNodeIsNotAppliedAgain",
-		forceFalse("protocol/ownership", "earliestExpiry <= floor"),
+		forceFalse("protocol/requestlog", "earliestExpiry <= floor"),
 	},
 	{
 		"O22 the Redis protocol accepts an id without a time", "resp.TestPlainRequestIDIsRefused",
@@ -330,27 +330,27 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O22 an id without a time runs", "ownership.TestPlainIDWithoutTimeNeverRuns",
-		replaceText("protocol/ownership", "firstSeenAt == 0 || earliestExpiry", "firstSeenAt != 0 && earliestExpiry"),
+		replaceText("protocol/requestlog", "firstSeenAt == 0 || earliestExpiry", "firstSeenAt != 0 && earliestExpiry"),
 	},
 	{
 		"O22 a forwarded plain id has no earlier attempt elsewhere", "ownership.TestForwardedPlainIDIsNotAppliedAgainAfterAnyWait",
-		replaceText("protocol/ownership", "earliestExpiry := firstSeenAt + ", "earliestExpiry := firstSeenAt + 6*"),
+		replaceText("protocol/requestlog", "earliestExpiry := firstSeenAt + ", "earliestExpiry := firstSeenAt + 6*"),
 	},
 	{
 		"O22 a forwarded refusal of a plain number is final", "ownership.TestForwardedRefusalOfPlainNumberReturnsOnlyFirstResults",
-		forceFalse("protocol/ownership", "s.token == format5RepeatOnlyToken"),
+		forceFalse("protocol/requestlog", "request.Token == Format5RepeatOnlyToken"),
 	},
 	{
 		"O22 a request id of the future runs", "ownership.TestTimedRequestIDWaitsUntilItsTimeIsNear",
-		forceFalse("protocol/ownership", "earliestExpiry > l.addMilliseconds(l.config.RetryWindow)"),
+		forceFalse("protocol/requestlog", "earliestExpiry > c.getExpiry()"),
 	},
 	{
 		"O20 a lack of room ends the renewal after an outage", "ownership.TestOutageRenewsRequestIDsDespiteLackOfRoom",
-		forceFalse("protocol/ownership", "now < retention.requiredUntil"),
+		forceFalse("protocol/requestlog", "now < retention.requiredUntil"),
 	},
 	{
 		"O22 a floor in the future refuses nothing", "ownership.TestTimedRequestIDIsNotAppliedAgainAfterTimeGoesBack",
-		replaceText("protocol/ownership", "earliestExpiry <= floor:", "earliestExpiry <= min(floor, l.now.UnixMilli()):"),
+		replaceText("protocol/requestlog", "earliestExpiry <= floor:", "earliestExpiry <= min(floor, now):"),
 	},
 	{
 		"H12 the header of a tombstone lacks its idle expiry", "ownership.TestHeaderOfEmptySessionShowsIdleExpiry",
@@ -370,7 +370,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O16 a repeat may decode a result in another way", "ownership.TestDerivedArgumentsDoNotCoverResultFormat",
-		forceTrue("protocol/ownership#appendResultFormat", "operation.Kind == record.KindReplace"),
+		forceTrue("protocol/requestlog#appendResultFormat", "operation.Kind == record.KindReplace"),
 	},
 	{
 		"O15 a failed guard is logged", "ownership.TestRefusalIsNotStoredUnderRequestID",
@@ -378,11 +378,11 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O16 a reused id counts as a repeat", "ownership.TestRequestIDOfOtherOperationsIsRejected",
-		forceFalse("protocol/ownership", "!first.fingerprint.matches(current.fingerprint)"),
+		forceFalse("protocol/requestlog", "!first.fingerprint.matches(request.fingerprint)"),
 	},
 	{
 		"O18 a later change logs no undo entry", "ownership.TestRepeatReturnsRecordThatFirstRunRead",
-		skipStatement("protocol/ownership", "l.logUndo(p, next)"),
+		skipStatement("protocol/ownership", "p.entry.requests.RecordChange(l.config.getLogConfig(), p.latest.record, next)"),
 	},
 	{
 		"O18 a repeated acquire causes no notice", "ownership.TestRepeatedAcquireNotifiesOfEarlierWrite",

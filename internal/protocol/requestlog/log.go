@@ -1,4 +1,7 @@
-package ownership
+// Package requestlog makes a request with an id apply at most once. It keeps the results and refusals
+// of one record's requests, decides for how long, and refuses a repeat that arrives later (O14 to O22).
+// The record's owner runs the operations, and commits the log with the record.
+package requestlog
 
 import (
 	"cmp"
@@ -10,7 +13,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
-// requestLog holds the requests with an id that a record has run, oldest first.
+// Log holds the requests with an id that a record has run, oldest first.
 // It is stored as versioned.Copy.Log, so a write sends only its own entries (R11),
 // and no operation takes time in proportion to the log's length.
 //
@@ -20,8 +23,10 @@ import (
 //	+-----------+-------+-----------+------------+----------------+---------+
 //
 // The expiry, in Unix milliseconds, and the length are unsigned varints. undo.go adds entries
-// without an id, and request_refusal.go entries without an outcome.
-type requestLog struct {
+// without an id, and refusal.go entries without an outcome.
+//
+// A nil Log is empty, and has every method that adds no entry.
+type Log struct {
 	// committed belongs to the entry's committed copy, and the rest to its latest state.
 	committed versioned.Log
 	// data is only appended to and resliced, so that copies can refer to it.
@@ -67,8 +72,8 @@ func cutLoggedRequest(data []byte) (first loggedRequest, rest []byte) {
 	return first, data[length:]
 }
 
-// validateRequestLog reports whether cutLoggedRequest can remove every entry of stored.
-func validateRequestLog(stored versioned.Log) error {
+// Validate returns an error unless every entry of stored can be decoded.
+func Validate(stored versioned.Log) error {
 	const fixedBytes = len(idDigest{}) + 8
 	for rest := unsafe.Slice(unsafe.StringData(stored.Data), len(stored.Data)); len(rest) > 0; {
 		fields := rest[min(fixedBytes, len(rest)):]
@@ -84,12 +89,12 @@ func validateRequestLog(stored versioned.Log) error {
 
 func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
-// openRequestLog returns the log of a copy that has arrived, or nil if it is empty.
-func openRequestLog(stored versioned.Log) *requestLog {
+// Open returns the log of a copy that has arrived, or nil if it is empty.
+func Open(stored versioned.Log) *Log {
 	if stored.Data == "" {
 		return nil
 	}
-	r := &requestLog{data: []byte(stored.Data), end: stored.End}
+	r := &Log{data: []byte(stored.Data), end: stored.End}
 	for rest := r.data; len(rest) > 0; {
 		logged, following := cutLoggedRequest(rest)
 		r.undo.countEntry(&logged, r.end-uint64(len(rest)))
@@ -98,24 +103,31 @@ func openRequestLog(stored versioned.Log) *requestLog {
 	return r
 }
 
-// startRequestLog returns the log of e, which it creates if there is none.
-func (e *entry) startRequestLog() *requestLog {
-	if e.requests == nil {
-		e.requests = new(requestLog)
-	}
-	return e.requests
-}
+// IsEmpty reports whether the latest log has no entry.
+func (r *Log) IsEmpty() bool { return r == nil || len(r.data) == 0 }
 
-func (r *requestLog) isEmpty() bool { return r == nil || len(r.data) == 0 }
-
-func (r *requestLog) getLatest() versioned.Log {
-	if r.isEmpty() {
+// GetLatest returns the log for the next write.
+func (r *Log) GetLatest() versioned.Log {
+	if r.IsEmpty() {
 		return versioned.Log{}
 	}
 	return versioned.Log{Data: aliasString(r.data), End: r.end}
 }
 
-func (r *requestLog) getCommitted() versioned.Log {
+// WithCommitted returns the log after stored has committed or arrived. That is nil if nothing is left.
+func (r *Log) WithCommitted(stored versioned.Log) *Log {
+	if r == nil {
+		r = Open(stored)
+	}
+	if r.IsEmpty() && stored.Data == "" {
+		return nil
+	}
+	r.committed = stored
+	return r
+}
+
+// GetCommitted returns the log of the committed copy.
+func (r *Log) GetCommitted() versioned.Log {
 	if r == nil {
 		return versioned.Log{}
 	}
@@ -125,27 +137,28 @@ func (r *requestLog) getCommitted() versioned.Log {
 // heapBytesPerLogByte covers a log, its spare capacity and its index.
 const heapBytesPerLogByte = 2
 
-func (r *requestLog) estimateSize() int { return heapBytesPerLogByte * len(r.getCommitted().Data) }
+// EstimateSize returns the heap bytes of the committed log.
+func (r *Log) EstimateSize() int { return heapBytesPerLogByte * len(r.GetCommitted().Data) }
 
 // getLastExpiry returns when the last entry expires, or 0 if there is none.
-func (r *requestLog) getLastExpiry() int64 {
-	if r.isEmpty() {
+func (r *Log) getLastExpiry() int64 {
+	if r.IsEmpty() {
 		return 0
 	}
 	return r.lastExpiry
 }
 
 // getCommittedExpiry is getLastExpiry for the committed log of an idle record.
-func (r *requestLog) getCommittedExpiry() int64 {
-	if r.getCommitted().Data == "" {
+func (r *Log) getCommittedExpiry() int64 {
+	if r.GetCommitted().Data == "" {
 		return 0
 	}
 	return r.lastExpiry
 }
 
 // findRequest also returns the entries that follow.
-func (r *requestLog) findRequest(id idDigest) (logged loggedRequest, rest []byte, found bool) {
-	if r.isEmpty() {
+func (r *Log) findRequest(id idDigest) (logged loggedRequest, rest []byte, found bool) {
+	if r.IsEmpty() {
 		return loggedRequest{}, nil, false
 	}
 	if r.offsets == nil && len(r.data) >= minIndexedLogBytes {
@@ -164,7 +177,7 @@ func (r *requestLog) findRequest(id idDigest) (logged loggedRequest, rest []byte
 	return loggedRequest{}, nil, false
 }
 
-func (r *requestLog) buildIndex() {
+func (r *Log) buildIndex() {
 	r.offsets = map[idDigest]uint32{}
 	for rest := r.data; len(rest) > 0; _, rest = cutLoggedRequest(rest) {
 		r.offsets[idDigest(rest)] = uint32(r.end) - uint32(len(rest))
@@ -173,7 +186,7 @@ func (r *requestLog) buildIndex() {
 
 // appendRequest gives an entry without an expiry the latest one. The log is ordered by
 // expiry unless cluster time has gone back.
-func (r *requestLog) appendRequest(logged loggedRequest) {
+func (r *Log) appendRequest(logged loggedRequest) {
 	if r.offsets != nil {
 		r.offsets[logged.id] = uint32(r.end)
 	}
@@ -190,7 +203,7 @@ func (r *requestLog) appendRequest(logged loggedRequest) {
 
 // dropOldest removes the first entry if it has expired by now, in Unix milliseconds, and
 // the log is longer than keptBytes.
-func (r *requestLog) dropOldest(now int64, keptBytes uint64) (isDropped bool) {
+func (r *Log) dropOldest(now int64, keptBytes uint64) (isDropped bool) {
 	if uint64(len(r.data)) <= keptBytes {
 		return false
 	}

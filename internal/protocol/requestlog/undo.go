@@ -1,4 +1,4 @@
-package ownership
+package requestlog
 
 import (
 	"math"
@@ -59,14 +59,14 @@ func (c *undoChain) countEntry(logged *loggedRequest, offset uint64) {
 }
 
 // needsUndo reports whether an omitted read depends on the latest record.
-func (r *requestLog) needsUndo() bool {
+func (r *Log) needsUndo() bool {
 	return r != nil && r.undo.byteCount > 0 && r.undo.start > r.end-uint64(len(r.data))
 }
 
 // diffBackward returns the edits from next to previous. It fails if they would take a chain
-// of chainBytes beyond half of the record, or leave no room in the log for a lastUndo.
-func (l *Layer) diffBackward(r *requestLog, chainBytes int, next, previous record.Record) (versioned.Edits, bool) {
-	maxBytes := min(len(previous)/2-chainBytes, l.config.MaxRequestLogBytes-len(r.data)-len(next)) - undoOverheadBytes
+// of chainBytes beyond half of the record, or leave no space in the log for a lastUndo.
+func (r *Log) diffBackward(config Config, chainBytes int, next, previous record.Record) (versioned.Edits, bool) {
+	maxBytes := min(len(previous)/2-chainBytes, config.MaxBytes-len(r.data)-len(next)) - undoOverheadBytes
 	if maxBytes < 0 {
 		return "", false
 	}
@@ -74,45 +74,26 @@ func (l *Layer) diffBackward(r *requestLog, chainBytes int, next, previous recor
 	return versioned.DiffAligned(string(next), string(previous), nextOffset, previousOffset, maxBytes)
 }
 
-func (r *requestLog) appendUndo(kind undoKind, edits versioned.Edits, previous record.Record) {
+func (r *Log) appendUndo(kind undoKind, edits versioned.Edits, previous record.Record) {
 	r.appendRequest(loggedRequest{fingerprint: fingerprint{uint32(kind), versioned.ComputeChecksum(string(previous))}, outcome: string(edits)})
 }
 
-// logRequest appends a request that has turned previous into the latest record.
-func (l *Layer) logRequest(p *pipeline, logged loggedRequest, s *step, previous record.Record) {
-	requests, results := p.entry.requests, s.results
-	var edits versioned.Edits
-	isOmitted := false
-	if index := s.findRead(); index >= 0 && results[index].Record() == previous {
-		if edits, isOmitted = l.diffBackward(requests, 0, p.latest.record, previous); isOmitted {
-			results = slices.Clone(results)
-			results[index].Value = ""
-		}
-	}
-	logged.expiresAt, logged.outcome = l.addMilliseconds(l.config.RetryWindow), l.encodeString(&outcome{Results: results})
-	requests.appendRequest(logged)
-	if isOmitted {
-		requests.appendUndo(firstUndo, edits, previous)
-	}
-}
-
-// logUndo precedes each change of the latest record.
-func (l *Layer) logUndo(p *pipeline, next record.Record) {
-	requests, previous := p.entry.requests, p.latest.record
-	if !requests.needsUndo() {
+// RecordChange precedes each change of the latest record.
+func (r *Log) RecordChange(config Config, previous, next record.Record) {
+	if !r.needsUndo() {
 		return
 	}
-	if edits, isShort := l.diffBackward(requests, requests.undo.byteCount, next, previous); isShort {
-		requests.appendUndo(laterUndo, edits, previous)
+	if edits, isShort := r.diffBackward(config, r.undo.byteCount, next, previous); isShort {
+		r.appendUndo(laterUndo, edits, previous)
 		return
 	}
 	edits, _ := versioned.Diff("", string(previous), math.MaxInt)
-	requests.appendUndo(lastUndo, edits, previous)
+	r.appendUndo(lastUndo, edits, previous)
 }
 
 // findRead returns the index of the first read of the whole record, or -1.
-func (s *step) findRead() int {
-	return slices.IndexFunc(s.operations, func(operation record.Operation) bool { return operation.Kind == record.KindRead })
+func (r *Request) findRead() int {
+	return slices.IndexFunc(r.Operations, func(operation record.Operation) bool { return operation.Kind == record.KindRead })
 }
 
 // restoreRead returns the record that a request has read. stored is what its entry has
