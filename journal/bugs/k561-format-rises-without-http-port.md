@@ -11,6 +11,7 @@ On real processes, that fixed the tester's case. But the departures omit a `roam
 The status was healthy, and a second `remove` was refused, since no node knew the name. That would keep the fixes of format 5 off for a day after the crash ([K40](k40-fixes-need-raised-format.md)), which is worse, so it was not kept.
 
 **Not built.** Using the departures only if no member has an HTTP port. Nobody can run `remove` in such a cluster, so every replaced host would delay the format for a day, with no way to end the wait.
-It would not cover d015576 either, which has no such query.
+596ef66 keeps no more than 54dce99 without the port, so this holds for a roll from it too. The same happens to a node that stopped in an orderly way before 64 later departures.
+A complete fix stores the absent nodes in the map, and would take effect one release later.
 
 **Test.** `TestFormatAwaitsUnreportedCrashBeforeRoll`, an expected failure.

@@ -15,11 +15,16 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/release"
 )
 
+func buildRelease(t *testing.T, commit string) (path string) {
+	path = filepath.Join(t.TempDir(), "roamkv")
+	release.RunCommand(t, release.Extract(t, commit), "go", "build", "-trimpath", "-o", path, "./cmd/roamkv")
+	return path
+}
+
 func createClusterOfRelease(t *testing.T, commit string, nodeCount int) *cluster {
 	skipIfShort(t)
 	t.Parallel()
-	path := filepath.Join(t.TempDir(), "roamkv")
-	release.RunCommand(t, release.Extract(t, commit), "go", "build", "-trimpath", "-o", path, "./cmd/roamkv")
+	path := buildRelease(t, commit)
 	return createCluster(t, clusterOptions{nodeCount: nodeCount, executable: func() (string, error) { return path, nil }, keepsDefaultLease: commit == release.FirstCommit})
 }
 
@@ -49,23 +54,60 @@ func TestNodeWithoutJoinCanReturnToFirstRelease(t *testing.T) {
 	require.Equal(t, identity, readIdentity())
 }
 
+// In the second case, the previous release has just replaced the third, so the handshake succeeds and the format is still 4.
+func TestNodeRefusesRunningClusterOfOlderFormat(t *testing.T) {
+	for _, runningCommit := range []string{release.ThirdCommit, release.Commit} {
+		t.Run(runningCommit[:7], func(t *testing.T) {
+			c := createClusterOfRelease(t, release.ThirdCommit, 4)
+			c.startAll()
+			runningPath := buildRelease(t, runningCommit)
+			// The last node keeps the format from rising.
+			for _, n := range c.nodes[:3] {
+				n.stop(syscall.SIGTERM)
+				n.executablePath = runningPath
+				n.start()
+				c.waitUntilHealthy()
+			}
+
+			upgraded := c.nodes[0]
+			upgraded.stop(syscall.SIGTERM)
+			upgraded.executablePath = defaultExecutable.getPath(t)
+			upgraded.start()
+			c.waitUntil("the node exits", func() bool { return !upgraded.isRunning() })
+			require.Contains(t, upgraded.readLog(), "wait until 'roamkv status' shows format 5")
+
+			upgraded.executablePath = runningPath
+			upgraded.start()
+			require.EqualValues(t, 4, c.waitUntilHealthy().FormatVersion)
+		})
+	}
+}
+
 func TestFormatAwaitsNodeThatCrashedBeforeRoll(t *testing.T) {
+	requireFormatAwaitsNode(t, (*node).kill)
+}
+
+func TestFormatAwaitsNodeThatLeftBeforeRoll(t *testing.T) {
+	requireFormatAwaitsNode(t, func(n *node) { n.stop(syscall.SIGTERM) })
+}
+
+func requireFormatAwaitsNode(t *testing.T, stopNode func(*node)) {
 	const formatRaiseDelay = time.Minute
 	c := createClusterOfRelease(t, release.Commit, 4)
 	c.startAll()
 	absent := c.nodes[len(c.nodes)-1]
-	absent.kill()
+	stopNode(absent)
 	c.waitUntilExpelled(absent, c.nodes[0])
 	for _, n := range c.listRunning() {
 		n.stop(syscall.SIGTERM)
 		n.executablePath = defaultExecutable.getPath(t)
 		n.start()
-		c.waitUntil("the upgraded node knows the absence", func() bool {
+		c.waitUntil("the upgraded node knows the departure", func() bool {
 			statusCode, _ := n.getHTTP("/readyz")
-			return statusCode == http.StatusOK && slices.ContainsFunc(n.getStatus().Absent, func(a admin.Absence) bool { return a.Name == absent.name && !a.Time.IsZero() })
+			return statusCode == http.StatusOK && slices.ContainsFunc(n.getStatus().Departures, func(d admin.Departure) bool { return d.Name == absent.name })
 		})
 	}
 
-	isRaised := pollUntil(formatRaiseDelay*5/4, func() bool { return int(c.nodes[0].getStatus().FormatVersion) > release.FormatVersion })
-	require.False(t, isRaised)
+	isRaised := func() bool { return int(c.nodes[0].getStatus().FormatVersion) > release.FormatVersion }
+	require.False(t, pollUntil(formatRaiseDelay*5/4, isRaised))
 }

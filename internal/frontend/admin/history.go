@@ -132,10 +132,16 @@ func (l *historyLog) getHistory(source observedNode) history {
 	return history{l.startedAt, append([]Departure{}, l.departures...), slices.Clone(l.absences), append([]Recovery{}, l.recoveries.recent...), slices.Clone(l.removed)}
 }
 
+// getAbsenceTimes also has the nodes that have stopped in an orderly way, and are expected back.
 func (l *historyLog) getAbsenceTimes() map[string]time.Time {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	absentSince := map[string]time.Time{}
+	for _, departure := range l.departures {
+		if departure.Reason == clustermap.ReasonLeft.String() && l.previous.FindMemberByName(departure.Name) == nil && !slices.Contains(l.removed, departure.Name) {
+			absentSince[departure.Name] = departure.Time
+		}
+	}
 	for _, absence := range l.absences {
 		absentSince[absence.Name] = absence.Time
 	}

@@ -64,8 +64,8 @@ func (c *coordinator) listAbsentNodes() (absent []clustermap.Member) {
 	return absent
 }
 
-// ReportAbsences replaces the times since which failed nodes have been absent, by name. A node
-// that failed before this process started may support no newer format. The layer keeps absentSince.
+// ReportAbsences replaces the times since which nodes have been absent, by name. A node
+// that left before this process started may support no newer format. The layer keeps absentSince.
 func (l *Layer) ReportAbsences(absentSince map[string]time.Time) { l.reportedAbsences = absentSince }
 
 // ReportRemoval says that an operator has removed the named node, so that neither the format nor its zone

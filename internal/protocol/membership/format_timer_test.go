@@ -125,16 +125,6 @@ func TestFormatAwaitsReportedAbsence(t *testing.T) {
 	}
 }
 
-func TestFormatAwaitsNodeThatLeftBeforeRoll(t *testing.T) {
-	c, _ := rollWithoutNode(t, func(c *cluster, node *testNode) {
-		node.layer.Leave()
-		c.waitUntil("the node has left", node.layer.HasLeft)
-		node.crash()
-	})
-	c.run(3 * testRaiseDelay)
-	knownissue.ExpectFailure(t, "K302", func(t knownissue.T) { require.EqualValues(t, wire.Version, c.latestMap.GetFormatVersion()) })
-}
-
 // Nodes without an HTTP port never call ReportAbsences.
 func TestFormatAwaitsUnreportedCrashBeforeRoll(t *testing.T) {
 	c, _ := rollWithoutNode(t, func(_ *cluster, node *testNode) { node.crash() })
