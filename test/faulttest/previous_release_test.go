@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -20,10 +21,16 @@ import (
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
+// previousLoggingPatches are setMinLogMemberCount and logLoneWrites for the source of the previous release.
+var previousLoggingPatches = []mutation.Patch{
+	{Scope: "protocol/placement", Old: "p.config.MinLogMemberCount", New: strconv.Itoa(logHolderCount)},
+	{Scope: "protocol/ownerlog", Old: "w.config.OverlapTimeout", New: "0"},
+}
+
 // M12, with the real code of both releases. Much of the time is the minute before the format rises.
 func TestRollFromPreviousRelease(t *testing.T) {
 	previousDirectory := buildPreviousRelease(t)
-	loggingPreviousDirectory := buildPreviousRelease(t, setMinLogMemberCount(logHolderCount), logLoneWrites)
+	loggingPreviousDirectory := buildPreviousRelease(t, previousLoggingPatches...)
 	t.Parallel()
 	for name, roll := range map[string]struct{ fromDirectory, toDirectory string }{
 		"without logs": {previousDirectory, binaryDirectory},

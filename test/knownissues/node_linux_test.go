@@ -32,6 +32,8 @@ type node struct {
 	omitsJoin  bool
 	process    *os.Process
 	exited     chan struct{}
+	// log is the output of the latest process, and may be read once that has exited.
+	log *strings.Builder
 }
 
 func (n *node) getDataDirectory() string { return filepath.Join(n.cluster.directory, n.name) }
@@ -53,14 +55,15 @@ func (n *node) listFlags() []string {
 func (n *node) start() {
 	c := n.cluster
 	command := c.newCommand(n.executablePath, slices.Concat([]string{"serve"}, n.listFlags(), c.options.serveFlags, n.extraFlags)...)
-	var log strings.Builder
-	command.Stderr, command.WaitDelay = &log, time.Second
+	log := new(strings.Builder)
+	n.log = log
+	command.Stderr, command.WaitDelay = log, time.Second
 	n.exited = c.startProcess(command)
 	n.process = command.Process
 	exited := n.exited
 	c.t.Cleanup(func() {
 		if <-exited; c.t.Failed() {
-			c.t.Logf("log of %s:\n%s", n.name, &log)
+			c.t.Logf("log of %s:\n%s", n.name, log)
 		}
 	})
 }

@@ -56,6 +56,7 @@ func TestNodeWithoutJoinCanReturnToFirstRelease(t *testing.T) {
 
 // In the second case, the previous release has just replaced the third, so the handshake succeeds and the format is still 4.
 func TestNodeRefusesRunningClusterOfOlderFormat(t *testing.T) {
+	t.Parallel()
 	for _, runningCommit := range []string{release.ThirdCommit, release.Commit} {
 		t.Run(runningCommit[:7], func(t *testing.T) {
 			c := createClusterOfRelease(t, release.ThirdCommit, 4)
@@ -69,16 +70,24 @@ func TestNodeRefusesRunningClusterOfOlderFormat(t *testing.T) {
 				c.waitUntilHealthy()
 			}
 
+			// Without the third release among its seeds, only the map tells the node of the format.
 			upgraded := c.nodes[0]
+			if runningCommit == release.Commit {
+				c.nodes[3].kill()
+			}
 			upgraded.stop(syscall.SIGTERM)
 			upgraded.executablePath = defaultExecutable.getPath(t)
 			upgraded.start()
 			c.waitUntil("the node exits", func() bool { return !upgraded.isRunning() })
-			require.Contains(t, upgraded.readLog(), "wait until 'roamkv status' shows format 5")
+			require.Contains(t, upgraded.log.String(), "wait until 'roamkv status' shows format 5")
 
 			upgraded.executablePath = runningPath
 			upgraded.start()
-			require.EqualValues(t, 4, c.waitUntilHealthy().FormatVersion)
+			c.waitUntil("the node serves again", func() bool {
+				statusCode, _ := upgraded.getHTTP("/readyz")
+				return statusCode == http.StatusOK
+			})
+			require.EqualValues(t, 4, upgraded.getStatus().FormatVersion)
 		})
 	}
 }

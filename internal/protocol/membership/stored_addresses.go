@@ -1,6 +1,11 @@
 package membership
 
-import "github.com/roamkv/roamkv/internal/model/wire"
+import (
+	"errors"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
 
 // ListStoredCoordinatorAddresses returns the addresses of the coordinators, other than
 // ownName, in the registry of storedEntries. It returns nil for entries that New refuses.
@@ -17,4 +22,11 @@ func ListStoredCoordinatorAddresses(storedEntries [][]byte, ownName string) (add
 		}
 	}
 	return addresses
+}
+
+// MayHaveOlderFormat reports whether a release that this one cannot join may have written all of storedEntries (M12).
+func MayHaveOlderFormat(storedEntries [][]byte) bool {
+	return len(storedEntries) > 0 && !slices.ContainsFunc(storedEntries, func(entry []byte) bool {
+		return errors.Is(wire.DecodeVersioned(entry, wire.MinVersion-1, new(logRecord)), wire.ErrNewerFormat)
+	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/runtime/storage"
@@ -19,6 +18,9 @@ func openDirectory(config Config, loaded *credentials.Credentials, fileSystem st
 	return storage.Open(config.DataDir, storage.Options{
 		ClusterID: loaded.ClusterID(), NodeName: config.Name, Logger: config.Logger, FileSystem: fileSystem,
 		CheckUpgrade: func(controlEntries [][]byte) error {
+			if !membership.MayHaveOlderFormat(controlEntries) {
+				return nil
+			}
 			return checkSeedVersions(loaded, slices.Concat(config.Join, membership.ListStoredCoordinatorAddresses(controlEntries, config.Name)))
 		},
 	})
@@ -36,7 +38,7 @@ func checkSeedVersions(loaded *credentials.Credentials, seeds []string) error {
 			case err == nil:
 				sender.Close()
 			case errors.Is(err, transport.ErrNoCommonVersion):
-				return fmt.Errorf("%s: %w; %s", seed, err, wire.UpgradeAdvice)
+				return fmt.Errorf("%s: %w", seed, err)
 			}
 			return nil
 		})

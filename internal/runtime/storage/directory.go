@@ -53,7 +53,7 @@ type Options struct {
 	MinSegmentBytes int64
 	// MaxUnsyncedBytes is the threshold of Log.IsBacklogged. 0 means 16 MiB.
 	MaxUnsyncedBytes int64
-	// CheckUpgrade, if not nil, can refuse to raise the format of an earlier release's directory.
+	// CheckUpgrade, if not nil, can refuse a directory of an earlier release before it is changed.
 	// It gets the entries of the control log.
 	CheckUpgrade func(controlEntries [][]byte) error
 }
@@ -131,13 +131,16 @@ func (d *Directory) open() (err error) {
 		d.replicas, err = openLog(path, d.options)
 		return err
 	})
-	if err != nil || format == FormatVersion {
+	if err != nil {
 		return err
 	}
 	if d.options.CheckUpgrade != nil {
 		if err := d.options.CheckUpgrade(d.controlEntries); err != nil {
-			return fmt.Errorf("it keeps format %d, so the previous release can still use it: %w", format, err)
+			return fmt.Errorf("it keeps format %d, so its release can still use it: %w", format, err)
 		}
+	}
+	if format == FormatVersion {
+		return nil
 	}
 	// Until now the previous release could still open the directory. It must
 	// refuse it before either log gets an entry of the new format.

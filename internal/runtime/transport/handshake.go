@@ -20,7 +20,7 @@ var laneProtocols = [wire.LaneCount]string{"roamkv-control", "roamkv-data", "roa
 const maxHelloBytes = 4096
 
 // ErrNoCommonVersion ends the handshake of two releases that cannot run together.
-var ErrNoCommonVersion = errors.New("the releases are too far apart for a rolling upgrade")
+var ErrNoCommonVersion = errors.New("the releases are too far apart for a rolling upgrade; " + wire.UpgradeAdvice)
 
 // hello is the first frame in each direction, the dialler's first. It is JSON
 // so that every release can read it, whatever its wire version.
