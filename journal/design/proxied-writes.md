@@ -1,7 +1,7 @@
 # Proxied writes and triples
 
 Status: replaced by [the owner log](owner-log.md). `8bfcde5` is the last commit whose owners send proxied writes, with the hedge (R14) and the batching for slow proxies (B9).
-Voters still pass them on, because owners of `d015576` use them as proxies during a roll. Triples remain.
+`596ef66` is the last whose voters pass them on (R13). Triples remain.
 
 ## Problem
 

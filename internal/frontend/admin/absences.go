@@ -55,17 +55,7 @@ func (s *Status) isAbsent(name string) bool {
 // IsRemoved reports whether s shows that the named node has been removed or drained for good.
 // A node that SIGTERM has stopped is neither a member nor absent, but is expected back.
 func (s *Status) IsRemoved(name string) bool {
-	if s.FindMember(name) != nil || s.isAbsent(name) {
-		return false
-	}
-	// Earlier releases omit Removed. A failed node stays absent until its removal.
-	hasFailed := false
-	for _, departure := range s.Departures {
-		if departure.Name == name {
-			hasFailed = departure.Reason != clustermap.ReasonLeft.String()
-		}
-	}
-	return hasFailed || slices.Contains(s.Removed, name)
+	return s.FindMember(name) == nil && !s.isAbsent(name) && slices.Contains(s.Removed, name)
 }
 
 func describeAbsences(absences []Absence, health node.Health) monitor.Problem {

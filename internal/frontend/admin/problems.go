@@ -108,7 +108,7 @@ func listRotationProblems(reports map[string]*monitor.Report) []monitor.Problem 
 			})
 		case len(certificate.TrustedAuthorities) > 1 && isOldRemoved:
 			problems.Add(name, monitor.Problem{Cause: "ca.crt still has an old authority", Repair: "copy the ca.crt of 'roamkv credentials remove-old-ca'"})
-		case newestFingerprint != "" && certificate.Fingerprint != "" && certificate.Fingerprint != newestFingerprint:
+		case newestFingerprint != "" && certificate.Fingerprint != newestFingerprint:
 			problems.Add(name, monitor.Problem{Cause: "the node certificate is older than that of other nodes", Repair: "copy the renewed node.crt and node.key"})
 		}
 		if count := reports[name].PasswordCount; 0 < count && count < maxPasswordCount {
@@ -148,10 +148,8 @@ func findNewestSharedCertificate(reports map[string]*monitor.Report) string {
 	var certificates []credentials.Summary
 	nodeCounts := map[string]int{}
 	for _, report := range reports {
-		if certificate := report.Certificate; certificate.Fingerprint != "" {
-			certificates = append(certificates, certificate)
-			nodeCounts[certificate.Fingerprint]++
-		}
+		certificates = append(certificates, report.Certificate)
+		nodeCounts[report.Certificate.Fingerprint]++
 	}
 	hasExternal := slices.ContainsFunc(certificates, func(certificate credentials.Summary) bool { return !certificate.IsShared })
 	if len(nodeCounts) < 2 || hasExternal && len(nodeCounts) == len(certificates) && len(certificates) > 2 {

@@ -232,9 +232,9 @@ func (r *router) runRound(peer *Peer, now time.Duration) {
 	if !isControl && mayConnect && s.waited >= m.config.PeerTimeout/3 {
 		peer.sendPing(nil, &Ping{Lane: wire.ControlLane})
 	}
-	switch {
-	case s.roundCount == 1:
-	case s.roundCount == s.candidateRound:
+	switch s.roundCount {
+	case 1:
+	case s.candidateRound:
 		peer.sendPing(s.candidate, proposal)
 	default:
 		s.candidate = nil
