@@ -11,7 +11,7 @@ import (
 // that id and revision then ends the revision, so it conflicts, and only a waiting caller tries again.
 
 // stopAbandonedUpdate precedes s, whose id is not in the log. It returns lookup.StatusApplied if s may run.
-func (l *Layer) stopAbandonedUpdate(p *pipeline, request *requestlog.Request, s *step) lookup.Status {
+func (r *stepRunner) stopAbandonedUpdate(p *pipeline, request *requestlog.Request, s *step) lookup.Status {
 	last := len(s.operations) - 1
 	if last < 1 || s.operations[last].Kind != record.KindReplace || !s.operations[last-1].ChecksRevision() {
 		return lookup.StatusApplied
@@ -20,13 +20,13 @@ func (l *Layer) stopAbandonedUpdate(p *pipeline, request *requestlog.Request, s 
 	isAbandoned := p.entry.requests.IsAbandoned(request, revision)
 	switch {
 	case !isAbandoned && isSameRevision(guard, record.RejectAnyRevision()):
-		if result := l.checkGrowth(p, &step{hasRequestID: true, results: make([]record.Result, 1)}, p.latest.record); result != lookup.StatusApplied {
+		if result := r.checkGrowth(p, &step{hasRequestID: true, results: make([]record.Result, 1)}, p.latest.record); result != lookup.StatusApplied {
 			return result
 		}
-		p.entry.startRequestLog().AbandonUpdate(new(l.buildWriteContext(p)), request, revision)
+		p.entry.startRequestLog().AbandonUpdate(new(r.buildWriteContext(p)), request, revision)
 		p.markChanged()
 	case isAbandoned && isSameRevision(guard, record.RequireRevision(revision)):
-		l.setRecord(p, p.latest.record.WithRevision(p.getNextVersion()))
+		r.setRecord(p, p.latest.record.WithRevision(p.getNextVersion()))
 	}
 	return lookup.StatusApplied
 }

@@ -92,7 +92,7 @@ func (l *Layer) disproveToken(e *entry, token uint64) bool {
 	if hasLease := l.host.HasLease(l.host.Now()); !hasLease || !l.config.ConfirmReads {
 		return hasLease
 	}
-	if contended := l.startContention(e); contended.disprovedToken == token {
+	if contended := e.startContention(l.now.Monotonic); contended.disprovedToken == token {
 		contended.disprovedToken = 0
 		return true
 	}
@@ -127,7 +127,7 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 	}
 
 	if result := l.applyChangesOfAcquire(p, request); result != lookup.StatusApplied || hasFailure(request.Results) {
-		return l.convertStatus(result, request)
+		return convertStatus(result, request, &l.config)
 	}
 	t.inDoubt = true
 	if request.resumed == nil {

@@ -24,7 +24,7 @@ func (c *testCluster) runUntilDone(request *testRequest) {
 
 func TestAcquireBacklogHasNoOriginsAndKeepsItsOrder(t *testing.T) {
 	c, acquires := startAcquireBacklog(t, Request{Unordered: true})
-	require.Less(t, len(c.nodes[nodeA].origins), backlogLength/4)
+	require.Less(t, len(c.nodes[nodeA].origins.byKey), backlogLength/4)
 
 	for index, acquire := range acquires {
 		require.False(t, acquire.isDone, "acquire %d overtook an earlier one", index)

@@ -95,7 +95,7 @@ func (l *Layer) isOutdatedBatch(e *entry, message *lookup.ForwardedBatch) bool {
 	if message.Attempt.Origin != l.self {
 		return false
 	}
-	o := l.origins[e.key]
+	o := l.origins.byKey[e.key]
 	return o == nil || o.forward == nil || o.forward.batch.ID != message.Batch.ID
 }
 
@@ -139,7 +139,7 @@ func (l *Layer) executeBatch(p *pipeline, j *job) bool {
 func (l *Layer) executeCalls(p *pipeline, calls []lookup.Call) []string {
 	outcomes := make([]string, 0, len(calls))
 	for size := 0; len(outcomes) < len(calls) && size < l.config.MaxBatchBytes; {
-		if len(outcomes) > 0 && l.exceedsWorkBudget(p, calls[len(outcomes)].Operations) {
+		if len(outcomes) > 0 && l.work.isExceededBy(p, calls[len(outcomes)].Operations) {
 			break
 		}
 		encoded := l.executeCall(p, &calls[len(outcomes)])

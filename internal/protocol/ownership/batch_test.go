@@ -68,7 +68,7 @@ func TestRaceTimedOutBatchArrivesAtItsOwnOrigin(t *testing.T) {
 	c.execute(nodeA, record.Set("second", 0))
 
 	owner.Receive(homeNode, &lookup.ForwardedBatch{
-		Claim: lookup.Claim{Key: testKey, Sequence: owner.findEntry(testKey).sequence}, Attempt: lookup.Attempt{Origin: nodeA, ID: 1}, Serial: 1,
+		Claim: lookup.Claim{Key: testKey, Sequence: owner.entries.find(testKey).sequence}, Attempt: lookup.Attempt{Origin: nodeA, ID: 1}, Serial: 1,
 		Batch: lookup.Batch{ID: 1, CreatedAt: c.now.UnixMilli(), Calls: []lookup.Call{{Operations: []record.Operation{record.Set("first", 0)}}}},
 	})
 	c.runUntilIdle()

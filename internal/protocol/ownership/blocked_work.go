@@ -5,16 +5,11 @@ import "slices"
 // This file keeps the work that waits for a blocked partition or log from using the
 // slots and the memory that other keys need (B2).
 
-// lacksQuorum reports whether the map shows that the voters of key cannot commit.
-func (l *Layer) lacksQuorum(key string) bool {
-	return l.host.GetTimeline().LacksQuorum(l.clusterMap.HashKey(key))
-}
-
 // expireSlots runs on each tick. The work of a partition without a quorum loses its slot
 // but continues, since an owner with a log or a lease may still answer it.
 func (l *Layer) expireSlots() {
 	timeline := l.host.GetTimeline()
-	for _, o := range l.originSet {
+	for _, o := range l.origins.ticked {
 		if o.slot.IsHeld() && l.lacksQuorum(o.key) {
 			o.slot.Release()
 		}
@@ -39,7 +34,7 @@ func (l *Layer) isLoadAbandoned(p *pipeline) bool {
 	}
 	// The origin of a forwarded batch repeats it within this time, for as long as its callers wait.
 	retention := l.config.MaxSlotTimeout + l.config.MaxRetryInterval
-	if l.isAbove(evictionPercent) && !slices.ContainsFunc(p.queued, func(j job) bool { return j.forwarded != nil }) {
+	if l.memory.isAbove(evictionPercent) && !slices.ContainsFunc(p.queued, func(j job) bool { return j.forwarded != nil }) {
 		retention = l.config.RetryInterval
 	}
 	// A transfer has its own deadline (O5).

@@ -44,7 +44,7 @@ func TestRaceReadFollowsRequestThatQuorumAccepted(t *testing.T) {
 			former := c.nodes[nodeA]
 			former.hasLease = !operation.IsReadOnly()
 			early := c.submit(nodeA, makeRequest(operation))
-			pending := former.findEntry(testKey).pipeline
+			pending := former.entries.find(testKey).pipeline
 			c.expel(nodeA)
 			c.execute(nodeB, record.Set("new", 0))
 			late := c.submit(nodeA, makeRequest(record.Get()))

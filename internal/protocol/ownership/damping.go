@@ -30,9 +30,9 @@ type contention struct {
 }
 
 // startContention returns the contention of e, which it creates if there is none.
-func (l *Layer) startContention(e *entry) *contention {
+func (e *entry) startContention(now time.Duration) *contention {
 	if e.contention == nil {
-		e.contention = &contention{lastForwardedAt: l.now.Monotonic}
+		e.contention = &contention{lastForwardedAt: now}
 	}
 	return e.contention
 }
@@ -50,12 +50,12 @@ func (e *entry) isOfferedTo(node clustermap.Incarnation) bool {
 
 // shouldOffer counts a forwarded batch, and reports whether its origin should
 // take the record instead.
-func (l *Layer) shouldOffer(e *entry, message *lookup.ForwardedBatch) bool {
-	origin, now, config := message.Attempt.Origin, l.now.Monotonic, &l.config.Damping
-	if origin == l.self || e.isHeld() {
+func (e *entry) shouldOffer(message *lookup.ForwardedBatch, node *nodeState) bool {
+	origin, now, config := message.Attempt.Origin, node.now.Monotonic, &node.config.Damping
+	if origin == node.self || e.isHeld() {
 		return false
 	}
-	c := l.startContention(e)
+	c := e.startContention(now)
 	if c.callCounts == nil {
 		c.startedAt, c.startUseCount, c.callCounts = now, e.useCount.Load(), map[clustermap.Incarnation]uint32{}
 	}

@@ -64,7 +64,7 @@ func (p *Process) countDetachments() int {
 func (l *Layer) startDetachments() {
 	for len(l.process.detachQueue) > 0 && l.scheduler.CountFreeSlots(admission.Hints) > 0 {
 		if next := collections.TakeFirst(&l.process.detachQueue); l.isPartitionAvailable(next.key) {
-			l.dispatch(l.holdUntilDone(l.addDetachmentTask(next, func(bool) {}), admission.Hints))
+			l.origins.dispatch(l.admitter.holdUntilDone(l.addDetachmentTask(next, func(bool) {}), admission.Hints))
 		} else {
 			l.deferDetachment(next)
 		}
@@ -78,7 +78,7 @@ func (l *Layer) startDetachments() {
 func (l *Layer) startDeferredDetachment(deferred *deferredDetachments) {
 	next, process := collections.TakeFirst(&deferred.queue), l.process
 	deferred.isRunning = true
-	l.dispatch(l.addDetachmentTask(next, func(isAnswered bool) {
+	l.origins.dispatch(l.addDetachmentTask(next, func(isAnswered bool) {
 		if deferred.isRunning = false; isAnswered && l.isPartitionAvailable(next.key) {
 			process.detachQueue, deferred.queue = append(process.detachQueue, deferred.queue...), nil
 		}
@@ -92,7 +92,7 @@ func (l *Layer) startDeferredDetachment(deferred *deferredDetachments) {
 
 // addDetachmentTask returns the task of next, which queues next again unless it takes effect.
 func (l *Layer) addDetachmentTask(next queuedDetachment, done func(isAnswered bool)) *task {
-	return l.addInternalTask(&Request{Key: next.key, detached: next.Detachment}, func(err error) {
+	return l.tasks.addInternal(&Request{Key: next.key, detached: next.Detachment}, func(err error) {
 		if err != nil {
 			l.deferDetachment(next)
 		}

@@ -24,7 +24,7 @@ func (l *Layer) CountBlockedPartitions() int { return l.home.CountBlockedPartiti
 
 // listClaims iterates over the records that the node owns or loads, for a report (O8).
 func (l *Layer) listClaims(yield func(clustermap.PartitionID, lookup.Claim) bool) {
-	for _, e := range l.entrySet {
+	for _, e := range l.entries.all {
 		if !yield(e.partition, lookup.Claim{Key: e.key, Sequence: e.sequence}) {
 			return
 		}
@@ -33,7 +33,7 @@ func (l *Layer) listClaims(yield func(clustermap.PartitionID, lookup.Claim) bool
 
 func (l *Layer) handleAudit(message *lookup.Audit) {
 	absent := slices.DeleteFunc(message.Claims, func(named lookup.Claim) bool {
-		return l.findEntry(named.Key) != nil || l.findOutstanding(named.Key, named.LookupID) != nil
+		return l.entries.find(named.Key) != nil || l.origins.findOutstanding(named.Key, named.LookupID) != nil
 	})
 	l.reporter.SendDisowns(absent...)
 }

@@ -114,17 +114,17 @@ func (l *Layer) HasEndedDrainPeriod() bool {
 		return false
 	}
 	hasHandles := l.stats.Handles > 0 || len(l.unverified.all) > 0
-	return l.isDrainOverdue() || !hasHandles && (len(l.entrySet) == 0 || l.drain.getRemainingTime(l.host.Now().Monotonic) == 0)
+	return l.isDrainOverdue() || !hasHandles && (len(l.entries.all) == 0 || l.drain.getRemainingTime(l.host.Now().Monotonic) == 0)
 }
 
 // HasClientRequests reports whether a request of a client is in progress.
 func (l *Layer) HasClientRequests() bool {
-	return slices.ContainsFunc(l.tasks, func(t *task) bool { return !t.request.isInternal })
+	return slices.ContainsFunc(l.tasks.all, func(t *task) bool { return !t.request.isInternal })
 }
 
 // HasHandle reports whether the handle with token is current or unverified.
 func (l *Layer) HasHandle(key string, token uint64) bool {
-	e := l.findEntry(key)
+	e := l.entries.find(key)
 	return e != nil && e.hasHandle(token) || l.process.IsUnverified(key, token)
 }
 
@@ -133,7 +133,7 @@ func (l *Layer) IsDrained() bool {
 	if l.drain == nil {
 		return false
 	}
-	return l.isDrainOverdue() || len(l.entrySet) == 0 && len(l.tasks) == 0 && len(l.unverified.all) == 0
+	return l.isDrainOverdue() || len(l.entries.all) == 0 && len(l.tasks.all) == 0 && len(l.unverified.all) == 0
 }
 
 func (l *Layer) tickDrain() {
@@ -150,11 +150,11 @@ func (l *Layer) tickDrain() {
 	const maxVisitsPerTick = 1024
 	visitCount := 0
 	var released []lookup.Claim
-	for index := len(l.entrySet) - 1; index >= 0 && visitCount < maxVisitsPerTick; index-- {
+	for index := len(l.entries.all) - 1; index >= 0 && visitCount < maxVisitsPerTick; index-- {
 		if remaining > 0 && l.stats.Handles <= keptCount {
 			break
 		}
-		e := l.entrySet[index]
+		e := l.entries.all[index]
 		if !e.isServing() || e.pipeline != nil && e.pipeline.hasAcquirer() || remaining > 0 && !e.isHeld() {
 			continue
 		}
@@ -180,3 +180,5 @@ func (l *Layer) tickDrain() {
 	}
 	l.reporter.SendDisowns(released...)
 }
+
+func (l *Layer) isDraining() bool { return l.drain != nil }

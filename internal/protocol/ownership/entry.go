@@ -53,7 +53,7 @@ type entry struct {
 }
 
 func (l *Layer) addEntry(key string, sequence uint64) *entry {
-	if l.findEntry(key) != nil {
+	if l.entries.find(key) != nil {
 		panic("ownership: a record was granted to the node that owns it")
 	}
 	e := &entry{layer: l, partition: l.clusterMap.HashKey(key), key: key, sequence: sequence, sweptAt: l.getSweepTime()}
@@ -61,8 +61,7 @@ func (l *Layer) addEntry(key string, sequence uint64) *entry {
 	e.useCount.Store(1)
 	l.stats.Operations--
 	l.entries.add(e)
-	l.entrySet.Add(e)
-	l.countBytes(e, 1)
+	l.memory.countBytes(e, 1)
 	return e
 }
 
@@ -75,35 +74,34 @@ func (l *Layer) removeEntry(e *entry) {
 	}
 	l.scheduleEventHint(e)
 	l.entries.remove(e)
-	l.entrySet.Remove(e)
 	l.stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
 	if e.pipeline != nil {
 		l.abortPipeline(e)
 	}
-	l.countBytes(e, -1)
+	l.memory.countBytes(e, -1)
 	e.readable.clear()
 	e.version, e.metadata, e.requests = versioned.Version{}, "", nil
 }
 
 // setCommitted publishes copied to readers.
 func (l *Layer) setCommitted(e *entry, copied *versioned.Copy) {
-	l.countBytes(e, -1)
+	l.memory.countBytes(e, -1)
 	e.requests = e.requests.WithCommitted(copied.Log)
 	e.version, e.deadline, e.holder, e.metadata = copied.Version, copied.Deadline, copied.Holder, copied.Metadata
 	e.readable.store(record.Record(copied.Value), e.isServing())
-	l.countBytes(e, 1)
+	l.memory.countBytes(e, 1)
 }
 
 func (l *Layer) setHandle(e *entry, h *Handle) {
-	l.countBytes(e, -1)
+	l.memory.countBytes(e, -1)
 	e.handle = h
-	l.countBytes(e, 1)
+	l.memory.countBytes(e, 1)
 }
 
 func (l *Layer) setPipeline(e *entry, p *pipeline) {
-	l.countBytes(e, -1)
+	l.memory.countBytes(e, -1)
 	e.pipeline = p
-	l.countBytes(e, 1)
+	l.memory.countBytes(e, 1)
 }
 
 func (e *entry) getCommitted() versioned.Copy {
@@ -131,19 +129,10 @@ func (e *entry) hasHandle(token uint64) bool {
 	return current != 0 && current == token
 }
 
-func (l *Layer) findEntry(key string) *entry { return l.entries.find(key) }
-
-func (l *Layer) findServingEntry(key string) *entry {
-	if e := l.findEntry(key); e != nil && e.isServing() {
-		return e
-	}
-	return nil
-}
-
 // ReadLocal returns the committed record if this node can answer from memory.
 // Otherwise the caller must submit the read. It takes no lock.
 func (l *Layer) ReadLocal(key string) (record.Record, bool) {
-	e := l.findEntry(key)
+	e := l.entries.find(key)
 	if e == nil {
 		return "", false
 	}
@@ -152,7 +141,7 @@ func (l *Layer) ReadLocal(key string) (record.Record, bool) {
 
 // ReadFenced is ReadLocal through the handle that has token.
 func (l *Layer) ReadFenced(key string, token uint64) (record.Record, bool) {
-	e := l.findEntry(key)
+	e := l.entries.find(key)
 	if e == nil {
 		return "", false
 	}

@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"sync/atomic"
+
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // entryTable finds entries by key, for one writer and any number of lock-free
@@ -13,7 +15,8 @@ import (
 // just removed. Neither serves a local read, so the reader submits a request.
 type entryTable struct {
 	slots atomic.Pointer[entrySlots]
-	count int
+	// all has the entries in a reproducible order. Only the writer may use it.
+	all collections.IndexedSet[*entry]
 }
 
 // entrySlots is probed linearly. Its length is a power of two, and an empty slot
@@ -35,13 +38,20 @@ func (t *entryTable) find(key string) *entry {
 	return nil
 }
 
+func (t *entryTable) findServing(key string) *entry {
+	if e := t.find(key); e != nil && e.isServing() {
+		return e
+	}
+	return nil
+}
+
 // add inserts an entry whose key is absent.
 func (t *entryTable) add(e *entry) {
-	if s := t.slots.Load(); s == nil || t.count >= len(s.entries)*3/4 {
+	if s := t.slots.Load(); s == nil || len(t.all) >= len(s.entries)*3/4 {
 		t.growSlots()
 	}
 	t.slots.Load().fillSlot(hashEntryKey(e.key), e)
-	t.count++
+	t.all.Add(e)
 }
 
 // remove empties the slot of e, and moves back the later ones whose probes crossed it.
@@ -56,11 +66,11 @@ func (t *entryTable) remove(e *entry) {
 		}
 	}
 	s.entries[empty].Store(nil)
-	t.count--
+	t.all.Remove(e)
 }
 
 func (t *entryTable) growSlots() {
-	slotCount := 1 << bits.Len(uint(t.count*4/3+4))
+	slotCount := 1 << bits.Len(uint(len(t.all)*4/3+4))
 	grown := &entrySlots{hashes: make([]atomic.Uint32, slotCount), entries: make([]atomic.Pointer[entry], slotCount)}
 	if s := t.slots.Load(); s != nil {
 		for slot := range s.entries {

@@ -115,7 +115,7 @@ func (l *Layer) fireEventTimers() {
 			continue
 		}
 		delete(timers.dueAt, timer.key)
-		if e := l.findServingEntry(timer.key); e != nil {
+		if e := l.entries.findServing(timer.key); e != nil {
 			l.runJob(e, job{})
 		}
 	}

@@ -16,7 +16,7 @@ func (l *Layer) executeJob(e *entry, j job) {
 		return
 	}
 	p := e.pipeline
-	l.updateTurn(p, &j)
+	p.updateTurn(&j, &l.nodeState)
 	l.applyExpiry(p)
 	switch {
 	case j.forwarded != nil:
@@ -30,21 +30,6 @@ func (l *Layer) executeJob(e *entry, j job) {
 	if j.isAcquire() && j.task == p.acquirer && j.task.request.resumed != nil {
 		l.shareResumeCommit(p, j.task.request.resumed)
 	}
-}
-
-func (l *Layer) buildRecordContext(p *pipeline) record.Context {
-	return record.Context{
-		Now: l.addMilliseconds(0), Version: p.getNextVersion(), MaxBytes: l.clusterMap.Settings.GetParameters().MaxRecordBytes,
-		Held: isAttached(p.latest.holder), HasSession: p.latest.hasSession(), HasHandle: isAttached(p.latest.holder) && p.hasHolder(),
-	}
-}
-
-// setRecord is the only way to change the latest record.
-func (l *Layer) setRecord(p *pipeline, next record.Record) {
-	p.entry.requests.RecordChange(l.config.getLogConfig(), p.latest.record, next)
-	l.suspendIdleTimeout(p, next)
-	p.latest.record = next
-	p.markChanged()
 }
 
 // executeTask runs a local request, and returns its error.
@@ -75,12 +60,12 @@ func (l *Layer) executeTask(p *pipeline, t *task) error {
 	s := step{operations: request.Operations, results: request.Results, usesHandle: request.Token != 0}
 	s.isFenced = isFenced(request, p.entry) && !l.isResuming(p.entry, request.Token)
 	s.token = request.Token
-	result, isWritten := l.applyOnce(p, request.RequestID, s)
+	result, isWritten := l.steps.applyOnce(p, request.RequestID, s)
 	t.inDoubt = isWritten
 	if request.DetachesHandle && !s.isFenced {
 		t.hasEndedHandle = l.endLocalHandle(request.Key, request.Token, clientapi.Released)
 	}
-	return l.convertStatus(result, request)
+	return convertStatus(result, request, &l.config)
 }
 
 // executeCall runs a forwarded request, and returns its encoded outcome.
@@ -94,7 +79,7 @@ func (l *Layer) executeCall(p *pipeline, c *lookup.Call) string {
 	}
 	s := step{operations: c.Operations, results: make([]record.Result, len(c.Operations)), token: c.Token, firstSeenAt: c.FirstSeenAt}
 	s.isFenced = c.Fenced || c.ReleasedToken != 0 && !l.releaseToken(p, c.ReleasedToken, c.IsAbandoned)
-	if result, _ := l.applyOnce(p, c.RequestID, s); result != lookup.StatusApplied {
+	if result, _ := l.steps.applyOnce(p, c.RequestID, s); result != lookup.StatusApplied {
 		return l.encodeString(&lookup.Outcome{Status: result})
 	}
 	return l.encodeString(&lookup.Outcome{Results: s.results})

@@ -19,16 +19,16 @@ func (l *Layer) Close() []*Request {
 	}
 	l.closed.Store(true)
 	const reason = "the node has left the cluster"
-	l.tasks.VisitAll(func(t *task) {
+	l.tasks.all.VisitAll(func(t *task) {
 		if t.inDoubt || t.hasEndedHandle {
 			l.failTask(t, reason)
 		}
 	})
 	unapplied := l.takeUnappliedRequests()
-	l.tasks.VisitAll(func(t *task) { l.failTask(t, reason) })
+	l.tasks.all.VisitAll(func(t *task) { l.failTask(t, reason) })
 
 	l.process.expiresAt, l.process.lastMap = l.now.Monotonic+l.config.addDrift(l.config.GracePeriod), l.clusterMap
-	l.entrySet.VisitAll(func(e *entry) {
+	l.entries.all.VisitAll(func(e *entry) {
 		l.suspendHandle(e)
 		l.removeEntry(e)
 	})
@@ -38,12 +38,12 @@ func (l *Layer) Close() []*Request {
 // takeUnappliedRequests leaves out those that a later request for their key has
 // overtaken, since they would now run after it. A skipped one (B3) may have been.
 func (l *Layer) takeUnappliedRequests() (unapplied []*Request) {
-	for _, t := range slices.SortedFunc(slices.Values(l.tasks), func(a, b *task) int { return cmp.Compare(a.serial, b.serial) }) {
-		request, e := t.request, l.findEntry(t.request.Key)
+	for _, t := range slices.SortedFunc(slices.Values(l.tasks.all), func(a, b *task) int { return cmp.Compare(a.serial, b.serial) }) {
+		request, e := t.request, l.entries.find(t.request.Key)
 		isOvertaken := !request.Unordered && (t.isSkipped || e != nil && e.pipeline != nil && e.pipeline.answeredSerial > t.serial)
 		if !request.isInternal && !isOvertaken && t.deadline > l.now.Monotonic {
 			request.Timeout = t.deadline - l.now.Monotonic
-			unapplied = append(unapplied, l.removeTask(t))
+			unapplied = append(unapplied, l.tasks.remove(t))
 		}
 	}
 	return unapplied

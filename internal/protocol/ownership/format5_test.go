@@ -23,7 +23,7 @@ func TestRevocableTokenBecomesFinalBeforeAnyAnswer(t *testing.T) {
 	c := newEventCluster(t)
 	c.setFormat(finalFormatVersion - 1)
 	c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Acquire, AwaitsDelivery: true}))
-	owned, stored := c.nodes[nodeB].findEntry(testKey), c.stored[testKey]
+	owned, stored := c.nodes[nodeB].entries.find(testKey), c.stored[testKey]
 	stored.Metadata = makeRevocable(t, stored.Metadata)
 	c.stored[testKey] = stored
 	c.nodes[nodeB].setCommitted(owned, &stored)

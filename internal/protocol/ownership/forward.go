@@ -22,17 +22,17 @@ func (f *forward) hasPendingTask() bool {
 }
 
 // startForward moves tasks from the head of the queue into a new batch.
-func (l *Layer) startForward(o *origin) {
+func (origins *originTable) startForward(o *origin) {
 	f := &forward{batch: lookup.Batch{
-		ID:        l.lastID + 1,
-		CreatedAt: max(l.now.UnixMilli(), o.floor+1),
+		ID:        origins.lastID + 1,
+		CreatedAt: max(origins.now.UnixMilli(), o.floor+1),
 		Turn:      o.queue[0].request.Turn,
 	}}
-	if l.isTurnRead(o, o.queue[0]) {
+	if origins.isTurnRead(o, o.queue[0]) {
 		f.batch.Turn = duringTurn
 	}
 	size, hasOrderedRead, justifiesMove := 0, false, false
-	for ; len(o.queue) > 0 && len(f.tasks) < l.config.MaxBatchCalls; o.queue = o.queue[1:] {
+	for ; len(o.queue) > 0 && len(f.tasks) < origins.config.MaxBatchCalls; o.queue = o.queue[1:] {
 		t := o.queue[0]
 		if t.isDone() {
 			continue
@@ -50,7 +50,7 @@ func (l *Layer) startForward(o *origin) {
 		// A retried batch runs its reads again. They would then see the writes
 		// that follow them, so those go in the next batch.
 		isBlocked := hasOrderedRead && !isRepeatable
-		if len(f.tasks) > 0 && (isBlocked || size > l.config.MaxBatchBytes || !f.canInclude(t)) {
+		if len(f.tasks) > 0 && (isBlocked || size > origins.config.MaxBatchBytes || !f.canInclude(t)) {
 			break
 		}
 		hasOrderedRead = hasOrderedRead || isRepeatable && !request.Unordered
@@ -60,9 +60,9 @@ func (l *Layer) startForward(o *origin) {
 		f.batch.ConfirmRead = f.batch.ConfirmRead || request.ConfirmRead
 		f.tasks = append(f.tasks, t)
 	}
-	f.batch.MayMove = justifiesMove && f.batch.Turn == clientapi.NoTurn && !o.isDenied && l.drain == nil && l.hasRoomForRecord()
+	f.batch.MayMove = justifiesMove && f.batch.Turn == clientapi.NoTurn && !o.isDenied && !origins.owner.isDraining() && origins.memory.hasCapacity()
 	o.forward, o.isDenied = f, false
-	l.sendForward(o)
+	origins.sendForward(o)
 }
 
 // canInclude reports whether t may follow the first call of the batch.
@@ -75,7 +75,7 @@ func (f *forward) canInclude(t *task) bool {
 		f.batch.Turn == clientapi.NoTurn && f.batch.Calls[0].ReleasedToken == 0
 }
 
-func (l *Layer) sendForward(o *origin) {
+func (origins *originTable) sendForward(o *origin) {
 	f := o.forward
 	for index, t := range f.tasks {
 		if !t.isDone() {
@@ -85,8 +85,8 @@ func (l *Layer) sendForward(o *origin) {
 	}
 	message := &lookup.Request{Purpose: lookup.PurposeForward, Batch: f.batch}
 	message.Batch.MayMove = f.batch.MayMove && !f.hasUnansweredAttempt
-	l.stats.Forwards++
-	l.sendLookup(o, message)
+	origins.stats.Forwards++
+	origins.sendLookup(o, message)
 }
 
 // dissolveForward returns the tasks of a refused batch to the queue, unless an
@@ -112,32 +112,32 @@ func (o *origin) requeue(tasks []*task) {
 }
 
 // failUnansweredForward gives up on a batch whose outcome no owner can tell.
-func (l *Layer) failUnansweredForward(o *origin) {
+func (origins *originTable) failUnansweredForward(o *origin) {
 	if o.forward != nil && o.forward.hasUnansweredAttempt {
 		for _, t := range o.forward.tasks {
-			l.failTask(t, "the record no longer remembers whether the request ran")
+			origins.owner.failTask(t, "the record no longer remembers whether the request ran")
 		}
 	}
 }
 
 // handleExecuted accepts the outcomes of any attempt of the present batch.
-func (l *Layer) handleExecuted(message *lookup.Answer) {
-	o := l.origins[message.Key]
+func (origins *originTable) handleExecuted(message *lookup.Answer) {
+	o := origins.byKey[message.Key]
 	if o == nil || o.forward == nil || o.forward.batch.ID != message.BatchID || len(message.Outcomes) > len(o.forward.tasks) {
 		return
 	}
 	f := o.forward
 	o.pausedUntil = 0
 	if f.batch.Turn == clientapi.BeginTurn && f.hasPendingTask() {
-		o.turnEndsAt = l.now.Monotonic + l.config.TurnTimeout
+		o.turnEndsAt = origins.now.Monotonic + origins.config.TurnTimeout
 	}
 	for index, encoded := range message.Outcomes {
 		if t := f.tasks[index]; !t.isDone() {
-			l.completeTask(t, l.decodeOutcome(encoded, t.request))
+			origins.tasks.complete(t, decodeOutcome(encoded, t.request, &origins.config))
 		}
 	}
 	o.requeue(f.tasks[len(message.Outcomes):])
 	o.timer, o.refusalCount = lookup.RetryTimer{}, 0
-	o.slot.Complete(l.now.Monotonic)
-	l.endAttempt(o)
+	o.slot.Complete(origins.now.Monotonic)
+	origins.endAttempt(o)
 }

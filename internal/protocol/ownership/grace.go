@@ -91,7 +91,7 @@ func (l *Layer) startGracePeriod(p *pipeline) {
 func (l *Layer) expireToken(p *pipeline) {
 	if timeline := l.host.GetTimeline(); l.getDetachTime(p) <= timeline.GetConfirmedTime() {
 		if process, _ := decodeAttachment(p.latest.holder); timeline.IsAbsent(process) {
-			l.setRecord(p, p.latest.record.WithIdleStart(l.getGraceStart(p)+l.config.IdleDelay.Milliseconds()))
+			l.steps.setRecord(p, p.latest.record.WithIdleStart(l.getGraceStart(p)+l.config.IdleDelay.Milliseconds()))
 		}
 		l.startGracePeriod(p)
 	}
@@ -121,7 +121,7 @@ func (l *Layer) restartPeriods(p *pipeline) {
 	token.GraceDeadline = max(token.GraceDeadline, graceStart+gracePeriod)
 	l.setToken(p, token)
 	if current.IdleExpiresAt() != 0 && idleStart > current.IdleExpiresAt()-idleTimeout {
-		l.setRecord(p, current.WithIdleStart(idleStart))
+		l.steps.setRecord(p, current.WithIdleStart(idleStart))
 	}
 }
 

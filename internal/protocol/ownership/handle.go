@@ -120,7 +120,7 @@ func (l *Layer) revokeHandle(e *entry, reason clientapi.LossReason) {
 // endLocalHandle ends the current or unverified handle that has token, and reports
 // whether there was one. It queues the token, since no write that ends it has committed (H18).
 func (l *Layer) endLocalHandle(key string, token uint64, reason clientapi.LossReason) bool {
-	if e := l.findEntry(key); e != nil && e.hasHandle(token) {
+	if e := l.entries.find(key); e != nil && e.hasHandle(token) {
 		detached := makeDetachment(e.handle)
 		l.revokeHandle(e, reason)
 		l.process.queueDetachment(e.key, detached)

@@ -11,9 +11,9 @@ func (l *Layer) handleTransfer(message *lookup.Transfer) {
 	if !l.isCurrentTerm(message.Claim.Key, message.NewSequence) {
 		return
 	}
-	switch e := l.findEntry(message.Claim.Key); {
+	switch e := l.entries.find(message.Claim.Key); {
 	case e == nil:
-		if !l.deferUntilOwned(message.Claim, message) {
+		if !l.origins.deferUntilOwned(message.Claim, message) {
 			l.answerTransfer(message, lookup.TransferReleased)
 		}
 	case e.sequence >= message.NewSequence:
@@ -34,7 +34,7 @@ func (l *Layer) answerTransfer(message *lookup.Transfer, result lookup.TransferR
 	answered := &lookup.TransferAnswer{Key: key, NewSequence: message.NewSequence, Result: result, Hops: message.Attempt.Hops + 1}
 	if result == lookup.TransferRefused {
 		// The home awaits no earlier transfer than the last that was refused.
-		answered.Refusal = l.findEntry(key).contention.refusal
+		answered.Refusal = l.entries.find(key).contention.refusal
 	}
 	l.host.Send(l.findPartition(key).Home, answered)
 }
@@ -56,7 +56,7 @@ func (l *Layer) decideTransfer(e *entry) {
 }
 
 func (l *Layer) refuseTransfer(e *entry, refused lookup.Refusal) {
-	p, contended := e.pipeline, l.startContention(e)
+	p, contended := e.pipeline, e.startContention(l.now.Monotonic)
 	contended.refusedSequence, contended.refusal = p.transfer.NewSequence, refused
 	l.answerTransfer(p.transfer, lookup.TransferRefused)
 	p.transfer, p.abandonAt = nil, 0
@@ -76,10 +76,10 @@ func (l *Layer) stopServing(e *entry) {
 	l.runQueuedJobs(e)
 }
 
-// giveUpRecord hands the record over, or else releases it. If its writes have
+// releaseOwnership hands the record over, or else releases it. If its writes have
 // not committed, the next owner must load it (O4). A dirty record stays until its flush,
 // because no home would ask a member for its log (L5).
-func (l *Layer) giveUpRecord(e *entry) {
+func (l *Layer) releaseOwnership(e *entry) {
 	if l.replicator.Flush(e.key) {
 		l.stopServing(e)
 		if e.pipeline.abandonAt = l.now.Monotonic; e.pipeline.transfer != nil && l.drain == nil && l.isFlushBlocked(e) {

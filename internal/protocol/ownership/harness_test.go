@@ -240,12 +240,12 @@ func (c *testCluster) deliver(p packet) {
 // requireByteCounts compares the totals of each node with its entries.
 func (c *testCluster) requireByteCounts() {
 	for _, node := range c.nodes {
-		var expected Layer
-		for _, e := range node.entrySet {
+		var expected memoryAccount
+		for _, e := range node.entries.all {
 			expected.countBytes(e, 1)
 		}
-		require.Equal(c.t, expected.ownedBytes, node.ownedBytes)
-		require.Equal(c.t, expected.sweeper.releasableBytes, node.sweeper.releasableBytes)
+		require.Equal(c.t, expected.ownedBytes, node.memory.ownedBytes)
+		require.Equal(c.t, expected.releasableBytes, node.memory.releasableBytes)
 	}
 }
 

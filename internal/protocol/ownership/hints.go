@@ -8,13 +8,13 @@ import "github.com/roamkv/roamkv/internal/protocol/admission"
 // ExpireRecord hints at key, unless the node is busy with other hints, or the hint would
 // hold its slot during an outage of the partition. The voter that calls it does so again in its next round.
 func (l *Layer) ExpireRecord(key string) {
-	if l.beginCall() && l.scheduler.CountFreeSlots(admission.Hints) > 0 && l.origins[key] == nil && l.isPartitionAvailable(key) {
+	if l.beginCall() && l.scheduler.CountFreeSlots(admission.Hints) > 0 && l.origins.byKey[key] == nil && l.isPartitionAvailable(key) {
 		l.startHint(&Request{Key: key, KeepsOwner: true}, func(error) {})
 	}
 }
 
 func (l *Layer) startHint(request *Request, done func(error)) {
-	l.dispatch(l.holdUntilDone(l.addInternalTask(request, done), admission.Hints))
+	l.origins.dispatch(l.admitter.holdUntilDone(l.tasks.addInternal(request, done), admission.Hints))
 }
 
 // CountFreeHintSlots returns how many calls of ExpireRecord the layer can take now.

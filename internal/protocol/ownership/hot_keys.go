@@ -25,7 +25,7 @@ type UseSample struct {
 
 // SampleUses begins the interval that FindHotKeys ends.
 func (l *Layer) SampleUses() UseSample {
-	sample := UseSample{l.host.Now().Monotonic, slices.Clone(l.entrySet), make([]uint32, len(l.entrySet))}
+	sample := UseSample{l.host.Now().Monotonic, slices.Clone(l.entries.all), make([]uint32, len(l.entries.all))}
 	for index, e := range sample.entries {
 		sample.counts[index] = e.useCount.Load()
 	}
@@ -48,7 +48,7 @@ func (l *Layer) FindHotKeys(sample UseSample, limit int) (hottest []HotKey) {
 	for index, e := range sample.entries {
 		rankEntry(e, sample.counts[index])
 	}
-	for _, e := range listArrivals(sample.entries, l.entrySet) {
+	for _, e := range listArrivals(sample.entries, l.entries.all) {
 		rankEntry(e, 1) // addEntry counts the arrival as a use
 	}
 	return hottest

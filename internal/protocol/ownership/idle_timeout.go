@@ -47,19 +47,19 @@ func (s *state) setIdleSuspension(suspension *record.IdleSuspension) {
 func (l *Layer) applyChangesOfAcquire(p *pipeline, request *Request) lookup.Status {
 	previous, suspendedTimeout := p.latest.record, p.latest.getToken().SuspendedIdleTimeout
 	prepared := previous
-	if request.Condition.Token == 0 && !l.hasLoggedRequest(p, request.RequestID) {
+	if request.Condition.Token == 0 && !l.steps.hasLoggedRequest(p, request.RequestID) {
 		prepared = previous.TrimIdleTimeout()
 	} else if suspendedTimeout != 0 {
 		prepared = previous.WithIdleTimeout(suspendedTimeout)
 	}
 	hasChanged := len(prepared) != len(previous)
 	if hasChanged {
-		l.setRecord(p, prepared)
+		l.steps.setRecord(p, prepared)
 	}
 	s := step{operations: request.Operations, results: request.Results, isAcquire: true}
-	result, _ := l.applyOnce(p, request.RequestID, s)
+	result, _ := l.steps.applyOnce(p, request.RequestID, s)
 	if hasChanged && (result != lookup.StatusApplied || hasFailure(s.results)) {
-		l.setRecord(p, previous)
+		l.steps.setRecord(p, previous)
 		p.latest.getToken().SuspendedIdleTimeout = suspendedTimeout
 	}
 	return result
@@ -72,8 +72,8 @@ func (l *Layer) postponeIdleTimeout(p *pipeline) {
 	switch expiresAt := current.IdleExpiresAt(); {
 	case expiresAt == 0:
 	case settings.AwaitedBackup != "" && expiresAt <= l.now.UnixMilli():
-		l.setRecord(p, current.WithIdleStart(l.now.UnixMilli()))
+		l.steps.setRecord(p, current.WithIdleStart(l.now.UnixMilli()))
 	case settings.RestoredAt != 0 && expiresAt-current.IdleTimeout() < settings.RestoredAt:
-		l.setRecord(p, current.WithIdleStart(settings.RestoredAt))
+		l.steps.setRecord(p, current.WithIdleStart(settings.RestoredAt))
 	}
 }

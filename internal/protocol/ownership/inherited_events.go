@@ -126,7 +126,7 @@ func (l *Layer) DiscardHandle(key string, token uint64) {
 	if !l.beginCall() {
 		return
 	}
-	if e := l.findEntry(key); e != nil && e.hasHandle(token) {
+	if e := l.entries.find(key); e != nil && e.hasHandle(token) {
 		l.revokeHandle(e, clientapi.Released)
 	}
 	l.process.DiscardHandle(key, token)
@@ -137,7 +137,7 @@ func (l *Layer) DiscardHandle(key string, token uint64) {
 // it does not leave before the discard, because a successor would inherit the token's own events.
 func (l *Layer) discardFailedToken(key string, token uint64) {
 	l.process.queueDetachment(key, lookup.Detachment{Token: token, IsDiscarded: true})
-	if e := l.findEntry(key); e != nil && e.pipeline != nil {
+	if e := l.entries.find(key); e != nil && e.pipeline != nil {
 		e.pipeline.failedToken = token
 	}
 }

@@ -21,10 +21,10 @@ func (c *testCluster) failAcquire(id clustermap.Incarnation, request Request) {
 	node.isQuorumBlocked, request.Options.ReportsLoss = true, true
 	failed := c.submit(id, request)
 	c.runUntilIdle()
-	if node.findEntry(testKey).pipeline.isLoading {
+	if node.entries.find(testKey).pipeline.isLoading {
 		collections.TakeFirst(&node.quorumCalls)()
 	}
-	c.stored[testKey] = *node.findEntry(testKey).pipeline.sent
+	c.stored[testKey] = *node.entries.find(testKey).pipeline.sent
 	node.Cancel(&failed.Request)
 	require.ErrorIs(c.t, failed.Err, clientapi.ErrOutcomeUnknown)
 }
@@ -314,7 +314,7 @@ func TestRaceHandoverOvertakesDiscard(t *testing.T) {
 	c.acquireUndeliveredAtNodeB()
 	layer := c.nodes[nodeB]
 	// The handle ends, and the record leaves before the detach queue runs.
-	layer.revokeHandle(layer.findEntry(testKey), clientapi.Released)
+	layer.revokeHandle(layer.entries.find(testKey), clientapi.Released)
 	second := c.requireSuccess(c.call(nodeC, Request{Action: clientapi.Acquire, AwaitsDelivery: true})).Handle
 
 	c.nodes[nodeC].DiscardHandle(testKey, second.Token())

@@ -25,21 +25,21 @@ type ProblemKeys struct{ Flapping, Failing []keycount.FrequentKey }
 
 // ListProblemKeys returns up to limit keys of each kind.
 func (l *Layer) ListProblemKeys(limit int) ProblemKeys {
-	d, now := &l.diagnostics, l.host.Now().Monotonic
+	d, now := &l.tasks.diagnostics, l.host.Now().Monotonic
 	return ProblemKeys{l.home.ListFlappingKeys(limit, now), d.failures.ListMostFrequent(1, limit, now)}
 }
 
-// diagnoseTask runs as t completes with err.
-func (l *Layer) diagnoseTask(t *task, err error) {
-	d, request, now := &l.diagnostics, t.request, l.now.Monotonic
+// diagnose runs as t completes with err.
+func (tasks *taskTable) diagnose(t *task, err error) {
+	d, request, now := &tasks.diagnostics, t.request, tasks.now.Monotonic
 	switch failure, duration := findFailure(request, err), now-t.submittedAt; {
 	case request.isInternal:
 	case failure != nil:
 		if d.failures.Add(request.Key, failure, now); d.failureLog.AllowRecord(now) {
-			l.config.Logger.Warn("a request failed", "key", request.Key, "error", failure)
+			tasks.config.Logger.Warn("a request failed", "key", request.Key, "error", failure)
 		}
 	case duration >= slowRequestDuration && d.slowLog.AllowRecord(now):
-		l.config.Logger.Warn("a request was slow", "key", request.Key, "duration", duration)
+		tasks.config.Logger.Warn("a request was slow", "key", request.Key, "duration", duration)
 	}
 }
 

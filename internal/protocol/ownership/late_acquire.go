@@ -60,7 +60,7 @@ func (l *Layer) followsOwnAcquire(request *Request, token uint64) bool {
 	var h *Handle
 	if unverified := l.unverified.find(request.Key, token); unverified != nil {
 		h = unverified.Handle
-	} else if e := l.findEntry(request.Key); e != nil && e.hasHandle(token) {
+	} else if e := l.entries.find(request.Key); e != nil && e.hasHandle(token) {
 		h = e.handle
 	}
 	return h != nil && request.ConnectionID != 0 && h.connectionID == request.ConnectionID
@@ -77,7 +77,7 @@ func (l *Layer) isLateTransfer(committed *state, message *lookup.Transfer) bool 
 	if !l.isAcquiredAfter(committed, message.ArrivalCutoff, message.Generation) {
 		return false
 	}
-	o := l.findOutstanding(message.Claim.Key, message.Attempt.ID)
+	o := l.origins.findOutstanding(message.Claim.Key, message.Attempt.ID)
 	isLocal := message.Attempt.Origin == l.self && o != nil && !o.acquirer.isDone()
 	return !isLocal || !l.followsOwnAcquire(o.acquirer.request, committed.getToken().Token)
 }

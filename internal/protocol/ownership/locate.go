@@ -22,7 +22,16 @@ type locateAttempt struct {
 	awaitsOwner bool
 }
 
-func (l *Layer) startLocate(t *task) {
+// locator runs the requests that ask where a record is.
+type locator struct {
+	*nodeState
+	tasks     *taskTable
+	scheduler *admission.Scheduler
+	// verifiedMembers have rejoined, and have since told a Locate that they have no unverified handle.
+	verifiedMembers map[clustermap.Incarnation]bool
+}
+
+func (l *locator) startLocate(t *task) {
 	t.locate = &locateAttempt{singleTask: singleTask{task: t}}
 	if l.scheduler.Admit(&t.locate.singleTask, admission.Locates, admission.Peers{l.findPartition(t.request.Key).Home}, l.now.Monotonic) {
 		l.sendLocate(t)
@@ -30,11 +39,11 @@ func (l *Layer) startLocate(t *task) {
 }
 
 // sendLocate asks the home for the owner of t's key.
-func (l *Layer) sendLocate(t *task) {
+func (l *locator) sendLocate(t *task) {
 	attempt := t.locate
-	delete(l.locates, attempt.id)
+	delete(l.tasks.locates, attempt.id)
 	attempt.id = l.allocateID()
-	l.locates[attempt.id] = t
+	l.tasks.locates[attempt.id] = t
 	attempt.rejoined, attempt.awaitsOwner = nil, true
 	for index := range l.clusterMap.Members {
 		if member := &l.clusterMap.Members[index]; member.GetProcess() != member.Incarnation && !l.verifiedMembers[member.Incarnation] {
@@ -42,12 +51,12 @@ func (l *Layer) sendLocate(t *task) {
 		}
 	}
 	attempt.timer.Schedule(l.now.Monotonic, l.config.getBackoff())
-	l.taskTimers[t.Index] = min(t.deadline, attempt.timer.DueAt)
+	l.tasks.timers[t.Index] = min(t.deadline, attempt.timer.DueAt)
 	l.sendToHome(&lookup.Request{Key: t.request.Key, Purpose: lookup.PurposeLocate, ID: attempt.id, Timeout: attempt.timer.Interval})
 }
 
-func (l *Layer) handleLocated(message *lookup.Answer) {
-	t := l.locates[message.Attempt.ID]
+func (l *locator) handleLocated(message *lookup.Answer) {
+	t := l.tasks.locates[message.Attempt.ID]
 	if t == nil {
 		return
 	}
@@ -65,14 +74,14 @@ func (l *Layer) handleLocated(message *lookup.Answer) {
 }
 
 // queryRejoinedMembers continues a Locate that has found no current handle (H17).
-func (l *Layer) queryRejoinedMembers(t *task) {
+func (l *locator) queryRejoinedMembers(t *task) {
 	attempt := t.locate
 	attempt.awaitsOwner = false
 	for _, member := range attempt.rejoined {
 		l.host.Send(member, &holderQuery{Key: t.request.Key, ID: attempt.id})
 	}
 	if len(attempt.rejoined) == 0 {
-		l.completeTask(t, nil)
+		l.tasks.complete(t, nil)
 	}
 }
 
@@ -86,7 +95,7 @@ func (l *Layer) handleHolderQuery(from clustermap.Incarnation, message *holderQu
 		return
 	}
 	answered := &holderAnswer{ID: message.ID, IsVerified: len(l.unverified.all) == 0}
-	if e := l.findEntry(message.Key); e != nil {
+	if e := l.entries.find(message.Key); e != nil {
 		answered.RecordBytes = len(e.readable.get())
 		if h := e.handle; h != nil {
 			answered.Token, answered.AcquiredAt = h.token, h.acquiredAt
@@ -98,8 +107,8 @@ func (l *Layer) handleHolderQuery(from clustermap.Incarnation, message *holderQu
 	l.host.Send(from, answered)
 }
 
-func (l *Layer) handleHolderAnswer(from clustermap.Incarnation, message *holderAnswer) {
-	t := l.locates[message.ID]
+func (l *locator) handleHolderAnswer(from clustermap.Incarnation, message *holderAnswer) {
+	t := l.tasks.locates[message.ID]
 	if t == nil {
 		return
 	}
@@ -117,7 +126,7 @@ func (l *Layer) handleHolderAnswer(from clustermap.Incarnation, message *holderA
 	}
 	switch {
 	case location.Token != 0 || len(attempt.rejoined) == 0 && !attempt.awaitsOwner:
-		l.completeTask(t, nil)
+		l.tasks.complete(t, nil)
 	case from == location.Owner && attempt.awaitsOwner:
 		l.queryRejoinedMembers(t)
 	}

@@ -36,7 +36,7 @@ func (l *Layer) answerMiss(p *pipeline) bool {
 		record.Apply("", request.Operations, record.Context{Now: l.now.UnixMilli()}, request.Results)
 		l.stats.Operations++
 		l.stats.LocalOperations++
-		l.completeTask(j.task, nil)
+		l.tasks.complete(j.task, nil)
 	}
 	p.queued = nil
 	p.slot.Complete(l.now.Monotonic)

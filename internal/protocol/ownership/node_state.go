@@ -3,6 +3,7 @@ package ownership
 import (
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // nodeState is what all parts of a layer share.
@@ -14,7 +15,11 @@ type nodeState struct {
 	// now is the time at which the current call into the layer began.
 	now clock.Instant
 
-	diagnostics keyDiagnostics
+	stats Stats
+	// lastID numbers lookups and confirmations.
+	lastID uint64
+	// scratch is the buffer of each encoding.
+	scratch []byte
 }
 
 // findPartition returns the placement of key in the installed map.
@@ -25,4 +30,28 @@ func (n *nodeState) findPartition(key string) *clustermap.Partition {
 // isCurrentTerm reports whether the present home of key issued sequence.
 func (n *nodeState) isCurrentTerm(key string, sequence uint64) bool {
 	return n.clusterMap.Settings.GetTerm(sequence) == n.findPartition(key).HomeTerm
+}
+
+func (n *nodeState) allocateID() uint64 {
+	n.lastID++
+	return n.lastID
+}
+
+func (n *nodeState) sendToHome(message *lookup.Request) {
+	if partition := n.findPartition(message.Key); partition.Home != 0 {
+		message.Term = partition.HomeTerm
+		n.host.Send(partition.Home, message)
+	}
+}
+
+// lacksQuorum reports whether the map shows that the voters of key cannot commit.
+func (n *nodeState) lacksQuorum(key string) bool {
+	return n.host.GetTimeline().LacksQuorum(n.clusterMap.HashKey(key))
+}
+
+func (n *nodeState) getName(incarnation clustermap.Incarnation) string {
+	if member := n.clusterMap.FindMember(incarnation); member != nil {
+		return member.Name
+	}
+	return ""
 }

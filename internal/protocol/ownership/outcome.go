@@ -12,7 +12,7 @@ import (
 var discardedOutcome = string(wire.Append(nil, new(lookup.Outcome)))
 
 // decodeOutcome fills request.Results, and returns the request's error.
-func (l *Layer) decodeOutcome(encoded string, request *Request) error {
+func decodeOutcome(encoded string, request *Request, config *Config) error {
 	var decoded lookup.Outcome
 	if err := wire.Decode([]byte(encoded), &decoded); err != nil {
 		return fmt.Errorf("%w: decode the outcome: %w", clientapi.ErrOutcomeUnknown, err)
@@ -25,10 +25,10 @@ func (l *Layer) decodeOutcome(encoded string, request *Request) error {
 			clientapi.ErrOutcomeUnknown, len(request.Operations), len(decoded.Results))
 	}
 	copy(request.Results, decoded.Results)
-	return l.convertStatus(decoded.Status, request)
+	return convertStatus(decoded.Status, request, config)
 }
 
-func (l *Layer) convertStatus(result lookup.Status, request *Request) error {
+func convertStatus(result lookup.Status, request *Request, config *Config) error {
 	switch result {
 	case lookup.StatusApplied:
 		return nil
@@ -42,15 +42,15 @@ func (l *Layer) convertStatus(result lookup.Status, request *Request) error {
 			clientapi.ErrRequestIDExpired)
 	case lookup.StatusRequestIDAhead:
 		return fmt.Errorf("%w: the time of the request id is over %v ahead of cluster time; check the client's clock",
-			clientapi.ErrUnavailable, l.config.RetryWindow-l.config.getLogConfig().GetRepeatPeriod())
+			clientapi.ErrUnavailable, config.RetryWindow-config.getLogConfig().GetRepeatPeriod())
 	case lookup.StatusRequestLogFull:
 		return fmt.Errorf("%w: the record remembers %d bytes of request ids and results, which is the limit",
-			clientapi.ErrUnavailable, l.config.MaxRequestLogBytes)
+			clientapi.ErrUnavailable, config.MaxRequestLogBytes)
 	case lookup.StatusAnswerFull:
-		return fmt.Errorf("%w: the batch exceeds its limit of work, or of %d bytes of results", clientapi.ErrUnavailable, l.config.MaxBatchBytes)
+		return fmt.Errorf("%w: the batch exceeds its limit of work, or of %d bytes of results", clientapi.ErrUnavailable, config.MaxBatchBytes)
 	case lookup.StatusTimeAhead:
 		return errTimeAhead
 	default:
-		return l.newMemoryError()
+		return errMemoryFull
 	}
 }

@@ -31,6 +31,6 @@ func (l *Layer) getFloorDeadline(m *recordMetadata, partition clustermap.Partiti
 }
 
 // lacksCreationTime reports whether request must wait for cluster time before it is forwarded (T3).
-func (l *Layer) lacksCreationTime(request *Request) bool {
-	return request.Action != clientapi.Acquire && !l.now.IsSynchronized()
+func (origins *originTable) lacksCreationTime(request *Request) bool {
+	return request.Action != clientapi.Acquire && !origins.now.IsSynchronized()
 }

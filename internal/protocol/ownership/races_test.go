@@ -21,9 +21,9 @@ func TestRaceRefusedTransferIsDuplicated(t *testing.T) {
 	c.submit(nodeB, makeRequest(record.Get()))
 	duplicate := c.intercept(lookup.KindTransfer)
 	// The offer to B lapses, and is renewed after the refusal.
-	c.nodes[nodeA].findEntry(testKey).contention.offeredTo = nodeC
+	c.nodes[nodeA].entries.find(testKey).contention.offeredTo = nodeC
 	c.deliver(duplicate)
-	c.nodes[nodeA].findEntry(testKey).contention.offeredTo = nodeB
+	c.nodes[nodeA].entries.find(testKey).contention.offeredTo = nodeB
 	refusal := c.intercept(lookup.KindTransferAnswer)
 
 	c.deliver(duplicate)

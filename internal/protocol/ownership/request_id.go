@@ -13,18 +13,18 @@ import (
 // results with those of the first run, and changes nothing.
 //
 // isWritten reports whether this run or the first has changed the latest state.
-func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result lookup.Status, isWritten bool) {
+func (r *stepRunner) applyOnce(p *pipeline, requestID string, s step) (result lookup.Status, isWritten bool) {
 	if requestID == "" {
-		return l.applyOperations(p, s)
+		return r.applyOperations(p, s)
 	}
-	e, context := p.entry, l.buildWriteContext(p)
+	e, context := p.entry, r.buildWriteContext(p)
 	request := requestlog.Request{ID: requestID, Operations: s.operations, Token: s.token, FirstSeenAt: s.firstSeenAt}
-	request.ComputeFingerprint(&l.scratch)
+	request.ComputeFingerprint(&r.scratch)
 	e.requests.DropExpired(&context)
 	if repeat, isFound := e.requests.FindRepeat(&request, p.latest.record); isFound {
-		if l.chargeWork(p, repeat.Work); repeat.Status != lookup.StatusApplied {
+		if r.work.charge(p, repeat.Work); repeat.Status != lookup.StatusApplied {
 			if repeat.Err != nil {
-				l.config.Logger.Error("a logged result is invalid, so its repeat has an unknown outcome", "key", e.key, "error", repeat.Err)
+				r.config.Logger.Error("a logged result is invalid, so its repeat has an unknown outcome", "key", e.key, "error", repeat.Err)
 			}
 			return repeat.Status, false
 		}
@@ -33,7 +33,7 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result lookup.
 		return lookup.StatusApplied, true
 	}
 	switch result = e.requests.CheckAge(&context, &request); {
-	case p.latest.containsFormat2RequestID(requestID, l.now.UnixMilli()):
+	case p.latest.containsFormat2RequestID(requestID, r.now.UnixMilli()):
 		return lookup.StatusRequestIDExpired, false
 	case result != lookup.StatusApplied:
 		return result, false
@@ -42,26 +42,26 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result lookup.
 	case s.isFenced:
 		return p.refuseFencedRequest(&context, &request), false
 	}
-	if result = l.stopAbandonedUpdate(p, &request, &s); result != lookup.StatusApplied {
+	if result = r.stopAbandonedUpdate(p, &request, &s); result != lookup.StatusApplied {
 		return result, false
 	}
 	s.hasRequestID = true
 	previous := p.latest.record
-	if result, _ = l.applyOperations(p, s); result != lookup.StatusApplied || record.HasFailedGuard(s.results) {
+	if result, _ = r.applyOperations(p, s); result != lookup.StatusApplied || record.HasFailedGuard(s.results) {
 		return result, false // O15
 	}
 	// Any other failure is logged, or a delayed first attempt could still succeed.
-	e.startRequestLog().AddRequest(&context, &request, s.results, previous, p.latest.record, &l.scratch)
+	e.startRequestLog().AddRequest(&context, &request, s.results, previous, p.latest.record, &r.scratch)
 	p.markChanged()
 	return lookup.StatusApplied, true
 }
 
 // hasLoggedRequest reports whether applyOnce would find requestID.
-func (l *Layer) hasLoggedRequest(p *pipeline, requestID string) bool {
+func (r *stepRunner) hasLoggedRequest(p *pipeline, requestID string) bool {
 	if requestID == "" {
 		return false
 	}
-	p.entry.requests.DropExpired(new(l.buildWriteContext(p)))
+	p.entry.requests.DropExpired(new(r.buildWriteContext(p)))
 	return p.entry.requests.HasRequest(requestID)
 }
 
@@ -79,16 +79,16 @@ func (p *pipeline) refuseFencedRequest(context *requestlog.Context, request *req
 }
 
 // buildLogContext is for the calls that only read the request log of e.
-func (l *Layer) buildLogContext(e *entry) requestlog.Context {
+func (r *stepRunner) buildLogContext(e *entry) requestlog.Context {
 	return requestlog.Context{
-		Config: l.config.getLogConfig(), Now: l.now, Timeline: l.host.GetTimeline(), Partition: e.partition,
-		FormatVersion: l.clusterMap.GetFormatVersion(), IsMemoryShort: l.staysAbove(forcedEvictionPercent),
+		Config: r.config.getLogConfig(), Now: r.now, Timeline: r.host.GetTimeline(), Partition: e.partition,
+		FormatVersion: r.clusterMap.GetFormatVersion(), IsMemoryShort: r.memory.staysAbove(forcedEvictionPercent),
 	}
 }
 
 // buildWriteContext is for the calls that change the latest request log of p.
-func (l *Layer) buildWriteContext(p *pipeline) requestlog.Context {
-	context := l.buildLogContext(p.entry)
+func (r *stepRunner) buildWriteContext(p *pipeline) requestlog.Context {
+	context := r.buildLogContext(p.entry)
 	context.BaseEnd, context.Record = p.getBase().Log.End, &p.latest
 	return context
 }

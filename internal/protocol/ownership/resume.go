@@ -37,7 +37,7 @@ func (l *Layer) awaitsHandle(t *task) bool {
 	if t.request.Token == 0 {
 		return false
 	}
-	if e := l.findEntry(t.request.Key); e != nil && e.hasHandle(t.request.Token) {
+	if e := l.entries.find(t.request.Key); e != nil && e.hasHandle(t.request.Token) {
 		return !e.isServing()
 	}
 	return l.findAwaitedHandle(t) != nil
@@ -74,7 +74,7 @@ func (l *Layer) queueResume(o *origin, h *unverifiedHandle) bool {
 	}
 	// After a timeout, the resume would lose its position and its work (H17).
 	request := &Request{Action: clientapi.Acquire, Key: h.key, Condition: clientapi.Condition{Token: h.token}, Timeout: clientapi.MaxDuration, resumed: h}
-	h.resume = l.addInternalTask(request, func(err error) {
+	h.resume = l.tasks.addInternal(request, func(err error) {
 		h.resume = nil
 		if fenced, isFenced := errors.AsType[*fencedError](err); isFenced {
 			l.unverified.End(h.key, h.token, fenced.reason)
@@ -90,7 +90,7 @@ func (l *Layer) queueResume(o *origin, h *unverifiedHandle) bool {
 // shareResumeCommit runs when the resume of h has attached its token in the latest state
 // of p. It moves the calls that wait for h behind the resume, so that one write commits all (H17).
 func (l *Layer) shareResumeCommit(p *pipeline, h *unverifiedHandle) {
-	for o := l.origins[h.key]; o != nil && o.dropCompletedTasks() && l.findAwaitedHandle(o.queue[0]) == h; {
+	for o := l.origins.byKey[h.key]; o != nil && o.dropCompletedTasks() && l.findAwaitedHandle(o.queue[0]) == h; {
 		p.enqueue(job{task: collections.TakeFirst(&o.queue)})
 	}
 }
@@ -119,10 +119,10 @@ func (l *Layer) advanceResumes() {
 	for len(l.unverified.changed) > 0 {
 		h := collections.TakeFirst(&l.unverified.changed)
 		if h.resume != nil && !l.unverified.isPending(h) {
-			l.completeTask(h.resume, nil)
+			l.tasks.complete(h.resume, nil)
 		}
-		if o := l.origins[h.key]; o != nil {
-			l.advanceOrigin(o)
+		if o := l.origins.byKey[h.key]; o != nil {
+			l.origins.advance(o)
 		}
 	}
 	for len(l.resumeSweep.urgent) > 0 && l.scheduler.CountFreeSlots(admission.Sweeps) > 0 {
@@ -133,9 +133,9 @@ func (l *Layer) advanceResumes() {
 }
 
 func (l *Layer) startSweptResume(h *unverifiedHandle) {
-	o := l.getOrigin(h.key)
+	o := l.origins.get(h.key)
 	if l.queueResume(o, h) && !l.lacksQuorum(h.key) {
-		l.holdUntilDone(h.resume, admission.Sweeps)
+		l.admitter.holdUntilDone(h.resume, admission.Sweeps)
 	}
-	l.advanceOrigin(o)
+	l.origins.advance(o)
 }

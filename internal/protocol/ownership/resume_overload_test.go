@@ -89,7 +89,7 @@ func TestSweepRepeatsResumeThatFailsAfterItsCallTimedOut(t *testing.T) {
 	c.runFor(2 * DefaultConfig().RequestTimeout)
 
 	node.isQuorumBlocked, node.quorumCalls = false, nil
-	node.OnSuperseded("0", node.findEntry("0").sequence)
+	node.OnSuperseded("0", node.entries.find("0").sequence)
 	c.runFor(reportTimeout + time.Second)
 
 	require.Equal(t, 1, node.Stats().Handles)
@@ -102,10 +102,10 @@ func TestCallNeedsNoTicksUntilItsResumeFails(t *testing.T) {
 	node.isQuorumBlocked = true
 	read := c.submit(node.self, makeFencedRequest(handle, record.Get()))
 	c.runUntilIdle()
-	require.Empty(t, node.originSet)
+	require.Empty(t, node.origins.ticked)
 
 	node.isQuorumBlocked, node.quorumCalls = false, nil
-	node.OnSuperseded(testKey, node.findEntry(testKey).sequence)
+	node.OnSuperseded(testKey, node.entries.find(testKey).sequence)
 	c.runFor(time.Second)
 
 	c.requireSuccess(read)

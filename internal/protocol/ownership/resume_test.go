@@ -138,7 +138,7 @@ func TestSweepAfterLongAbsenceFillsItsWindow(t *testing.T) {
 	c.now = c.now.Add(gracePeriod)
 	node := c.nodes[c.rejoin(nodeB)]
 	c.tick(time.Millisecond)
-	require.Len(t, node.origins, maxResumes)
+	require.Len(t, node.origins.byKey, maxResumes)
 
 	for range 12 {
 		c.tick(time.Second)

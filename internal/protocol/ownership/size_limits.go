@@ -14,11 +14,11 @@ import (
 // repeat, so only the owner applies the settings to a request with an id, after it has searched its log (O14).
 
 // checkSizes runs at the origin.
-func (l *Layer) checkSizes(request *Request) error {
-	parameters := l.clusterMap.Settings.GetParameters()
+func checkSizes(request *Request, clusterMap *clustermap.Map) error {
+	parameters := clusterMap.Settings.GetParameters()
 	if request.RequestID != "" {
 		parameters.MaxRecordBytes = clustermap.RecordBytesLimit
-		if ownersCheckKeySize(l.clusterMap) {
+		if ownersCheckKeySize(clusterMap) {
 			parameters.MaxKeyBytes = clustermap.KeyBytesLimit
 		}
 	}
@@ -34,8 +34,8 @@ func (l *Layer) checkSizes(request *Request) error {
 }
 
 // failOversizedStep reports whether s, which has a request id, exceeds a setting. It then fills its results with that failure.
-func (l *Layer) failOversizedStep(key string, s *step) bool {
-	excess := describeExcessOverSettings(key, s.operations, l.clusterMap.Settings.GetParameters())
+func (r *stepRunner) failOversizedStep(key string, s *step) bool {
+	excess := describeExcessOverSettings(key, s.operations, r.clusterMap.Settings.GetParameters())
 	for index := 0; excess != "" && index < len(s.results); index++ {
 		s.results[index] = record.Result{Failure: record.FailureTooLarge, Value: excess}
 	}

@@ -56,7 +56,7 @@ func (p *pipeline) markChanged() {
 func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 	s, requests := &p.latest, p.entry.requests
 	if !requests.IsEmpty() {
-		requests.DropExpired(new(l.buildWriteContext(p)))
+		requests.DropExpired(new(l.steps.buildWriteContext(p)))
 	}
 	p.storeRequestFloor()
 	p.dropInheritance(storedInheritance)

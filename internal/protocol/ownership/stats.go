@@ -69,13 +69,13 @@ var queueNames = [...]string{
 // Stats takes time in proportion to the number of owned records.
 func (l *Layer) Stats() Stats {
 	stats := l.stats
-	stats.OwnedRecords, stats.OwnedBytes, stats.PendingRequests = len(l.entrySet), l.ownedBytes, len(l.tasks)
-	for _, e := range l.entrySet {
+	stats.OwnedRecords, stats.OwnedBytes, stats.PendingRequests = len(l.entries.all), l.memory.ownedBytes, len(l.tasks.all)
+	for _, e := range l.entries.all {
 		stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
 	}
-	stats.IsAtMemoryLimit = !l.hasRoomForRecord()
+	stats.IsAtMemoryLimit = !l.memory.hasCapacity()
 	stats.Events = l.eventRouter.GetStats(l.now.Monotonic)
-	stats.Memory = clientapi.NewUsage(l.getReservedBytes(), l.config.MaxMemoryBytes/100*admissionPercent)
+	stats.Memory = clientapi.NewUsage(l.memory.getReservedBytes(), l.config.MaxMemoryBytes/100*admissionPercent)
 	stats.QueueLengths = map[string]int{"detachments": l.process.countDetachments(), "event_hints": len(l.eventTimers.hints)}
 	for class, name := range queueNames {
 		stats.QueueLengths[name] = l.scheduler.CountWaiting(admission.Class(class))
@@ -104,8 +104,8 @@ type OwnedRecord struct {
 
 // ListOwned returns the records that the node owns, loads or is about to hand over.
 func (l *Layer) ListOwned() []OwnedRecord {
-	owned := make([]OwnedRecord, len(l.entrySet))
-	for index, e := range l.entrySet {
+	owned := make([]OwnedRecord, len(l.entries.all))
+	for index, e := range l.entries.all {
 		_, isServing := e.readable.load()
 		owned[index] = OwnedRecord{
 			Key: e.key, Sequence: e.sequence, IsServing: isServing, IsIdle: e.pipeline == nil, Token: e.token.Load(), Committed: e.getCommitted().Header,

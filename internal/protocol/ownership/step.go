@@ -21,62 +21,77 @@ type step struct {
 	firstSeenAt int64
 }
 
+// stepRunner runs steps on the latest state of a record, within the limits of size, memory and work.
+type stepRunner struct {
+	*nodeState
+	memory *memoryAccount
+	work   *workBudget
+	owner  idleTimeoutRules
+}
+
+// idleTimeoutRules keep the idle timeout of a session in step with the contents (Q1).
+type idleTimeoutRules interface {
+	getIdleSuspension(*pipeline) *record.IdleSuspension
+	suspendIdleTimeout(p *pipeline, next record.Record)
+	followIdleTimeout(p *pipeline, previous record.Record, operations []record.Operation)
+}
+
 // applyOperations runs s on the latest record, and reports whether that has changed.
-func (l *Layer) applyOperations(p *pipeline, s step) (result lookup.Status, isChanged bool) {
+func (r *stepRunner) applyOperations(p *pipeline, s step) (result lookup.Status, isChanged bool) {
 	if s.isFenced {
 		return lookup.StatusFenced, false
 	}
-	if s.hasRequestID && l.failOversizedStep(p.entry.key, &s) {
-		return l.checkGrowth(p, &s, p.latest.record), false
+	if s.hasRequestID && r.failOversizedStep(p.entry.key, &s) {
+		return r.checkGrowth(p, &s, p.latest.record), false
 	}
-	if l.hasPrematureExpiry(s.operations) {
+	if r.hasPrematureExpiry(s.operations) {
 		return lookup.StatusTimeAhead, false
 	}
-	if !l.retainWatchedRevision(p, s.operations) {
-		l.stats.Refusals++
+	if !r.retainWatchedRevision(p, s.operations) {
+		r.stats.Refusals++
 		return lookup.StatusMemoryFull, false
 	}
-	context := l.buildRecordContext(p)
+	context := r.buildRecordContext(p)
 	if s.isAcquire {
 		context.Held, context.HasSession, context.HasHandle = true, true, true
 	} else if !record.AreReadOnly(s.operations) {
-		context.Suspension = l.getIdleSuspension(p)
+		context.Suspension = r.owner.getIdleSuspension(p)
 	}
 	const fixedCostBytes = 512
 	p.processedBytes += len(s.operations) * (fixedCostBytes + len(p.latest.record))
-	l.work.meter, context.Work = record.WorkMeter{}, &l.work.meter
+	r.work.meter, context.Work = record.WorkMeter{}, &r.work.meter
 	next, isChanged := record.Apply(p.latest.record, s.operations, context, s.results)
-	l.chargeWork(p, l.work.meter.Total)
+	r.work.charge(p, r.work.meter.Total)
 	if s.isAcquire && hasFailure(s.results) {
 		next, isChanged = p.latest.record, false
 	}
-	if result = l.checkGrowth(p, &s, next); result != lookup.StatusApplied || !isChanged {
+	if result = r.checkGrowth(p, &s, next); result != lookup.StatusApplied || !isChanged {
 		return result, false
 	}
 	if !s.usesHandle && !s.isAcquire {
 		p.outsideChanges.inLatest = true
 	}
 	previous := p.latest.record
-	l.setRecord(p, next)
+	r.setRecord(p, next)
 	p.latest.setIdleSuspension(context.Suspension)
 	if !s.isAcquire {
-		l.followIdleTimeout(p, previous, s.operations)
+		r.owner.followIdleTimeout(p, previous, s.operations)
 	}
 	return lookup.StatusApplied, true
 }
 
 // checkGrowth applies the limits to next, and to the results that s will log.
-func (l *Layer) checkGrowth(p *pipeline, s *step, next record.Record) lookup.Status {
+func (r *stepRunner) checkGrowth(p *pipeline, s *step, next record.Record) lookup.Status {
 	addedBytes := len(next) - len(p.latest.record)
 	if s.hasRequestID && !record.HasFailedGuard(s.results) {
-		addedLogBytes, hasSpace := p.entry.requests.MakeSpace(new(l.buildWriteContext(p)), s.results, max(len(p.latest.record), len(next)))
+		addedLogBytes, hasSpace := p.entry.requests.MakeSpace(new(r.buildWriteContext(p)), s.results, max(len(p.latest.record), len(next)))
 		if !hasSpace {
 			return lookup.StatusRequestLogFull
 		}
 		addedBytes += addedLogBytes
 	}
-	if addedBytes > 0 && l.staysAbove(growthPercent) {
-		l.stats.Refusals++
+	if addedBytes > 0 && r.memory.staysAbove(growthPercent) {
+		r.stats.Refusals++
 		return lookup.StatusMemoryFull
 	}
 	return lookup.StatusApplied
@@ -89,4 +104,19 @@ func hasFailure(results []record.Result) bool {
 		}
 	}
 	return false
+}
+
+func (r *stepRunner) buildRecordContext(p *pipeline) record.Context {
+	return record.Context{
+		Now: r.addMilliseconds(0), Version: p.getNextVersion(), MaxBytes: r.clusterMap.Settings.GetParameters().MaxRecordBytes,
+		Held: isAttached(p.latest.holder), HasSession: p.latest.hasSession(), HasHandle: isAttached(p.latest.holder) && p.hasHolder(),
+	}
+}
+
+// setRecord is the only way to change the latest record.
+func (r *stepRunner) setRecord(p *pipeline, next record.Record) {
+	p.entry.requests.RecordChange(r.config.getLogConfig(), p.latest.record, next)
+	r.owner.suspendIdleTimeout(p, next)
+	p.latest.record = next
+	p.markChanged()
 }

@@ -31,6 +31,6 @@ func (l *Layer) OnInvalidLoad(key string, sequence uint64, cause error) {
 			l.failTask(j.task, fmt.Sprintf("the stored record is invalid: %v", cause))
 		}
 	}
-	l.giveUpRecord(p.entry)
+	l.releaseOwnership(p.entry)
 	l.admitWaitingWork()
 }

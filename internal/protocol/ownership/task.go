@@ -2,11 +2,9 @@ package ownership
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/protocol/admission"
 	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
@@ -51,43 +49,10 @@ func (l *Layer) Submit(request *Request) {
 		return
 	}
 	request.Trace.BeginStage(clientapi.StageAdmission, l.now.Monotonic)
-	if t := l.addTask(request); !l.deferAcquire(t) {
-		l.dispatch(t)
+	if t := l.tasks.add(request); !l.admitter.deferAcquire(t) {
+		l.origins.dispatch(t)
 		l.admitWaitingWork()
 	}
-}
-
-func (l *Layer) addTask(request *Request) *task {
-	l.lastSerial++
-	count := len(request.Operations)
-	request.Results = slices.Grow(request.Results[:0], count)[:count]
-	request.task = &task{
-		request: request, serial: l.lastSerial, submittedAt: l.now.Monotonic, deadline: l.config.GetDeadline(request, l.now.Monotonic),
-	}
-	l.tasks.Add(request.task)
-	l.taskTimers = append(l.taskTimers, request.task.deadline)
-	return request.task
-}
-
-// addInternalTask adds a request of the layer itself.
-func (l *Layer) addInternalTask(request *Request, done func(error)) *task {
-	request.Unordered, request.isInternal = true, true
-	request.Done = func(*Request) { done(request.Err) }
-	return l.addTask(request)
-}
-
-// holdUntilDone makes the internal task t hold a slot of class until it completes, and returns t.
-func (l *Layer) holdUntilDone(t *task, class admission.Class) *task {
-	held, done := new(admission.Slot), t.request.Done
-	l.scheduler.Hold(held, class, l.now.Monotonic)
-	t.request.Done = func(request *Request) {
-		if request.Err == nil {
-			held.Complete(l.now.Monotonic)
-		}
-		held.Release()
-		done(request)
-	}
-	return t
 }
 
 // Cancel completes request now, unless it has completed already.
@@ -102,7 +67,7 @@ func (l *Layer) FailAcquires(reason string) {
 	if !l.beginCall() {
 		return
 	}
-	l.tasks.VisitAll(func(t *task) {
+	l.tasks.all.VisitAll(func(t *task) {
 		if t.request.Action == clientapi.Acquire && !t.request.isInternal {
 			l.failTask(t, reason)
 		}
@@ -114,7 +79,7 @@ func (l *Layer) validateRequest(request *Request) error {
 	if !l.beginCall() {
 		return fmt.Errorf("%w: the node has left the cluster", clientapi.ErrUnavailable)
 	}
-	if err := l.checkSizes(request); err != nil {
+	if err := checkSizes(request, l.clusterMap); err != nil {
 		return err
 	}
 	switch {
@@ -126,30 +91,6 @@ func (l *Layer) validateRequest(request *Request) error {
 	return nil
 }
 
-// dispatch runs t here if possible, and otherwise queues it for a slot or a lookup.
-func (l *Layer) dispatch(t *task) {
-	key := t.request.Key
-	o := l.origins[key]
-	if o == nil {
-		if l.canStartAtOnce(t) && l.runWithoutLookup(t) {
-			return
-		}
-		o = l.getOrigin(key)
-	}
-	o.dropCompletedTasks()
-	// An unverified handle has lost its turn, and its calls must stay behind its resume.
-	switch {
-	case t.request.Turn == clientapi.EndTurn && !l.awaitsHandle(t):
-		o.queue = slices.Insert(o.queue, 0, t)
-		o.pausedUntil, o.turnEndsAt = 0, 0
-	case l.isTurnRead(o, t):
-		o.queue = slices.Insert(o.queue, 0, t)
-	default:
-		o.queue = append(o.queue, t)
-	}
-	l.advanceOrigin(o)
-}
-
 // runWithoutLookup reports whether t could start without an acquire or a forward.
 func (l *Layer) runWithoutLookup(t *task) bool {
 	request := t.request
@@ -157,21 +98,21 @@ func (l *Layer) runWithoutLookup(t *task) bool {
 	case clientapi.Acquire:
 		return l.refuseAcquireAtMemoryLimit(t)
 	case clientapi.Locate:
-		l.startLocate(t)
+		l.locator.startLocate(t)
 		return true
 	case clientapi.Release:
 		// Calls that share the commit of a resume need the handle until they have run.
-		if !l.isResuming(l.findServingEntry(request.Key), request.Token) && l.process.EndUnverified(request.Key, request.Token, clientapi.Released) {
+		if !l.isResuming(l.entries.findServing(request.Key), request.Token) && l.process.EndUnverified(request.Key, request.Token, clientapi.Released) {
 			t.hasEndedHandle = true
 		}
 	}
 	if l.awaitsHandle(t) {
 		return false
 	}
-	e := l.findServingEntry(request.Key)
+	e := l.entries.findServing(request.Key)
 	// A fenced request with an id must still get the result of its first run.
 	if isFenced(request, e) && request.RequestID == "" {
-		l.completeTask(t, newFencedError(request))
+		l.tasks.complete(t, newFencedError(request))
 		return true
 	}
 	if e != nil {
@@ -188,33 +129,6 @@ func isFenced(request *Request, e *entry) bool {
 
 func newFencedError(request *Request) error {
 	return fmt.Errorf("%w: token %d is not current on this node", clientapi.ErrFenced, request.Token)
-}
-
-// completeTask returns the request to its client.
-func (l *Layer) completeTask(t *task, err error) {
-	if t.isDone() {
-		return
-	}
-	l.recordLatency(t)
-	l.traceStage(t, clientapi.StageReturn)
-	l.diagnoseTask(t, err)
-	request := l.removeTask(t)
-	request.Err = l.process.MarkIfDrained(request, err)
-	request.Done(request)
-}
-
-func (l *Layer) removeTask(t *task) *Request {
-	request := t.request
-	t.request, request.task = nil, nil
-	last := len(l.tasks) - 1
-	l.taskTimers[t.Index] = l.taskTimers[last]
-	l.taskTimers = l.taskTimers[:last]
-	l.tasks.Remove(t)
-	if t.locate != nil {
-		delete(l.locates, t.locate.id)
-		t.locate.slot.Complete(l.now.Monotonic)
-	}
-	return request
 }
 
 // failTask completes t with the error class that its progress allows (R3).
@@ -234,14 +148,14 @@ func (l *Layer) failTask(t *task, reason string) {
 	if t.inDoubt || t.hasEndedHandle {
 		class = clientapi.ErrOutcomeUnknown
 		l.stats.UnknownOutcomes++
-		l.findEntry(t.request.Key).recordAnswer(t)
-	} else if o := l.origins[t.request.Key]; t.isSkipped || o != nil && o.slot.IsWaiting() {
+		l.entries.find(t.request.Key).recordAnswer(t)
+	} else if o := l.origins.byKey[t.request.Key]; t.isSkipped || o != nil && o.slot.IsWaiting() {
 		if class = errOverloaded; o != nil && l.scheduler.IsBlocked(o) {
 			class = errPeersCongested
 		}
 		l.stats.Refusals++
 	}
-	l.completeTask(t, &taskError{class, reason})
+	l.tasks.complete(t, &taskError{class, reason})
 }
 
 // taskError formats its message on demand, because most are only retried.
@@ -256,18 +170,18 @@ func (e *taskError) Unwrap() error { return e.class }
 
 // tickTasks reads only the tasks that are due, because most of a backlog is not in the cache.
 func (l *Layer) tickTasks() {
-	for index := len(l.tasks) - 1; index >= 0; index = min(index, len(l.tasks)) - 1 {
-		if l.now.Monotonic < l.taskTimers[index] {
+	for index := len(l.tasks.all) - 1; index >= 0; index = min(index, len(l.tasks.all)) - 1 {
+		if l.now.Monotonic < l.tasks.timers[index] {
 			continue
 		}
-		switch t := l.tasks[index]; {
+		switch t := l.tasks.all[index]; {
 		case l.now.Monotonic >= t.getFailureTime():
 			l.stats.Timeouts++
 			l.failTask(t, "the request timed out")
 		case t.locate == nil:
-			l.taskTimers[index] = t.getFailureTime()
+			l.tasks.timers[index] = t.getFailureTime()
 		case t.locate.timer.IsDue(l.now.Monotonic, l.host, l.findPartition(t.request.Key).Home):
-			l.sendLocate(t)
+			l.locator.sendLocate(t)
 		}
 	}
 }

@@ -12,17 +12,17 @@ var errTimeAhead = fmt.Errorf("%w: absolute expiry times are refused while clust
 
 // addMilliseconds returns the cluster time, in Unix milliseconds, that is duration
 // from now. Only jobs and writes may call it, because they wait for cluster time (T3).
-func (l *Layer) addMilliseconds(duration time.Duration) int64 {
-	if !l.now.IsSynchronized() {
+func (n *nodeState) addMilliseconds(duration time.Duration) int64 {
+	if !n.now.IsSynchronized() {
 		panic("ownership: a deadline was computed without cluster time")
 	}
-	return l.now.UnixMilli() + duration.Milliseconds()
+	return n.now.UnixMilli() + duration.Milliseconds()
 }
 
 // hasPrematureExpiry reports whether operations set an absolute expiry that would
 // pass long before the client's clock reaches it (T7).
-func (l *Layer) hasPrematureExpiry(operations []record.Operation) bool {
-	for index := 0; l.now.IsAhead && index < len(operations); index++ {
+func (r *stepRunner) hasPrematureExpiry(operations []record.Operation) bool {
+	for index := 0; r.now.IsAhead && index < len(operations); index++ {
 		if operation := &operations[index]; !operation.IsReadOnly() && operation.Flags&record.AbsoluteTime != 0 {
 			return true
 		}

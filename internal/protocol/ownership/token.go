@@ -131,7 +131,7 @@ func (l *Layer) endToken(p *pipeline, reason clientapi.LossReason) {
 	if reason != clientapi.Released {
 		l.reportHolderLoss(p)
 	}
-	l.setRecord(p, p.latest.record.TrimIdleTimeout())
+	l.steps.setRecord(p, p.latest.record.TrimIdleTimeout())
 	ended := tokenState{Token: token.Token, EndReason: reason}
 	ended.setExpiryToken(token.getArmedEvents().ExpiryToken)
 	l.setToken(p, ended)
@@ -153,11 +153,11 @@ func (l *Layer) applyExpiry(p *pipeline) {
 	}
 	l.postponeIdleTimeout(p)
 	previous := p.latest.record
-	next, isChanged := record.Expire(previous, l.buildRecordContext(p))
+	next, isChanged := record.Expire(previous, l.steps.buildRecordContext(p))
 	if !isChanged {
 		return
 	}
-	l.setRecord(p, next)
+	l.steps.setRecord(p, next)
 	if next.Revision() != previous.Revision() {
 		p.outsideChanges.inLatest = true
 	}

@@ -48,11 +48,11 @@ func (c *testCluster) hint(id clustermap.Incarnation) {
 func (c *testCluster) loseWrite(id clustermap.Incarnation) versioned.Copy {
 	c.t.Helper()
 	node := c.nodes[id]
-	for e := node.findEntry(testKey); e == nil || e.pipeline == nil || e.pipeline.sent == nil; e = node.findEntry(testKey) {
+	for e := node.entries.find(testKey); e == nil || e.pipeline == nil || e.pipeline.sent == nil; e = node.entries.find(testKey) {
 		require.True(c.t, c.step(0), "node %d sent no write", id)
 	}
 	node.quorumCalls = nil
-	return *node.findEntry(testKey).pipeline.sent
+	return *node.entries.find(testKey).pipeline.sent
 }
 
 func TestRaceOwnerAbandonsUncommittedRelease(t *testing.T) {

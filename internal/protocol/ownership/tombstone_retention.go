@@ -17,7 +17,7 @@ import (
 func (l *Layer) getTombstoneDeadline(p *pipeline) int64 {
 	s, m := &p.latest, p.latest.getMetadata()
 	deadline := max(
-		p.entry.requests.GetRetentionEnd(new(l.buildLogContext(p.entry))),
+		p.entry.requests.GetRetentionEnd(new(l.steps.buildLogContext(p.entry))),
 		m.getLastExpiry(),
 		l.getFloorDeadline(m, p.entry.partition),
 		s.record.RetainUntil(),
@@ -32,32 +32,32 @@ func (l *Layer) getTombstoneDeadline(p *pipeline) int64 {
 }
 
 // getWatchPeriod returns for how many milliseconds after a read of its revision a tombstone at least stays.
-func (l *Layer) getWatchPeriod() int64 {
-	return 2 * l.config.getLogConfig().GetRepeatPeriod().Milliseconds()
+func (c *Config) getWatchPeriod() int64 {
+	return 2 * c.getLogConfig().GetRepeatPeriod().Milliseconds()
 }
 
 // getWatchDeadline limits watchedUntil, which may be an earlier deadline that had another cause.
 func (l *Layer) getWatchDeadline(s *state) int64 {
-	return min(s.watchedUntil, l.now.UnixMilli()+2*l.getWatchPeriod())
+	return min(s.watchedUntil, l.now.UnixMilli()+2*l.config.getWatchPeriod())
 }
 
 // retainWatchedRevision precedes operations. If they read the revision of a record without
 // contents, it makes sure that this is not the zero revision, to which a purge returns.
 // It also postpones that purge, which the reader would take for a conflict.
 // It returns false if the memory limit permits no new tombstone.
-func (l *Layer) retainWatchedRevision(p *pipeline, operations []record.Operation) bool {
+func (r *stepRunner) retainWatchedRevision(p *pipeline, operations []record.Operation) bool {
 	s := &p.latest
 	if s.record.Exists() || !readsRevision(operations) {
 		return true
 	}
 	if s.record.Revision() == (versioned.Version{}) {
-		if l.staysAbove(growthPercent) {
+		if r.memory.staysAbove(growthPercent) {
 			return false
 		}
-		l.setRecord(p, s.record.WithRevision(p.getNextVersion()))
+		r.setRecord(p, s.record.WithRevision(p.getNextVersion()))
 	}
-	if now := l.now.UnixMilli(); s.watchedUntil < now+l.getWatchPeriod() {
-		s.watchedUntil = now + 2*l.getWatchPeriod()
+	if now := r.now.UnixMilli(); s.watchedUntil < now+r.config.getWatchPeriod() {
+		s.watchedUntil = now + 2*r.config.getWatchPeriod()
 		p.markChanged()
 	}
 	return true

@@ -27,7 +27,7 @@ func storeMetadata(change func(m *recordMetadata, now int64)) fieldRetention {
 
 func storeOperation(operation record.Operation) fieldRetention {
 	return fieldRetention{store: func(l *Layer, p *pipeline) {
-		l.applyOperations(p, step{operations: []record.Operation{operation}, results: make([]record.Result, 1)})
+		l.steps.applyOperations(p, step{operations: []record.Operation{operation}, results: make([]record.Result, 1)})
 	}}
 }
 
@@ -45,7 +45,7 @@ var (
 		"Copy.Metadata":                {reason: "see Metadata"},
 		"Copy.Log.End":                 derivedField,
 		"Copy.Log.Data": {store: func(l *Layer, p *pipeline) {
-			l.applyOnce(p, clientapi.FormatTimedRequestID(time.UnixMilli(l.now.UnixMilli()), "id"), step{operations: []record.Operation{record.Delete()}, results: make([]record.Result, 1)})
+			l.steps.applyOnce(p, clientapi.FormatTimedRequestID(time.UnixMilli(l.now.UnixMilli()), "id"), step{operations: []record.Operation{record.Delete()}, results: make([]record.Result, 1)})
 		}},
 
 		"Record.contentType":     {reason: "a tombstone has no contents"},
@@ -117,7 +117,7 @@ func TestEveryStoredFieldHasRetention(t *testing.T) {
 		c.runFor(time.Minute)
 		c.execute(nodeA, record.Delete())
 		layer := c.nodes[nodeA].Layer
-		p := layer.startPipeline(layer.findEntry(testKey))
+		p := layer.startPipeline(layer.entries.find(testKey))
 		*p.latest.getMetadata(), p.latest.watchedUntil = recordMetadata{}, 0
 		if retention.store != nil {
 			retention.store(layer, p)

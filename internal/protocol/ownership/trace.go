@@ -8,42 +8,35 @@ import (
 // This file fills Request.Trace.
 
 // traceStage begins stage and returns the trace of t, or returns nil if there is none.
-func (l *Layer) traceStage(t *task, stage clientapi.Stage) *clientapi.Trace {
+func (tasks *taskTable) traceStage(t *task, stage clientapi.Stage) *clientapi.Trace {
 	if t == nil || t.isDone() {
 		return nil
 	}
-	t.request.Trace.BeginStage(stage, l.now.Monotonic)
+	t.request.Trace.BeginStage(stage, tasks.now.Monotonic)
 	return t.request.Trace
 }
 
-func (l *Layer) traceLookup(t *task) {
-	if trace := l.traceStage(t, clientapi.StageLookup); trace != nil {
-		trace.Home = l.getName(l.findPartition(t.request.Key).Home)
+func (tasks *taskTable) traceLookup(t *task) {
+	if trace := tasks.traceStage(t, clientapi.StageLookup); trace != nil {
+		trace.Home = tasks.getName(tasks.findPartition(t.request.Key).Home)
 		if t.request.AttemptCount > 1 {
 			trace.RetryCount++
 		}
 	}
 }
 
-func (l *Layer) traceHandover(t *task, owner clustermap.Incarnation) {
-	if trace := l.traceStage(t, clientapi.StageCommit); trace != nil {
-		trace.Owner, trace.Voters = l.getName(owner), nil
+func (tasks *taskTable) traceHandover(t *task, owner clustermap.Incarnation) {
+	if trace := tasks.traceStage(t, clientapi.StageCommit); trace != nil {
+		trace.Owner, trace.Voters = tasks.getName(owner), nil
 	}
 }
 
-func (l *Layer) traceGrant(t *task) {
-	if trace := l.traceStage(t, clientapi.StageLoad); trace != nil {
-		voters := l.findPartition(t.request.Key).Voters
+func (tasks *taskTable) traceGrant(t *task) {
+	if trace := tasks.traceStage(t, clientapi.StageLoad); trace != nil {
+		voters := tasks.findPartition(t.request.Key).Voters
 		trace.Owner, trace.Voters = "", make([]string, len(voters))
 		for index := range voters {
 			trace.Voters[index] = voters[index].Name
 		}
 	}
-}
-
-func (l *Layer) getName(incarnation clustermap.Incarnation) string {
-	if member := l.clusterMap.FindMember(incarnation); member != nil {
-		return member.Name
-	}
-	return ""
 }

@@ -34,7 +34,7 @@ func TestRaceOldTransferAnswerIsDuplicated(t *testing.T) {
 func TestReadThatBeganBeforeHandoverFindsNothing(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
-	found := c.nodes[nodeA].findEntry(testKey)
+	found := c.nodes[nodeA].entries.find(testKey)
 	c.acquire(nodeB)
 
 	_, isRead := c.nodes[nodeA].readEntry(found)
@@ -61,7 +61,7 @@ func TestRaceReleasedWriteHasReachedVoters(t *testing.T) {
 	c.execute(nodeA, record.Set("old", 0))
 	c.nodes[nodeA].isQuorumBlocked = true
 	write := c.submit(nodeA, makeRequest(record.Set("new", 0)))
-	c.stored[testKey] = *c.nodes[nodeA].findEntry(testKey).pipeline.sent
+	c.stored[testKey] = *c.nodes[nodeA].entries.find(testKey).pipeline.sent
 	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.runFor(time.Second)
 	require.ErrorIs(t, write.Err, clientapi.ErrOutcomeUnknown)

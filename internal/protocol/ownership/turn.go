@@ -22,14 +22,14 @@ type turnState struct {
 }
 
 // getTurn returns the phase of a turn that j is, and the node that asked for j.
-func (l *Layer) getTurn(j *job) (clientapi.Turn, clustermap.Incarnation) {
+func (j *job) getTurn(self clustermap.Incarnation) (clientapi.Turn, clustermap.Incarnation) {
 	switch {
 	case j.forwarded != nil:
 		return j.forwarded.Batch.Turn, j.forwarded.Attempt.Origin
 	case j.task != nil && !j.task.isDone():
-		return j.task.request.Turn, l.self
+		return j.task.request.Turn, self
 	}
-	return clientapi.NoTurn, l.self
+	return clientapi.NoTurn, self
 }
 
 // mayRunDuringTurn reports whether t is a read that the closure of an Update may be waiting for.
@@ -40,16 +40,16 @@ func (t *task) mayRunDuringTurn() bool {
 }
 
 // isTurnRead reports whether this node has a turn at the remote owner of o, during which it forwards t.
-func (l *Layer) isTurnRead(o *origin, t *task) bool {
-	return l.now.Monotonic < o.turnEndsAt && t.mayRunDuringTurn() && t.request.Token == 0
+func (origins *originTable) isTurnRead(o *origin, t *task) bool {
+	return origins.now.Monotonic < o.turnEndsAt && t.mayRunDuringTurn() && t.request.Token == 0
 }
 
 // awaitsEndOfTurn reports whether the next batch of o would wait at the owner, in front of the turn's end.
-func (l *Layer) awaitsEndOfTurn(o *origin) bool {
-	if l.now.Monotonic >= o.turnEndsAt || o.forward != nil && o.forward.hasPendingTask() {
+func (origins *originTable) awaitsEndOfTurn(o *origin) bool {
+	if origins.now.Monotonic >= o.turnEndsAt || o.forward != nil && o.forward.hasPendingTask() {
 		return false
 	}
-	return !o.dropCompletedTasks() || !l.isTurnRead(o, o.queue[0])
+	return !o.dropCompletedTasks() || !origins.isTurnRead(o, o.queue[0])
 }
 
 // passesTurn reports whether a new job may run now.
@@ -57,24 +57,24 @@ func (l *Layer) passesTurn(p *pipeline, j *job) bool {
 	if p.turn.holder == 0 {
 		return true
 	}
-	if l.isReadOfTurnHolder(p, j) {
-		return !l.deferJob(p, j)
+	if p.isReadOfTurnHolder(j, l.self) {
+		return !l.work.deferJob(p, j)
 	}
-	phase, node := l.getTurn(j)
+	phase, node := j.getTurn(l.self)
 	// A forwarded BeginTurn from the holder is a retry whose answer was lost.
 	return node == p.turn.holder && (phase == clientapi.EndTurn || phase == clientapi.BeginTurn && j.forwarded != nil)
 }
 
 // isReadOfTurnHolder reports whether j may run during the turn of p, without ending it.
-func (l *Layer) isReadOfTurnHolder(p *pipeline, j *job) bool {
-	phase, node := l.getTurn(j)
+func (p *pipeline) isReadOfTurnHolder(j *job, self clustermap.Incarnation) bool {
+	phase, node := j.getTurn(self)
 	return node == p.turn.holder && (phase == duringTurn || j.task != nil && j.task.mayRunDuringTurn())
 }
 
 // runDeferredTurnReads runs the reads that have waited for the work budget. The end of the turn may be waiting for them.
 func (l *Layer) runDeferredTurnReads(p *pipeline) {
 	for index := 0; index < len(p.queued) && p.turn.holder != 0 && l.canExecute(p); {
-		if j := p.queued[index]; l.isReadOfTurnHolder(p, &j) && !l.deferJob(p, &j) {
+		if j := p.queued[index]; p.isReadOfTurnHolder(&j, l.self) && !l.work.deferJob(p, &j) {
 			p.queued = slices.Delete(p.queued, index, index+1)
 			l.executeJob(p.entry, j)
 		} else {
@@ -84,10 +84,10 @@ func (l *Layer) runDeferredTurnReads(p *pipeline) {
 }
 
 // updateTurn begins or ends a turn, as a job that is about to run asks.
-func (l *Layer) updateTurn(p *pipeline, j *job) {
-	switch phase, node := l.getTurn(j); {
+func (p *pipeline) updateTurn(j *job, node *nodeState) {
+	switch phase, requester := j.getTurn(node.self); {
 	case phase == clientapi.BeginTurn && !p.isLeaving:
-		p.turn = turnState{holder: node, expiresAt: l.now.Monotonic + l.config.TurnTimeout}
+		p.turn = turnState{holder: requester, expiresAt: node.now.Monotonic + node.config.TurnTimeout}
 	case phase == clientapi.EndTurn:
 		p.turn = turnState{}
 	}

@@ -16,8 +16,9 @@ const maxWorkPause = 500 * time.Millisecond
 // turnWorkFactor times Config.MinDeferredWork may run during a turn without waiting, since a turn lasts for only a few refills.
 const turnWorkFactor = 64
 
-// workBudget is shared by all records of the node.
+// workBudget is shared by all records of the layer.
 type workBudget struct {
+	*nodeState
 	// meter is the scratch space of the current step.
 	meter record.WorkMeter
 	// spentWork counts towards Config.MaxWorkPerTick.
@@ -27,19 +28,19 @@ type workBudget struct {
 	hasDeferredJobs bool
 }
 
-// chargeWork follows the work. Once the budget is spent, it stays so for as long as the current
+// charge follows the work. Once the budget is spent, it stays so for as long as the current
 // call has taken. The next tick is already due by then, and would otherwise take the lock at once.
-func (l *Layer) chargeWork(p *pipeline, work int) {
-	l.work.spentWork += work
+func (w *workBudget) charge(p *pipeline, work int) {
+	w.spentWork += work
 	if p.turn.holder != 0 {
 		p.turn.spentWork += work
 	}
 	if len(p.queued) > 0 {
 		p.backlogWork += work
 	}
-	if l.work.spentWork >= l.config.MaxWorkPerTick && l.work.spentWork-work < l.config.MaxWorkPerTick {
-		now := l.host.Now().Monotonic
-		l.work.refillAt = now + min(now-l.now.Monotonic, maxWorkPause)
+	if w.spentWork >= w.config.MaxWorkPerTick && w.spentWork-work < w.config.MaxWorkPerTick {
+		now := w.host.Now().Monotonic
+		w.refillAt = now + min(now-w.now.Monotonic, maxWorkPause)
 	}
 }
 
@@ -48,22 +49,22 @@ func (p *pipeline) estimateWork(operations []record.Operation) int {
 	return len(operations)*(record.OperationWork+len(p.latest.record)) + record.MeasureOperations(operations)
 }
 
-// exceedsWorkBudget reports whether operations must wait for a refill. Cheap ones never do.
-func (l *Layer) exceedsWorkBudget(p *pipeline, operations []record.Operation) bool {
-	if l.work.spentWork < l.config.MaxWorkPerTick || len(operations) == 0 {
+// isExceededBy reports whether operations must wait for a refill. Cheap ones never do.
+func (w *workBudget) isExceededBy(p *pipeline, operations []record.Operation) bool {
+	if w.spentWork < w.config.MaxWorkPerTick || len(operations) == 0 {
 		return false
 	}
-	minWork := l.config.MinDeferredWork - p.processedBytes
+	minWork := w.config.MinDeferredWork - p.processedBytes
 	if p.turn.holder != 0 {
-		minWork = max(minWork, turnWorkFactor*l.config.MinDeferredWork-p.turn.spentWork)
+		minWork = max(minWork, turnWorkFactor*w.config.MinDeferredWork-p.turn.spentWork)
 	}
 	return p.estimateWork(operations) >= minWork || p.latest.record.ReachesWork(operations, minWork)
 }
 
 // deferJob reports whether j must wait in the queue of p, and if so arranges for a tick to run it.
-func (l *Layer) deferJob(p *pipeline, j *job) bool {
-	isDeferred := l.exceedsWorkBudget(p, j.getFirstOperations())
-	l.work.hasDeferredJobs = l.work.hasDeferredJobs || isDeferred
+func (w *workBudget) deferJob(p *pipeline, j *job) bool {
+	isDeferred := w.isExceededBy(p, j.getFirstOperations())
+	w.hasDeferredJobs = w.hasDeferredJobs || isDeferred
 	return isDeferred
 }
 

@@ -119,7 +119,7 @@ func TestWorkBudgetStaysSpentForAsLongAsItsWorkTook(t *testing.T) {
 	c := newTestCluster(t)
 	c.holdLargeRecord(testKey)
 	c.now = c.now.Add(workTime)
-	c.nodes[nodeA].chargeWork(new(pipeline), DefaultConfig().MaxWorkPerTick)
+	c.nodes[nodeA].work.charge(new(pipeline), DefaultConfig().MaxWorkPerTick)
 	read := c.submit(nodeA, makeRequest(record.Read()))
 
 	c.runFor(workTime / 2)

@@ -72,7 +72,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B5 a write stays blocked after a stall", "simulator.TestEndOfStallUnblocksWriteWithCongestedVoters",
-		forceFalse("protocol/ownership", "l.replicator.CanLog(work.(*origin).key)"),
+		forceFalse("protocol/ownership", "a.replicator.CanLog(work.(*origin).key)"),
 	},
 	{
 		"B6 a commit has any number of operations", "ownership.TestLargeRecordRunsFewOperationsForEachCommit",
@@ -88,7 +88,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B6 a job ignores the work budget", "ownership.TestWorkBudgetDefersOnlyExpensiveRequests",
-		forceFalse("protocol/ownership#runJob", "l.deferJob(p, &j)"),
+		forceFalse("protocol/ownership#runJob", "l.work.deferJob(p, &j)"),
 	},
 	{
 		"B7 failures return at once", "node.TestFailuresArePacedAfterABurst",

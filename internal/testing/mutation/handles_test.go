@@ -168,7 +168,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H7 the end of a turn overtakes its resume", "ownership.TestEndOfTurnDoesNotOvertakeItsResume",
-		forceTrue("protocol/ownership", "!l.awaitsHandle(t)"),
+		forceTrue("protocol/ownership", "!origins.owner.awaitsHandle(t)"),
 	},
 	{
 		"H6 a fast clock shortens the grace period", "core.TestHandleWaitsBetweenIncarnations",

@@ -52,7 +52,7 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N5 a record is released before its timer", "ownership.TestPreloadedRecordNeedsNoFurtherHint",
-		forceFalse("protocol/ownership", "l.eventTimers.hasTimer(e.key)"),
+		forceFalse("protocol/ownership", "s.owner.hasEventTimer(e.key)"),
 	},
 	{
 		"N5 the owner has no timer for the grace deadline", "ownership.TestGracePeriodCountsFromAbsence",

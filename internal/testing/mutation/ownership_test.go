@@ -85,11 +85,11 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O5 a transfer waits for any outstanding id", "ownership.TestRaceRequesterMissesGrantAndRetries",
-		replaceText("protocol/ownership#deferUntilOwned", "l.findOutstanding(named.Key, named.LookupID)", "l.origins[named.Key]"),
+		replaceText("protocol/ownership#deferUntilOwned", "origins.findOutstanding(named.Key, named.LookupID)", "l.origins[named.Key]"),
 	},
 	{
 		"O5 a transfer does not wait for the outstanding id", "ownership.TestRaceTransferOvertakesGrant",
-		forceTrue("protocol/ownership", "!l.deferUntilOwned(message.Claim, message)"),
+		forceTrue("protocol/ownership", "!l.origins.deferUntilOwned(message.Claim, message)"),
 	},
 	{
 		"O5 a node hands over before its load and acquire finish", "ownership.TestRaceEachGrantIsFollowedByTransfer",
@@ -129,7 +129,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O7 ConfirmRead trusts the lease", "ownership.TestReadWithoutLeaseIsConfirmed",
-		replaceText("protocol/ownership", "(j.distrustsLease() ||", "("),
+		replaceText("protocol/ownership", "(j.requiresConfirmation() ||", "("),
 	},
 	{
 		"O8 a report applies twice", "ownership.TestRaceReportIsRetransmittedAfterMove",
@@ -145,12 +145,12 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O8 a report omits a record that is loading", "ownership.TestRaceHomeChangesDuringLoad",
-		replaceText("protocol/home", "; pending != nil {", "; pending != nil && e.hasCommitted() {"),
+		replaceText("protocol/ownership", "if !yield(e.partition,", "if e.hasCommitted() && !yield(e.partition,"),
 	},
 	{
 		"O8 a grant of an earlier term is accepted", "ownership.TestRaceHomeMovesWithoutExpulsion",
 		slices.Concat(
-			forceFalse("protocol/ownership", "o.term != l.findPartition(o.key).HomeTerm"),
+			forceFalse("protocol/ownership", "o.term != origins.findPartition(o.key).HomeTerm"),
 			forceFalse("protocol/ownership", "!l.isCurrentTerm(o.key, sequence)"),
 		),
 	},
@@ -172,7 +172,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O9 an expulsion cancels the transfer", "ownership.TestRaceOwnerIsExpelledAfterHandover",
-		replaceText("protocol/home", "pending, lookup.TransferReleased,", "pending, transferRefused,"),
+		replaceText("protocol/home", "pending, lookup.TransferReleased,", "pending, lookup.TransferRefused,"),
 	},
 	{
 		"O9 an expelled owner's entry stays valid", "ownership.TestForwardIsResolvedAfterOwnersCrash",
@@ -227,7 +227,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O11 an audit disowns a record that is on its way", "ownership.TestRaceAuditCrossesGrant",
-		forceFalse("protocol/ownership", "l.findOutstanding(named.Key, named.LookupID) != nil"),
+		forceFalse("protocol/ownership", "l.origins.findOutstanding(named.Key, named.LookupID) != nil"),
 	},
 	{
 		"O12 a plain operation takes a record from its handle", "ownership.TestPlainOperationMovesRecordUnlessHeld",
@@ -266,7 +266,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O14 no node applies the limits to a request with an id", "ownership.TestRefusalForSizeIsFinalForItsRequestID",
-		replaceText("protocol/ownership", "if s.hasRequestID && l.failOversizedStep(", "if false && l.failOversizedStep("),
+		replaceText("protocol/ownership", "if s.hasRequestID && r.failOversizedStep(", "if false && r.failOversizedStep("),
 	},
 	{
 		"O20 an expired request id keeps out a new one", "ownership.TestExpiredRequestIDMakesSpaceForLargeResult",
@@ -294,7 +294,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O19 an unsynchronized origin forwards", "ownership.TestUnsynchronizedOriginForwardsNothing",
-		forceFalse("protocol/ownership#lacksCreationTime", "!l.now.IsSynchronized()"),
+		forceFalse("protocol/ownership#lacksCreationTime", "!origins.now.IsSynchronized()"),
 	},
 	{
 		"O20 an uncommitted request id expires", "ownership.TestRequestIDIsKeptUntilItCommits",
@@ -382,7 +382,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O18 a later change logs no undo entry", "ownership.TestRepeatReturnsRecordThatFirstRunRead",
-		skipStatement("protocol/ownership", "p.entry.requests.RecordChange(l.config.getLogConfig(), p.latest.record, next)"),
+		skipStatement("protocol/ownership", "p.entry.requests.RecordChange(r.config.getLogConfig(), p.latest.record, next)"),
 	},
 	{
 		"O18 a repeated acquire causes no notice", "ownership.TestRepeatedAcquireNotifiesOfEarlierWrite",
@@ -418,10 +418,10 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O11 records that the sweep will release cause refusals", "ownership.TestReadsSinceLastSweepCauseNoRefusal",
-		replaceText("protocol/ownership", "l.ownedBytes - l.sweeper.releasableBytes", "l.ownedBytes"),
+		replaceText("protocol/ownership", "m.ownedBytes - m.releasableBytes", "m.ownedBytes"),
 	},
 	{
 		"O14 expired results of a held record fill the memory", "ownership.TestExpiredRequestIDsOfHeldRecordAreFreed",
-		skipStatement("protocol/ownership", "l.dropExpiredResults(e)"),
+		skipStatement("protocol/ownership", "s.owner.dropExpiredResults(e)"),
 	},
 }

@@ -16,7 +16,7 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q1 a deletion before a resume removes the session's idle timeout", "ownership.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
-		skipStatement("protocol/ownership", "l.suspendIdleTimeout(p, next)"),
+		skipStatement("protocol/ownership", "r.owner.suspendIdleTimeout(p, next)"),
 	},
 	{
 		"Q1 a removed idle timeout returns with the handle", "ownership.TestSuspendedIdleTimeoutCanBeRemovedOrReplaced",
@@ -24,7 +24,7 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q1 a repeated acquire begins a new session", "ownership.TestRepeatedAcquireKeepsIdleTimeoutOfFirstRun",
-		forceTrue("protocol/ownership", "!l.hasLoggedRequest(p, request.RequestID)"),
+		forceTrue("protocol/ownership", "!l.steps.hasLoggedRequest(p, request.RequestID)"),
 	},
 	{
 		"Q2 a deletion restarts the numbering", "record.TestQueueNumberingContinuesWhileTokenIsLive",

@@ -56,7 +56,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H17 a release fences the calls that follow a resume", "ownership.TestReleaseDoesNotFenceCallsThatFollowResume",
-		forceTrue("protocol/ownership", "!l.isResuming(l.findServingEntry(request.Key), request.Token)"),
+		forceTrue("protocol/ownership", "!l.isResuming(l.entries.findServing(request.Key), request.Token)"),
 	},
 	{
 		"H18 the token of an unverified handle is not queued", "ownership.TestRaceTokenLosesItsHandleAroundExpulsion",
@@ -140,7 +140,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H17 the memory limit omits unverified handles", "ownership.TestUnverifiedHandlesCountTowardsMemoryLimit",
-		replaceText("protocol/ownership", " + l.unverified.recordBytes", ""),
+		replaceText("protocol/ownership", " + m.unverified.recordBytes", ""),
 	},
 	{
 		"H17 a locate asks only the owner", "ownership.TestLocateFindsUnverifiedHandle",

@@ -193,7 +193,7 @@ var timeMutations = []mutation{
 	},
 	{
 		"T7 an absolute expiry is accepted while time is ahead", "resp.TestAbsoluteExpiryIsRefusedWhileClusterTimeIsAhead",
-		forceFalse("protocol/ownership", "l.now.IsAhead"),
+		forceFalse("protocol/ownership", "r.now.IsAhead"),
 	},
 	{
 		"T8 an expelled node answers with the old time", "membership.TestStepAwaitsEndOfContactOfFrozenNode",

@@ -80,7 +80,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"N6 an outage uses up the idle timeout of a session", "ownership.TestOutageRestartsIdleTimeoutOnlyOfLiveToken",
-		skipStatement("protocol/ownership", "l.setRecord(p, current.WithIdleStart(idleStart))"),
+		skipStatement("protocol/ownership", "l.steps.setRecord(p, current.WithIdleStart(idleStart))"),
 	},
 	{
 		"N6 a token ends as an outage begins", "ownership.TestOutageRestartsGracePeriod",
