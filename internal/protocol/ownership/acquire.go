@@ -7,6 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
 // This file checks and commits acquires (H2 to H5).
@@ -43,26 +44,6 @@ func (e *fencedError) Error() string {
 
 func (e *fencedError) Unwrap() error { return clientapi.ErrFenced }
 
-// checkAcquire evaluates the condition and the generation of an acquire on s.
-func (s *state) checkAcquire(condition clientapi.Condition, generation uint64) lookup.Refusal {
-	return s.getToken().checkAcquire(s.getMetadata().Generation, condition, generation)
-}
-
-func (s *tokenState) checkAcquire(storedGeneration uint64, condition clientapi.Condition, generation uint64) lookup.Refusal {
-	if condition.ClientID != "" && condition == s.Retried {
-		return lookup.Refusal{Cause: lookup.RefusedForRepeat}
-	}
-	if condition.Token != 0 {
-		if reason := s.checkCondition(condition); reason != clientapi.NotLost {
-			return lookup.Refusal{Cause: lookup.RefusedForToken, Reason: reason}
-		}
-	}
-	if generation != 0 && generation < storedGeneration {
-		return lookup.Refusal{Cause: lookup.RefusedForGeneration}
-	}
-	return lookup.Refusal{}
-}
-
 // checkTransfer decides on the committed state, so that a refusal disturbs no
 // handle and waits for no write (H3, H4).
 func (l *Layer) checkTransfer(e *entry, message *lookup.Transfer) lookup.Refusal {
@@ -73,8 +54,8 @@ func (l *Layer) checkTransfer(e *entry, message *lookup.Transfer) lookup.Refusal
 		return lookup.Refusal{}
 	}
 	committed := newState(new(e.getCommitted()))
-	refused := committed.checkAcquire(message.Condition, message.Generation)
-	if committed.getMetadata().isRevocable {
+	refused := committed.getMetadata().CheckAcquire(message.Condition, message.Generation)
+	if committed.getMetadata().IsRevocable {
 		return lookup.Refusal{} // The next owner decides, since the refusal might not be final (H21).
 	}
 	if refused.Cause == lookup.NotRefused && l.isLateTransfer(&committed, message) {
@@ -108,13 +89,13 @@ func (l *Layer) disproveToken(e *entry, token uint64) bool {
 func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 	request := t.request
 	p.acquirer = nil
-	if refused := p.latest.checkAcquire(request.Condition, request.Generation); refused.Cause != lookup.NotRefused {
+	if refused := p.latest.getMetadata().CheckAcquire(request.Condition, request.Generation); refused.Cause != lookup.NotRefused {
 		return makeRefusalError(refused, request)
 	}
 	if l.isLateAcquire(p, t) {
 		return errLateAcquire
 	}
-	token := tokenState{Token: p.entry.sequence, Options: request.Options}
+	token := session.Token{Token: p.entry.sequence, Options: request.Options}
 	token.Options.GracePeriod = cmp.Or(token.Options.GracePeriod, l.config.GracePeriod)
 	if l.clusterMap.GetFormatVersion() >= finalFormatVersion {
 		token.ArrivedAt = l.convertToClusterTime(t.getArrivalTime())
@@ -131,26 +112,22 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 	}
 	t.inDoubt = true
 	if request.resumed == nil {
-		previous := p.latest.getToken()
-		if request.Condition.Token == previous.Token {
-			previous.confirmDelivery()
-		}
-		t.newToken, token.Inherited = token.Token, previous.getSuccessorEvents(p.isTokenUndelivered)
+		t.newToken, token.Inherited = token.Token, p.latest.getToken().GetSuccessorEvents(request.Condition, p.isTokenUndelivered)
 	}
 	metadata := p.latest.getMetadata()
 	metadata.Generation = max(metadata.Generation, request.Generation)
 	p.acquirer, p.isAttaching = t, true
-	l.attachToken(p, token)
-	l.applyExpiry(p)
+	l.sessions.attachToken(p, token)
+	l.sessions.applyExpiry(p)
 	return nil
 }
 
 // finishAcquire gives e the handle of an acquire whose token has committed.
-func (l *Layer) finishAcquire(e *entry, request *Request) {
+func (t *handleTable) finishAcquire(e *entry, request *Request) {
 	switch resumed := request.resumed; {
 	case resumed == nil:
-		if replaced := l.unverified.byKey[e.key]; replaced != nil {
-			l.unverified.End(e.key, replaced.token, clientapi.TakenOver)
+		if replaced := t.unverified.byKey[e.key]; replaced != nil {
+			t.unverified.End(e.key, replaced.token, clientapi.TakenOver)
 		}
 		if request.Handle = request.HandleBuffer; request.Handle == nil {
 			request.Handle = new(Handle)
@@ -158,15 +135,15 @@ func (l *Layer) finishAcquire(e *entry, request *Request) {
 		*request.Handle = Handle{key: e.key, token: e.sequence, connectionID: request.ConnectionID, onLost: request.OnLost, onChange: request.OnChange}
 		request.Handle.awaitsFirstWrite = record.AreReadOnly(request.Operations)
 		request.Handle.isUndelivered.Store(request.AwaitsDelivery)
-		request.Handle.hasArmedInheritance = e.inheritance == armedInheritance
-		l.attachHandle(e, request.Handle)
-	case l.unverified.isPending(resumed):
-		l.unverified.remove(resumed)
-		l.attachHandle(e, resumed.Handle)
-		l.stats.ResumedHandles++
+		request.Handle.hasArmedInheritance = e.inheritance == session.ArmedInheritance
+		t.attachHandle(e, request.Handle)
+	case t.unverified.isPending(resumed):
+		t.unverified.remove(resumed)
+		t.attachHandle(e, resumed.Handle)
+		t.stats.ResumedHandles++
 		resumed.notifyOfChange()
 	}
-	if !isAttached(e.pipeline.latest.holder) {
-		l.revokeHandle(e, clientapi.Released)
+	if !session.IsAttached(e.pipeline.latest.holder) {
+		t.revokeHandle(e, clientapi.Released)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
 // This file takes the records that a lookup brings, and runs the requests that waited for them (O2, O4, O5).
@@ -49,9 +50,9 @@ func (l *Layer) handleHandover(from clustermap.Incarnation, message *lookup.Hand
 		o.slot.MoveTo(&l.startPipeline(e).slot)
 		l.tasks.traceHandover(o.acquirer, from)
 	}
-	if isAttached(e.holder) {
+	if session.IsAttached(e.holder) {
 		p := l.startPipeline(e)
-		p.unreportedProcess, p.unreportedLimit = decodeAttachment(e.holder)
+		p.unreportedProcess, p.unreportedLimit = session.DecodeAttachment(e.holder)
 		p.isTokenUndelivered = message.IsUndelivered
 	}
 	l.finalizeToken(e)

@@ -36,18 +36,17 @@ type deferredDetachments struct {
 }
 
 // deferDetachment adds next to the deferredDetachments of its partition.
-func (l *Layer) deferDetachment(next queuedDetachment) {
-	partition, process := l.clusterMap.HashKey(next.key), l.process
-	deferred := process.deferredByPartition[partition]
+func (p *Process) deferDetachment(partition clustermap.PartitionID, next queuedDetachment) {
+	deferred := p.deferredByPartition[partition]
 	if deferred == nil {
-		if process.deferredByPartition == nil {
-			process.deferredByPartition = map[clustermap.PartitionID]*deferredDetachments{}
+		if p.deferredByPartition == nil {
+			p.deferredByPartition = map[clustermap.PartitionID]*deferredDetachments{}
 		}
 		deferred = &deferredDetachments{partition: partition}
-		process.deferredByPartition[partition] = deferred
+		p.deferredByPartition[partition] = deferred
 	}
 	if deferred.queue = append(deferred.queue, next); len(deferred.queue) == 1 && !deferred.isRunning {
-		process.readyDeferred = append(process.readyDeferred, deferred)
+		p.readyDeferred = append(p.readyDeferred, deferred)
 	}
 }
 
@@ -66,7 +65,7 @@ func (l *Layer) startDetachments() {
 		if next := collections.TakeFirst(&l.process.detachQueue); l.isPartitionAvailable(next.key) {
 			l.origins.dispatch(l.admitter.holdUntilDone(l.addDetachmentTask(next, func(bool) {}), admission.Hints))
 		} else {
-			l.deferDetachment(next)
+			l.process.deferDetachment(l.clusterMap.HashKey(next.key), next)
 		}
 	}
 	for len(l.process.readyDeferred) > 0 {
@@ -94,7 +93,7 @@ func (l *Layer) startDeferredDetachment(deferred *deferredDetachments) {
 func (l *Layer) addDetachmentTask(next queuedDetachment, done func(isAnswered bool)) *task {
 	return l.tasks.addInternal(&Request{Key: next.key, detached: next.Detachment}, func(err error) {
 		if err != nil {
-			l.deferDetachment(next)
+			l.process.deferDetachment(l.clusterMap.HashKey(next.key), next)
 		}
 		done(err == nil)
 	})

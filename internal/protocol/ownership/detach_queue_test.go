@@ -10,6 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
 func TestDetachmentIsRepeatedUntilAnswered(t *testing.T) {
@@ -26,7 +27,7 @@ func TestDetachmentIsRepeatedUntilAnswered(t *testing.T) {
 
 	c.runFor(3 * time.Second)
 
-	require.False(t, isAttached(c.stored[testKey].Holder))
+	require.False(t, session.IsAttached(c.stored[testKey].Holder))
 }
 
 func TestRaceTokenLosesItsHandleAroundExpulsion(t *testing.T) {
@@ -48,12 +49,12 @@ func TestRaceTokenLosesItsHandleAroundExpulsion(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t)
 			loseHandle(c)
-			require.True(t, isAttached(c.stored[testKey].Holder))
+			require.True(t, session.IsAttached(c.stored[testKey].Holder))
 
 			c.rejoin(nodeA)
 			c.runFor(10 * time.Millisecond)
 
-			require.False(t, isAttached(c.stored[testKey].Holder))
+			require.False(t, session.IsAttached(c.stored[testKey].Holder))
 		})
 	}
 }
@@ -68,7 +69,7 @@ func TestRaceDetachmentOfFailedAcquireMeetsOlderToken(t *testing.T) {
 	c.runFor(2 * gracePeriod)
 
 	require.EqualValues(t, 1, c.nodes[returned].Stats().Loads, "the detachment has not run")
-	require.True(t, isAttached(c.stored[testKey].Holder))
+	require.True(t, session.IsAttached(c.stored[testKey].Holder))
 	c.requireSuccess(c.call(returned, makeFencedRequest(handle)))
 }
 
@@ -92,7 +93,7 @@ func TestFailedDetachmentsLeaveWindowToHints(t *testing.T) {
 	node.unblockQuorum()
 	require.Zero(t, node.process.countDetachments())
 	for key := range tokens {
-		require.False(t, isAttached(c.stored[key].Holder))
+		require.False(t, session.IsAttached(c.stored[key].Holder))
 	}
 }
 
@@ -107,7 +108,7 @@ func TestUnavailablePartitionUsesNoHintSlot(t *testing.T) {
 
 	require.Equal(t, DefaultConfig().MaxHints, node.CountFreeHintSlots())
 	node.unblockQuorum()
-	require.False(t, isAttached(c.stored[testKey].Holder))
+	require.False(t, session.IsAttached(c.stored[testKey].Holder))
 }
 
 func TestDetachingRequestSucceedsOnlyForCurrentHandle(t *testing.T) {

@@ -60,6 +60,7 @@ func (s *drainSchedule) countKeptHandles(now time.Duration) int {
 // drain is one layer's progress of giving up every record (M9).
 type drain struct {
 	*drainSchedule
+	handles *handleTable
 	// overdueAt is the monotonic time from which records no longer delay the departure.
 	overdueAt time.Duration
 	// isAbrupt is set if one node cannot commit and hand over that many records within
@@ -78,19 +79,19 @@ func (l *Layer) Drain(period time.Duration) {
 		return
 	}
 	if l.process.drain == nil {
-		l.process.drain = &drainSchedule{startedAt: l.now.Monotonic, period: period, handleCount: l.stats.Handles + len(l.unverified.all)}
+		l.process.drain = &drainSchedule{startedAt: l.now.Monotonic, period: period, handleCount: l.stats.Handles + len(l.handles.unverified.all)}
 	}
 	period = l.process.drain.getRemainingTime(l.now.Monotonic)
-	l.drain = &drain{drainSchedule: l.process.drain, overdueAt: l.now.Monotonic + period + l.config.RequestTimeout}
+	l.drain = &drain{drainSchedule: l.process.drain, handles: &l.handles, overdueAt: l.now.Monotonic + period + l.config.RequestTimeout}
 	l.drain.isAbrupt = time.Duration(l.stats.Handles)*l.config.HandoverCost > max(period, minDrainTime)
-	l.drainUnverifiedHandles(l.drain.countKeptHandles(l.now.Monotonic))
+	l.drain.drainUnverifiedHandles(l.drain.countKeptHandles(l.now.Monotonic))
 }
 
 // drainUnverifiedHandles ends unverified handles while the node has more than keptCount of both kinds.
 // They go before the current ones, since that saves their resumes.
-func (l *Layer) drainUnverifiedHandles(keptCount int) {
-	for len(l.unverified.all) > max(0, keptCount-l.stats.Handles) {
-		l.drainUnverifiedHandle(l.unverified.all[0])
+func (d *drain) drainUnverifiedHandles(keptCount int) {
+	for len(d.handles.unverified.all) > max(0, keptCount-d.handles.stats.Handles) {
+		d.drainUnverifiedHandle(d.handles.unverified.all[0])
 	}
 }
 
@@ -99,9 +100,9 @@ func (d *drain) addToken(h *Handle) {
 	d.tokens = append(d.tokens, queuedDetachment{h.key, makeDetachment(h)})
 }
 
-func (l *Layer) drainUnverifiedHandle(h *unverifiedHandle) {
-	l.drain.addToken(h.Handle)
-	l.unverified.End(h.key, h.token, clientapi.Drained)
+func (d *drain) drainUnverifiedHandle(h *unverifiedHandle) {
+	d.addToken(h.Handle)
+	d.handles.unverified.End(h.key, h.token, clientapi.Drained)
 }
 
 func (l *Layer) isDrainOverdue() bool {
@@ -113,7 +114,7 @@ func (l *Layer) HasEndedDrainPeriod() bool {
 	if l.drain == nil {
 		return false
 	}
-	hasHandles := l.stats.Handles > 0 || len(l.unverified.all) > 0
+	hasHandles := l.stats.Handles > 0 || len(l.handles.unverified.all) > 0
 	return l.isDrainOverdue() || !hasHandles && (len(l.entries.all) == 0 || l.drain.getRemainingTime(l.host.Now().Monotonic) == 0)
 }
 
@@ -133,7 +134,7 @@ func (l *Layer) IsDrained() bool {
 	if l.drain == nil {
 		return false
 	}
-	return l.isDrainOverdue() || len(l.entries.all) == 0 && len(l.tasks.all) == 0 && len(l.unverified.all) == 0
+	return l.isDrainOverdue() || len(l.entries.all) == 0 && len(l.tasks.all) == 0 && len(l.handles.unverified.all) == 0
 }
 
 func (l *Layer) tickDrain() {
@@ -144,7 +145,7 @@ func (l *Layer) tickDrain() {
 		l.process.detachQueue, l.drain.tokens = append(l.process.detachQueue, l.drain.tokens...), nil
 	}
 	remaining, keptCount := l.drain.getRemainingTime(l.now.Monotonic), l.drain.countKeptHandles(l.now.Monotonic)
-	l.drainUnverifiedHandles(keptCount)
+	l.drain.drainUnverifiedHandles(keptCount)
 	// A record stays until the period ends, because a handover costs its next
 	// owner less than a load.
 	const maxVisitsPerTick = 1024
@@ -160,7 +161,7 @@ func (l *Layer) tickDrain() {
 		}
 		if e.handle != nil {
 			l.drain.addToken(e.handle)
-			l.revokeHandle(e, clientapi.Drained)
+			l.handles.revokeHandle(e, clientapi.Drained)
 		}
 		if l.drain.isAbrupt && e.pipeline == nil && !l.replicator.Flush(e.key) {
 			released = append(released, l.releaseEntry(e))

@@ -7,6 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/requestlog"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
@@ -28,7 +29,7 @@ type entry struct {
 	// hasEvents avoids decoding the metadata of a held record (H11).
 	hasEvents bool
 	// inheritance avoids that too (H22).
-	inheritance inheritance
+	inheritance session.Inheritance
 	key         string
 	sequence    uint64
 	pipeline    *pipeline
@@ -68,11 +69,11 @@ func (l *Layer) addEntry(key string, sequence uint64) *entry {
 // removeEntry gives up the record and fails the jobs that it still has.
 func (l *Layer) removeEntry(e *entry) {
 	e.readable.setVisible(false)
-	if h := l.suspendHandle(e); h != nil {
+	if h := l.handles.suspendHandle(e); h != nil {
 		h.successor = l.findSuccessor(e)
-		l.resumeSweep.awaitReport(h, l.now.Monotonic)
+		l.handles.sweep.awaitReport(h, l.now.Monotonic)
 	}
-	l.scheduleEventHint(e)
+	l.sessions.scheduleEventHint(e)
 	l.entries.remove(e)
 	l.stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
 	if e.pipeline != nil {
@@ -89,12 +90,6 @@ func (l *Layer) setCommitted(e *entry, copied *versioned.Copy) {
 	e.requests = e.requests.WithCommitted(copied.Log)
 	e.version, e.deadline, e.holder, e.metadata = copied.Version, copied.Deadline, copied.Holder, copied.Metadata
 	e.readable.store(record.Record(copied.Value), e.isServing())
-	l.memory.countBytes(e, 1)
-}
-
-func (l *Layer) setHandle(e *entry, h *Handle) {
-	l.memory.countBytes(e, -1)
-	e.handle = h
 	l.memory.countBytes(e, 1)
 }
 

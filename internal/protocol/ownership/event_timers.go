@@ -3,7 +3,6 @@ package ownership
 import (
 	"cmp"
 	"container/heap"
-	"math"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/presence"
@@ -52,43 +51,20 @@ func (h *timerHeap) Pop() any {
 	return timer
 }
 
-// getNextEventTime returns when s next creates or drops an event, or math.MaxInt64.
-func (s *state) getNextEventTime() int64 {
-	token, events, next := s.getToken(), s.getEvents(), int64(math.MaxInt64)
-	includeDeadline := func(deadline int64) {
-		if deadline != 0 {
-			next = min(next, deadline)
-		}
-	}
-	if len(events.List) > 0 {
-		// The header does not show the grace deadline then.
-		includeDeadline(min(events.List[0].ExpiresAt, cmp.Or(token.GraceDeadline, next)))
-	}
-	armed := token.getArmedEvents()
-	if armed.LossToken != 0 {
-		includeDeadline(token.GraceDeadline)
-		includeDeadline(s.record.IdleExpiresAt())
-	}
-	if armed.ExpiryToken != 0 {
-		includeDeadline(s.record.ExpiresAt())
-	}
-	return next
-}
-
 // resetEventTimer leaves a distant event to the voters, so that the record can
 // leave memory. A record with events stays, so its timer advances in steps. That bounds the queue.
-func (l *Layer) resetEventTimer(p *pipeline) {
-	timers, key, dueAt := &l.eventTimers, p.entry.key, p.latest.getNextEventTime()
-	if detachAt := l.getDetachTime(p); detachAt < presence.Never && l.host.HasLease(l.now) {
+func (s *sessionEditor) resetEventTimer(p *pipeline) {
+	timers, key, dueAt := &s.timers, p.entry.key, p.latest.getMetadata().GetNextEventTime(p.latest.record)
+	if detachAt := s.getDetachTime(p); detachAt < presence.Never && s.host.HasLease(s.now) {
 		// The absence may have to wait for the next grant (H15).
-		dueAt = min(dueAt, max(detachAt, l.addMilliseconds(l.config.RetryInterval/4)))
+		dueAt = min(dueAt, max(detachAt, s.addMilliseconds(s.config.RetryInterval/4)))
 	}
-	maxDelay := (l.config.IdleTimeout + l.config.EventRetryInterval).Milliseconds()
+	maxDelay := (s.config.IdleTimeout + s.config.EventRetryInterval).Milliseconds()
 	if p.entry.hasEvents {
-		dueAt = min(dueAt, cmp.Or(l.getEventHintTime(&p.latest), dueAt))
-		dueAt -= max(0, dueAt-l.now.UnixMilli()-1) / maxDelay * maxDelay
+		dueAt = min(dueAt, cmp.Or(p.latest.getMetadata().GetEventHintTime(p.latest.holder), dueAt))
+		dueAt -= max(0, dueAt-s.now.UnixMilli()-1) / maxDelay * maxDelay
 	}
-	if dueAt > l.now.UnixMilli()+maxDelay {
+	if dueAt > s.now.UnixMilli()+maxDelay {
 		delete(timers.dueAt, key)
 	} else if timers.dueAt[key] != dueAt {
 		timers.dueAt[key] = dueAt
@@ -97,8 +73,8 @@ func (l *Layer) resetEventTimer(p *pipeline) {
 }
 
 // finishPreload tells the voters that this owner has a timer for the limit of the attached token (N5).
-func (l *Layer) finishPreload(p *pipeline) {
-	if versioned.NeedsPreload(p.latest.holder) && l.getDetachTime(p) < presence.Never && l.eventTimers.hasTimer(p.entry.key) {
+func (s *sessionEditor) finishPreload(p *pipeline) {
+	if versioned.NeedsPreload(p.latest.holder) && s.getDetachTime(p) < presence.Never && s.timers.hasTimer(p.entry.key) {
 		p.latest.holder &^= versioned.HolderPreloadBit
 		p.markChanged()
 	}
@@ -108,7 +84,7 @@ func (t *eventTimers) hasTimer(key string) bool { return t.dueAt[key] != 0 }
 
 // fireEventTimers uses only the commit slots for which nothing else waits.
 func (l *Layer) fireEventTimers() {
-	timers := &l.eventTimers
+	timers := &l.sessions.timers
 	for len(timers.queue) > 0 && l.now.IsSynchronized() && timers.queue[0].dueAt <= l.now.UnixMilli() && l.scheduler.CountFreeSlots(admission.Commits) > 0 {
 		timer := heap.Pop(&timers.queue).(eventTimer)
 		if timers.dueAt[timer.key] != timer.dueAt {
@@ -123,27 +99,27 @@ func (l *Layer) fireEventTimers() {
 
 // scheduleEventHint runs as e leaves. No voter hints while the header names this member,
 // and the next owner, if there is one, may never write the record.
-func (l *Layer) scheduleEventHint(e *entry) {
-	deliveries, own := l.eventRouter.RemoveRecord(e.key, l.now.Monotonic), versioned.EncodeEventOwner(uint64(l.self))
+func (s *sessionEditor) scheduleEventHint(e *entry) {
+	deliveries, own := s.router.RemoveRecord(e.key, s.now.Monotonic), versioned.EncodeEventOwner(uint64(s.self))
 	if p := e.pipeline; e.holder == own || p != nil && p.sent != nil && p.sent.Holder == own {
-		l.queueEventHint(e.key, deliveries)
+		s.queueEventHint(e.key, deliveries)
 	}
 }
 
-func (l *Layer) queueEventHint(key string, deliveries []*events.Delivery) {
-	l.eventTimers.hints = append(l.eventTimers.hints, eventHint{key, l.now.Monotonic + l.config.EventRetryInterval, deliveries})
+func (s *sessionEditor) queueEventHint(key string, deliveries []*events.Delivery) {
+	s.timers.hints = append(s.timers.hints, eventHint{key, s.now.Monotonic + s.config.EventRetryInterval, deliveries})
 }
 
 func (l *Layer) startEventHints() {
-	for hints := &l.eventTimers.hints; len(*hints) > 0 && (*hints)[0].dueAt <= l.now.Monotonic && l.scheduler.CountFreeSlots(admission.Hints) > 0; {
+	for hints := &l.sessions.timers.hints; len(*hints) > 0 && (*hints)[0].dueAt <= l.now.Monotonic && l.scheduler.CountFreeSlots(admission.Hints) > 0; {
 		hint := collections.TakeFirst(hints)
 		if !l.isPartitionAvailable(hint.key) {
-			l.queueEventHint(hint.key, hint.deliveries)
+			l.sessions.queueEventHint(hint.key, hint.deliveries)
 			continue
 		}
 		l.startHint(&Request{Key: hint.key}, func(err error) {
 			if err != nil {
-				l.queueEventHint(hint.key, hint.deliveries)
+				l.sessions.queueEventHint(hint.key, hint.deliveries)
 			}
 			l.eventRouter.RecordFailures(hint.deliveries, l.now.Monotonic)
 		})

@@ -12,6 +12,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/events"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
 // eventRetryInterval includes the wait for a better subscriber (N12).
@@ -33,7 +34,7 @@ func (s *testSink) TakeUnclaimedEvents() (events []clientapi.Event) {
 	return events
 }
 func (s *testSink) CountFreeSlots() int {
-	return max(0, events.MaxBatchLength+2*maxPendingEvents-len(s.events))
+	return max(0, events.MaxBatchLength+2*session.MaxPendingEvents-len(s.events))
 }
 func (s *testSink) AddEvents(events []clientapi.Event) { s.events = append(s.events, events...) }
 
@@ -152,7 +153,7 @@ func TestPendingEventsAreBounded(t *testing.T) {
 	c := newEventCluster(t)
 	c.moveSubscriber(0)
 	var tokens []uint64
-	for range maxPendingEvents + 1 {
+	for range session.MaxPendingEvents + 1 {
 		c.acquireWithEvent()
 		tokens = append(tokens, c.handle.Token())
 		c.detachForGracePeriod()

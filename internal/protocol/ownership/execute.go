@@ -17,7 +17,7 @@ func (l *Layer) executeJob(e *entry, j job) {
 	}
 	p := e.pipeline
 	p.updateTurn(&j, &l.nodeState)
-	l.applyExpiry(p)
+	l.sessions.applyExpiry(p)
 	switch {
 	case j.forwarded != nil:
 		if !l.executeBatch(p, &j) {
@@ -40,13 +40,13 @@ func (l *Layer) executeTask(p *pipeline, t *task) error {
 		l.stats.Operations++
 		return l.executeAcquire(p, t)
 	case request.detached.Token != 0:
-		l.detachToken(p, request.detached)
+		l.sessions.detachToken(p, request.detached)
 		return nil
 	case request.Acknowledged.Token != 0:
 		t.inDoubt = true
-		l.acknowledgeEvent(p, request.Acknowledged)
+		l.sessions.acknowledgeEvent(p, request.Acknowledged)
 		return nil
-	case request.Action == clientapi.Release && l.releaseToken(p, request.Token, request.IsAbandoned):
+	case request.Action == clientapi.Release && l.sessions.releaseToken(p, request.Token, request.IsAbandoned):
 		t.inDoubt = true
 		return nil
 	case request.Action == clientapi.Release:
@@ -58,12 +58,12 @@ func (l *Layer) executeTask(p *pipeline, t *task) error {
 		p.entry.handle.awaitsFirstWrite = false
 	}
 	s := step{operations: request.Operations, results: request.Results, usesHandle: request.Token != 0}
-	s.isFenced = isFenced(request, p.entry) && !l.isResuming(p.entry, request.Token)
+	s.isFenced = isFenced(request, p.entry) && !l.handles.isResuming(p.entry, request.Token)
 	s.token = request.Token
 	result, isWritten := l.steps.applyOnce(p, request.RequestID, s)
 	t.inDoubt = isWritten
 	if request.DetachesHandle && !s.isFenced {
-		t.hasEndedHandle = l.endLocalHandle(request.Key, request.Token, clientapi.Released)
+		t.hasEndedHandle = l.handles.endLocalHandle(request.Key, request.Token, clientapi.Released)
 	}
 	return convertStatus(result, request, &l.config)
 }
@@ -72,13 +72,13 @@ func (l *Layer) executeTask(p *pipeline, t *task) error {
 func (l *Layer) executeCall(p *pipeline, c *lookup.Call) string {
 	p.entry.useCount.Add(1)
 	if c.Detached.Token != 0 {
-		l.detachToken(p, c.Detached)
+		l.sessions.detachToken(p, c.Detached)
 	}
 	if c.Acknowledged.Token != 0 {
-		l.acknowledgeEvent(p, c.Acknowledged)
+		l.sessions.acknowledgeEvent(p, c.Acknowledged)
 	}
 	s := step{operations: c.Operations, results: make([]record.Result, len(c.Operations)), token: c.Token, firstSeenAt: c.FirstSeenAt}
-	s.isFenced = c.Fenced || c.ReleasedToken != 0 && !l.releaseToken(p, c.ReleasedToken, c.IsAbandoned)
+	s.isFenced = c.Fenced || c.ReleasedToken != 0 && !l.sessions.releaseToken(p, c.ReleasedToken, c.IsAbandoned)
 	if result, _ := l.steps.applyOnce(p, c.RequestID, s); result != lookup.StatusApplied {
 		return l.encodeString(&lookup.Outcome{Status: result})
 	}

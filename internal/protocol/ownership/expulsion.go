@@ -29,7 +29,7 @@ func (l *Layer) Close() []*Request {
 
 	l.process.expiresAt, l.process.lastMap = l.now.Monotonic+l.config.addDrift(l.config.GracePeriod), l.clusterMap
 	l.entries.all.VisitAll(func(e *entry) {
-		l.suspendHandle(e)
+		l.handles.suspendHandle(e)
 		l.removeEntry(e)
 	})
 	return unapplied

@@ -1,6 +1,9 @@
 package ownership
 
-import "github.com/roamkv/roamkv/internal/model/clustermap"
+import (
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/session"
+)
 
 // This file serves only clusters in format 5, whose nodes of the previous release still undo failed acquires.
 
@@ -13,20 +16,20 @@ func (l *Layer) finalizeToken(e *entry) {
 	if l.clusterMap.GetFormatVersion() >= finalFormatVersion {
 		return
 	}
-	if p := l.startPipeline(e); p.latest.getMetadata().isRevocable {
+	if p := l.startPipeline(e); p.latest.getMetadata().IsRevocable {
 		p.markChanged()
 	}
 }
 
-// mayBeLateInFormat5 stands in for tokenState.ArrivedAt, which format 5 cannot store. An unconditional
+// mayBeLateInFormat5 stands in for session.Token.ArrivedAt, which format 5 cannot store. An unconditional
 // acquire from old input then fences no handle of a member, however old that is (H24).
-func (l *Layer) mayBeLateInFormat5(p *pipeline, request *Request) bool {
-	if l.clusterMap.GetFormatVersion() >= finalFormatVersion || request.MaxInputAge <= l.config.MaxAcquireWait {
+func (n *nodeState) mayBeLateInFormat5(p *pipeline, request *Request) bool {
+	if n.clusterMap.GetFormatVersion() >= finalFormatVersion || request.MaxInputAge <= n.config.MaxAcquireWait {
 		return false
 	}
-	process, _ := decodeAttachment(p.latest.holder)
+	process, _ := session.DecodeAttachment(p.latest.holder)
 	isOrdered := request.Condition.Token != 0 || request.Generation > p.latest.getMetadata().Generation
-	return !isOrdered && process != 0 && !l.host.GetTimeline().IsAbsent(process)
+	return !isOrdered && process != 0 && !n.host.GetTimeline().IsAbsent(process)
 }
 
 // ownersCheckKeySize reports whether every owner applies the key limit to a request with an id (O14).

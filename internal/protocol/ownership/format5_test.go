@@ -15,7 +15,7 @@ func makeRevocable(t *testing.T, metadata string) string {
 	// The chain is last, and its token ends with IsFinal and one more flag.
 	encoded := []byte(metadata)
 	encoded[len(encoded)-2] = 0
-	require.True(t, decodeMetadata(string(encoded)).isRevocable)
+	require.True(t, decodeMetadata(string(encoded)).IsRevocable)
 	return string(encoded)
 }
 
@@ -35,7 +35,7 @@ func TestRevocableTokenBecomesFinalBeforeAnyAnswer(t *testing.T) {
 	c.nodes[nodeC].unblockQuorum()
 
 	require.ErrorIs(t, stale.Err, clientapi.ErrFenced)
-	require.False(t, decodeMetadata(c.stored[testKey].Metadata).isRevocable)
+	require.False(t, decodeMetadata(c.stored[testKey].Metadata).IsRevocable)
 }
 
 func TestUnsentReplyOfPreviousReleaseIsDiscard(t *testing.T) {

@@ -1,145 +1,88 @@
 package ownership
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
-// This file decides when a token without a handle is detached, and when it ends (H14, H16, N6).
-
-// getGracePeriod returns milliseconds. Only a token from before format 6 may lack a period of its own.
-func (l *Layer) getGracePeriod(token *tokenState) int64 {
-	return min(cmp.Or(token.Options.GracePeriod, l.config.GracePeriod), clientapi.MaxDuration).Milliseconds()
-}
-
-// encodeAttachment returns the Holder of s if its token is attached to process, with a limit of at most maxLimit (H14).
-func (l *Layer) encodeAttachment(s *state, process clustermap.Incarnation, maxLimit time.Duration) uint64 {
-	limit := min(l.getGracePeriod(s.getToken()), maxLimit.Milliseconds())
-	if idleTimeout := s.record.IdleTimeout(); idleTimeout != 0 && idleTimeout < limit {
-		limit = min(limit, l.config.IdleDelay.Milliseconds()+idleTimeout)
-	}
-	holder := versioned.EncodeHolderProcess(uint64(process), max(limit, 1))
-	if s.getToken().getArmedEvents() != (requestedEvents{}) {
-		holder |= versioned.HolderPreloadBit
-	}
-	return holder
-}
-
-// decodeAttachment returns the process to which a token is attached, or 0, and the token's limit.
-func decodeAttachment(holder uint64) (process clustermap.Incarnation, limit time.Duration) {
-	id, _ := versioned.DecodeHolder(holder)
-	return clustermap.Incarnation(id), time.Duration(versioned.DecodeHolderLimit(holder)) * time.Millisecond
-}
+// This file detaches and ends the tokens that have no handle here (H14, H16, N6).
 
 // followIdleTimeout runs after operations have replaced previous.
 // A new idle timeout changes the limit. During an absence it must start now instead.
-func (l *Layer) followIdleTimeout(p *pipeline, previous record.Record, operations []record.Operation) {
+func (s *sessionEditor) followIdleTimeout(p *pipeline, previous record.Record, operations []record.Operation) {
 	setsTimeout := func(operation record.Operation) bool { return operation.Kind == record.KindSetIdleTimeout }
 	idleTimeout := p.latest.record.IdleTimeout()
 	if idleTimeout == previous.IdleTimeout() && (idleTimeout == 0 || p.hasHolder() || !slices.ContainsFunc(operations, setsTimeout)) {
 		return
 	}
-	switch process, limit := decodeAttachment(p.latest.holder); {
+	switch process, limit := session.DecodeAttachment(p.latest.holder); {
 	case limit == 0:
-	case idleTimeout != 0 && !p.hasHolder() && l.host.GetTimeline().IsAbsent(process):
-		l.startGracePeriod(p)
-		l.applyExpiry(p)
+	case idleTimeout != 0 && !p.hasHolder() && s.host.GetTimeline().IsAbsent(process):
+		s.startGracePeriod(p)
+		s.applyExpiry(p)
 	default:
 		// Only the token's own process knows for how long it keeps its handles.
 		if p.hasHolder() {
-			limit = l.config.GracePeriod
+			limit = s.config.GracePeriod
 		}
-		p.latest.holder = l.encodeAttachment(&p.latest, process, limit)
+		p.latest.holder = p.latest.getToken().EncodeAttachment(p.latest.record, process, limit, s.buildSessionContext(p))
 	}
 }
 
-// getDetachTime returns when the absence of the attached token's process reaches the limit.
-// It is at least presence.Never if the process is present.
-func (l *Layer) getDetachTime(p *pipeline) int64 {
-	process, limit := decodeAttachment(p.latest.holder)
-	if process == 0 || p.hasHolder() {
+// getDetachTime is session.GetDetachTime, or presence.Never for a token with a handle here.
+func (s *sessionEditor) getDetachTime(p *pipeline) int64 {
+	if p.hasHolder() {
 		return presence.Never
 	}
-	if limit == 0 {
-		return 0 // H9
-	}
-	return l.host.GetTimeline().GetAbsentSince(process, p.entry.partition) + limit.Milliseconds()
-}
-
-// getGraceStart returns the start of the absence of the attached token's process, or else the present.
-func (l *Layer) getGraceStart(p *pipeline) int64 {
-	process, _ := decodeAttachment(p.latest.holder)
-	return min(l.host.GetTimeline().GetAbsentSince(process, p.entry.partition), l.addMilliseconds(0))
+	return session.GetDetachTime(p.latest.holder, s.buildSessionContext(p))
 }
 
 // startGracePeriod detaches the attached token.
-func (l *Layer) startGracePeriod(p *pipeline) {
-	token := *p.latest.getToken()
-	token.GraceDeadline = l.getGraceStart(p) + l.getGracePeriod(&token)
-	l.setToken(p, token)
+func (s *sessionEditor) startGracePeriod(p *pipeline) {
+	s.setToken(p, p.latest.getToken().WithGraceDeadline(p.latest.holder, s.buildSessionContext(p)))
 }
 
 // expireToken detaches a token that has no handle here once it reaches its limit (H16),
 // and ends it when its grace period or the idle timeout has passed (H10).
-func (l *Layer) expireToken(p *pipeline) {
-	if timeline := l.host.GetTimeline(); l.getDetachTime(p) <= timeline.GetConfirmedTime() {
-		if process, _ := decodeAttachment(p.latest.holder); timeline.IsAbsent(process) {
-			l.steps.setRecord(p, p.latest.record.WithIdleStart(l.getGraceStart(p)+l.config.IdleDelay.Milliseconds()))
+func (s *sessionEditor) expireToken(p *pipeline) {
+	if s.getDetachTime(p) <= s.host.GetTimeline().GetConfirmedTime() {
+		if start, isAbsent := session.GetIdleStart(p.latest.holder, s.buildSessionContext(p)); isAbsent {
+			s.setRecord(p, p.latest.record.WithIdleStart(start))
 		}
-		l.startGracePeriod(p)
+		s.startGracePeriod(p)
 	}
-	if isAttached(p.latest.holder) {
-		l.resetEventTimer(p)
-		l.finishPreload(p)
+	if session.IsAttached(p.latest.holder) {
+		s.resetEventTimer(p)
+		s.finishPreload(p)
 	}
-	if p.latest.getToken().GraceDeadline == 0 || p.latest.getEndTime() > l.now.UnixMilli() {
+	if p.latest.getToken().GraceDeadline == 0 || p.latest.getEndTime() > s.now.UnixMilli() {
 		return
 	}
-	if l.restartPeriods(p); p.latest.getEndTime() <= l.now.UnixMilli() {
-		l.endToken(p, clientapi.Expired)
+	if s.restartPeriods(p); p.latest.getEndTime() <= s.now.UnixMilli() {
+		s.endToken(p, clientapi.Expired)
 	}
 }
 
-// getEndTime returns the first deadline of the detached token.
-func (s *state) getEndTime() int64 {
-	return min(s.getToken().GraceDeadline, cmp.Or(s.record.IdleExpiresAt(), presence.Never))
-}
+func (s *state) getEndTime() int64 { return s.getToken().GetEndTime(s.record) }
 
-// restartPeriods makes the grace period and the idle timeout of the detached token start
-// no earlier than the end of the last outage (N6).
-func (l *Layer) restartPeriods(p *pipeline) {
-	token, current := *p.latest.getToken(), p.latest.record
-	gracePeriod, idleTimeout := l.getGracePeriod(&token), current.IdleTimeout()
-	graceStart, idleStart := l.getEarliestStart(p, gracePeriod), l.getEarliestStart(p, idleTimeout)
-	token.GraceDeadline = max(token.GraceDeadline, graceStart+gracePeriod)
-	l.setToken(p, token)
-	if current.IdleExpiresAt() != 0 && idleStart > current.IdleExpiresAt()-idleTimeout {
-		l.steps.setRecord(p, current.WithIdleStart(idleStart))
+// restartPeriods restarts the periods of the detached token after an outage. Without a lease, one may just have begun (N6).
+func (s *sessionEditor) restartPeriods(p *pipeline) {
+	evidence := session.OutageEvidence{
+		StallEnd: s.stalls.getEnd(p), IsIncomplete: !s.host.HasLease(s.now) || s.mayHaveMissedUnblocking(p), RecheckDelay: s.config.MaxRetryInterval,
+	}
+	token, idleStart := p.latest.getToken().RestartPeriods(p.latest.record, evidence, s.buildSessionContext(p))
+	if s.setToken(p, token); idleStart != 0 {
+		s.setRecord(p, p.latest.record.WithIdleStart(idleStart))
 	}
 }
 
-// getEarliestStart returns when a period of that many milliseconds can have started.
-func (l *Layer) getEarliestStart(p *pipeline, period int64) int64 {
-	now, timeline := l.now.UnixMilli(), l.host.GetTimeline()
-	start := max(timeline.GetAcquirableSince(p.entry.partition), l.getStallEnd(p))
-	if timeline.IsOutdated(now) {
-		start = presence.Never
-	}
-	if start != presence.Never && l.host.HasLease(l.now) && !l.mayHaveMissedUnblocking(p) {
-		return start
-	}
-	// Without a lease, an outage may just have begun. The owner decides again later.
-	return max(min(start, now), l.addMilliseconds(l.config.MaxRetryInterval)-period)
-}
-
-// isHintOverdue reports whether the hint for the detached token has met a backlog, or an outage that no map shows.
-func (l *Layer) isHintOverdue(s *state) bool {
-	return l.now.UnixMilli()-s.getEndTime() > l.config.MaxHintDelay.Milliseconds()
+// mayHaveMissedUnblocking reports whether p may have been loaded because a log that the
+// node's map shows as blocked has got its tail. The end of that block restarts the periods.
+func (s *sessionEditor) mayHaveMissedUnblocking(p *pipeline) bool {
+	timeline := s.host.GetTimeline()
+	return timeline.HasBlockedLog() && (p.loaded != nil || timeline.GetConfirmedTime() < s.addMilliseconds(-s.config.MaxRetryInterval))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
 // timerMargin covers a few ticks of testCluster.runFor.
@@ -168,7 +169,7 @@ func TestRaceOwnerHasNoGrantWhenLimitPasses(t *testing.T) {
 	c.setLeaderless(true)
 	c.runWithHints(maxGrantGap)
 
-	require.True(t, isAttached(c.stored[testKey].Holder))
+	require.True(t, session.IsAttached(c.stored[testKey].Holder))
 }
 
 func TestTokenOfEmptyRecordWithIdleTimeoutEndsAtFirstHint(t *testing.T) {

@@ -90,50 +90,67 @@ func (h *Handle) end(reason clientapi.LossReason, counts *EndedHandleCounts) {
 	h.onLost, h.onChange = nil, nil
 }
 
-func (l *Layer) attachHandle(e *entry, h *Handle) {
-	h.acquiredAt = cmp.Or(h.acquiredAt, uint32(l.now.Cluster/time.Second))
-	l.setHandle(e, h)
+// handleTable has the current and the unverified handles of a layer.
+type handleTable struct {
+	*nodeState
+	entries *entryTable
+	process *Process
+	// unverified belongs to process.
+	unverified *unverifiedHandles
+	sweep      resumeSweep
+	memory     *memoryAccount
+}
+
+func (t *handleTable) setHandle(e *entry, h *Handle) {
+	t.memory.countBytes(e, -1)
+	e.handle = h
+	t.memory.countBytes(e, 1)
+}
+
+func (t *handleTable) attachHandle(e *entry, h *Handle) {
+	h.acquiredAt = cmp.Or(h.acquiredAt, uint32(t.now.Cluster/time.Second))
+	t.setHandle(e, h)
 	e.token.Store(h.token)
 	h.entry.Store(e)
-	l.stats.Handles++
+	t.stats.Handles++
 }
 
 // takeHandle removes the handle from e and returns it, or returns nil.
-func (l *Layer) takeHandle(e *entry) *Handle {
+func (t *handleTable) takeHandle(e *entry) *Handle {
 	h := e.handle
 	if h != nil {
-		l.setHandle(e, nil)
+		t.setHandle(e, nil)
 		e.token.Store(0)
 		h.entry.Store(nil)
-		l.stats.Handles--
+		t.stats.Handles--
 	}
 	return h
 }
 
 // revokeHandle ends the handle of e, if it has one.
-func (l *Layer) revokeHandle(e *entry, reason clientapi.LossReason) {
-	if h := l.takeHandle(e); h != nil {
-		h.end(reason, &l.unverified.endedCounts)
+func (t *handleTable) revokeHandle(e *entry, reason clientapi.LossReason) {
+	if h := t.takeHandle(e); h != nil {
+		h.end(reason, &t.unverified.endedCounts)
 	}
 }
 
 // endLocalHandle ends the current or unverified handle that has token, and reports
 // whether there was one. It queues the token, since no write that ends it has committed (H18).
-func (l *Layer) endLocalHandle(key string, token uint64, reason clientapi.LossReason) bool {
-	if e := l.entries.find(key); e != nil && e.hasHandle(token) {
+func (t *handleTable) endLocalHandle(key string, token uint64, reason clientapi.LossReason) bool {
+	if e := t.entries.find(key); e != nil && e.hasHandle(token) {
 		detached := makeDetachment(e.handle)
-		l.revokeHandle(e, reason)
-		l.process.queueDetachment(e.key, detached)
+		t.revokeHandle(e, reason)
+		t.process.queueDetachment(e.key, detached)
 		return true
 	}
-	return l.process.EndUnverified(key, token, reason)
+	return t.process.EndUnverified(key, token, reason)
 }
 
 // Detach ends a handle at once but leaves its token valid for the grace period,
 // so that a conditional acquire can continue the session (H18). It reports whether
 // the node had the handle.
 func (l *Layer) Detach(key string, token uint64) bool {
-	hadHandle := l.beginCall() && l.endLocalHandle(key, token, clientapi.Released)
+	hadHandle := l.beginCall() && l.handles.endLocalHandle(key, token, clientapi.Released)
 	if hadHandle {
 		l.admitWaitingWork()
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
 func TestAcquireFencesEarlierHandle(t *testing.T) {
@@ -106,7 +107,7 @@ func TestIdleExpiryStartsAtReleaseOrOwnersDeath(t *testing.T) {
 		handle := c.acquire(nodeA)
 		c.call(nodeA, makeFencedRequest(handle, record.Set("value", 0), record.SetIdleTimeout(1000)))
 		c.runFor(2 * time.Second)
-		require.True(t, isAttached(c.stored[testKey].Holder))
+		require.True(t, session.IsAttached(c.stored[testKey].Holder))
 		if isReleased {
 			c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Release, Token: handle.Token()}))
 		} else {

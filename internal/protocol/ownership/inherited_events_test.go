@@ -314,7 +314,7 @@ func TestRaceHandoverOvertakesDiscard(t *testing.T) {
 	c.acquireUndeliveredAtNodeB()
 	layer := c.nodes[nodeB]
 	// The handle ends, and the record leaves before the detach queue runs.
-	layer.revokeHandle(layer.entries.find(testKey), clientapi.Released)
+	layer.handles.revokeHandle(layer.entries.find(testKey), clientapi.Released)
 	second := c.requireSuccess(c.call(nodeC, Request{Action: clientapi.Acquire, AwaitsDelivery: true})).Handle
 
 	c.nodes[nodeC].DiscardHandle(testKey, second.Token())

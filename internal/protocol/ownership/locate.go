@@ -88,19 +88,19 @@ func (l *locator) queryRejoinedMembers(t *task) {
 // handleHolderQuery does not answer for an unverified handle, whose token may have ended.
 // It resumes the handle, and the next attempt of the Locate finds the result.
 func (l *Layer) handleHolderQuery(from clustermap.Incarnation, message *holderQuery) {
-	if h := l.unverified.byKey[message.Key]; h != nil {
+	if h := l.handles.unverified.byKey[message.Key]; h != nil {
 		if !h.isUrgent {
-			l.resumeSweep.expedite(h)
+			l.handles.sweep.expedite(h)
 		}
 		return
 	}
-	answered := &holderAnswer{ID: message.ID, IsVerified: len(l.unverified.all) == 0}
+	answered := &holderAnswer{ID: message.ID, IsVerified: len(l.handles.unverified.all) == 0}
 	if e := l.entries.find(message.Key); e != nil {
 		answered.RecordBytes = len(e.readable.get())
 		if h := e.handle; h != nil {
 			answered.Token, answered.AcquiredAt = h.token, h.acquiredAt
 		}
-		if stored := decodeMetadata(e.metadata).Token; stored.isLive() {
+		if stored := decodeMetadata(e.metadata).Token; stored.IsLive() {
 			answered.LiveToken = stored.Token
 		}
 	}

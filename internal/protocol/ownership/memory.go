@@ -63,7 +63,7 @@ func (l *Layer) refuseAcquireAtMemoryLimit(t *task) bool {
 	if !l.memory.staysAbove(admissionPercent) || t.request.AttemptCount > 0 || t.request.resumed != nil {
 		return false
 	}
-	if e := l.entries.find(t.request.Key); e != nil && e.handle != nil || l.unverified.byKey[t.request.Key] != nil {
+	if e := l.entries.find(t.request.Key); e != nil && e.handle != nil || l.handles.unverified.byKey[t.request.Key] != nil {
 		return false
 	}
 	l.stats.Refusals++

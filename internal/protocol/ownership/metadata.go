@@ -5,13 +5,12 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
 // recordMetadata is the state of a record besides its value and its request log. It is
 // stored, replicated and moved with the record, as versioned.Copy.Metadata (O13).
 type recordMetadata struct {
-	// Generation is the highest generation with which the record was acquired.
-	Generation uint64
 	// Floor is the newest creation time of a batch whose stored result was dropped.
 	Floor int64
 	// RequestFloor is the latest expiry, in Unix milliseconds, of a request id that was
@@ -22,10 +21,7 @@ type recordMetadata struct {
 	Requests []format2Request
 	// Batches has the newest batch of each origin.
 	Batches []completedBatch
-	Token   tokenState
-	Events  pendingEvents
-	// isRevocable is set if the decoded copy had a replaced token that its writer could have restored.
-	isRevocable bool
+	session.State
 }
 
 func (m *recordMetadata) Code(c *wire.Codec) {
@@ -35,39 +31,7 @@ func (m *recordMetadata) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Requests, wire.Struct)
 	wire.Slice(c, &m.Batches, wire.Struct)
 	// Format 2 ends here.
-	if !c.Decoding() || c.HasInput() {
-		m.Token.Code(c)
-		m.Events.Code(c)
-	}
-	// Format 3 ends here.
-	var chain []replacedToken
-	if !c.Decoding() {
-		chain = encodeInherited(m.Token.Inherited)
-	}
-	needsFormat6 := m.Token.ArrivedAt != 0
-	hasExpiryTokens := needsFormat6 || m.Token.ExpiryToken != 0 || len(chain) > 0 && chain[0].State.ExpiryToken != 0
-	needsFormat5 := m.Events.hasDueTimes() || hasExpiryTokens
-	if c.Decoding() && c.HasInput() || len(chain) > 0 || m.Token.isDiscarded() || m.Token.SuspendedIdleTimeout != 0 || needsFormat5 {
-		m.Token.codeFormat4(c)
-		wire.Slice(c, &chain, wire.Struct)
-	}
-	// Format 4 ends here.
-	if c.Decoding() && c.HasInput() || needsFormat5 {
-		m.Events.codeDueTimes(c)
-	}
-	if c.Decoding() && c.HasInput() || hasExpiryTokens {
-		wire.Uint(c, &m.Token.ExpiryToken)
-		for index := range chain {
-			wire.Uint(c, &chain[index].State.ExpiryToken)
-		}
-	}
-	// Format 5 ends here.
-	if c.Decoding() && c.HasInput() || needsFormat6 {
-		wire.Int(c, &m.Token.ArrivedAt)
-	}
-	if c.Decoding() {
-		m.Token.Inherited, m.isRevocable = decodeInherited(chain)
-	}
+	m.CodeTail(c)
 }
 
 // dropExpired removes the requests and batches whose window ended by now, in Unix milliseconds.

@@ -3,6 +3,7 @@ package ownership
 import (
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
@@ -54,4 +55,9 @@ func (n *nodeState) getName(incarnation clustermap.Incarnation) string {
 		return member.Name
 	}
 	return ""
+}
+
+// isPartitionAvailable reports whether the maps show no outage of the partition of key.
+func (n *nodeState) isPartitionAvailable(key string) bool {
+	return n.host.GetTimeline().GetAcquirableSince(n.clusterMap.HashKey(key)) != presence.Never
 }

@@ -113,5 +113,5 @@ func (e *entry) startRequestLog() *requestlog.Log {
 
 // mayAcceptToken reports whether token is live.
 func (s *state) mayAcceptToken(token uint64) bool {
-	return token != 0 && s.checkAcquire(clientapi.Condition{Token: token}, 0).Cause == lookup.NotRefused
+	return token != 0 && s.getMetadata().CheckAcquire(clientapi.Condition{Token: token}, 0).Cause == lookup.NotRefused
 }

@@ -6,49 +6,50 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // This file resumes unverified handles, and holds back their calls until then (H6, H7, H17).
 
 // suspendHandle makes the handle of e unverified and returns it, or returns nil.
-func (l *Layer) suspendHandle(e *entry) *unverifiedHandle {
+func (t *handleTable) suspendHandle(e *entry) *unverifiedHandle {
 	if e.handle == nil {
 		return nil
 	}
-	h := &unverifiedHandle{Handle: l.takeHandle(e), recordBytes: e.estimateSize()}
-	_, h.absenceLimit = decodeAttachment(e.holder)
+	h := &unverifiedHandle{Handle: t.takeHandle(e), recordBytes: e.estimateSize()}
+	_, h.absenceLimit = session.DecodeAttachment(e.holder)
 	// No voter hints for the events while this process is present (N11).
 	h.isUrgent = e.hasEvents
-	l.unverified.add(h)
+	t.unverified.add(h)
 	return h
 }
 
 // findAwaitedHandle returns the unverified handle for which t must wait, or nil (H7).
-func (l *Layer) findAwaitedHandle(t *task) *unverifiedHandle {
-	if t.request.Action != clientapi.Execute {
+func (t *handleTable) findAwaitedHandle(waiting *task) *unverifiedHandle {
+	if waiting.request.Action != clientapi.Execute {
 		return nil
 	}
-	return l.unverified.find(t.request.Key, t.request.Token)
+	return t.unverified.find(waiting.request.Key, waiting.request.Token)
 }
 
 // awaitsHandle reports whether the handle of t is unverified, or will be once its record has left (H20).
-func (l *Layer) awaitsHandle(t *task) bool {
-	if t.request.Token == 0 {
+func (t *handleTable) awaitsHandle(waiting *task) bool {
+	if waiting.request.Token == 0 {
 		return false
 	}
-	if e := l.entries.find(t.request.Key); e != nil && e.hasHandle(t.request.Token) {
+	if e := t.entries.find(waiting.request.Key); e != nil && e.hasHandle(waiting.request.Token) {
 		return !e.isServing()
 	}
-	return l.findAwaitedHandle(t) != nil
+	return t.findAwaitedHandle(waiting) != nil
 }
 
 // awaitResume reports whether the first task of o must wait for its handle. If it
 // needs a resume that has not begun, that becomes the first task.
 func (l *Layer) awaitResume(o *origin) bool {
-	h := l.findAwaitedHandle(o.queue[0])
+	h := l.handles.findAwaitedHandle(o.queue[0])
 	if h == nil {
-		return l.awaitsHandle(o.queue[0])
+		return l.handles.awaitsHandle(o.queue[0])
 	}
 	// After most transfers the report ends the handle, and saves a refused resume (H20).
 	awaitsReport := h.recordLeftAt != 0 && l.now.Monotonic < h.recordLeftAt+l.config.RetryInterval
@@ -61,7 +62,7 @@ func (l *Layer) awaitsResumeCommit(o *origin) bool {
 	if o.lookupID != 0 || o.forward != nil || !o.dropCompletedTasks() {
 		return false
 	}
-	h := l.findAwaitedHandle(o.queue[0])
+	h := l.handles.findAwaitedHandle(o.queue[0])
 	return h != nil && h.resume != nil
 }
 
@@ -69,7 +70,7 @@ func (l *Layer) awaitsResumeCommit(o *origin) bool {
 // record back: it ends h instead, and returns false.
 func (l *Layer) queueResume(o *origin, h *unverifiedHandle) bool {
 	if l.drain != nil && l.drain.getRemainingTime(l.now.Monotonic) == 0 {
-		l.drainUnverifiedHandle(h)
+		l.drain.drainUnverifiedHandle(h)
 		return false
 	}
 	// After a timeout, the resume would lose its position and its work (H17).
@@ -77,10 +78,10 @@ func (l *Layer) queueResume(o *origin, h *unverifiedHandle) bool {
 	h.resume = l.tasks.addInternal(request, func(err error) {
 		h.resume = nil
 		if fenced, isFenced := errors.AsType[*fencedError](err); isFenced {
-			l.unverified.End(h.key, h.token, fenced.reason)
+			l.handles.unverified.End(h.key, h.token, fenced.reason)
 		} else if err != nil {
-			l.resumeSweep.awaitReport(h, l.now.Monotonic)
-			l.unverified.changed = append(l.unverified.changed, h)
+			l.handles.sweep.awaitReport(h, l.now.Monotonic)
+			l.handles.unverified.changed = append(l.handles.unverified.changed, h)
 		}
 	})
 	o.queue = slices.Insert(o.queue, 0, h.resume)
@@ -90,18 +91,18 @@ func (l *Layer) queueResume(o *origin, h *unverifiedHandle) bool {
 // shareResumeCommit runs when the resume of h has attached its token in the latest state
 // of p. It moves the calls that wait for h behind the resume, so that one write commits all (H17).
 func (l *Layer) shareResumeCommit(p *pipeline, h *unverifiedHandle) {
-	for o := l.origins.byKey[h.key]; o != nil && o.dropCompletedTasks() && l.findAwaitedHandle(o.queue[0]) == h; {
+	for o := l.origins.byKey[h.key]; o != nil && o.dropCompletedTasks() && l.handles.findAwaitedHandle(o.queue[0]) == h; {
 		p.enqueue(job{task: collections.TakeFirst(&o.queue)})
 	}
 }
 
 // isResuming reports whether the handle with token becomes current when the latest state
 // of e, which may be nil, commits.
-func (l *Layer) isResuming(e *entry, token uint64) bool {
+func (t *handleTable) isResuming(e *entry, token uint64) bool {
 	if e == nil || e.pipeline == nil || !e.pipeline.isAttaching || !e.pipeline.hasAcquirer() {
 		return false
 	}
-	h := l.unverified.find(e.key, token)
+	h := t.unverified.find(e.key, token)
 	return h != nil && h.resume == e.pipeline.acquirer
 }
 
@@ -110,23 +111,23 @@ func (l *Layer) tickHandles() {
 		l.process.lastLeaseAt = l.now.Monotonic
 	}
 	// By then the next owner has committed, or a transfer no longer waits for it (O5).
-	l.resumeSweep.tick(l.now.Monotonic - l.config.DeferredTransferTimeout)
+	l.handles.sweep.tick(l.now.Monotonic - l.config.DeferredTransferTimeout)
 	l.tokenReporter.tick()
 }
 
 // advanceResumes runs the calls whose handle has resumed or ended, and continues the sweep.
 func (l *Layer) advanceResumes() {
-	for len(l.unverified.changed) > 0 {
-		h := collections.TakeFirst(&l.unverified.changed)
-		if h.resume != nil && !l.unverified.isPending(h) {
+	for len(l.handles.unverified.changed) > 0 {
+		h := collections.TakeFirst(&l.handles.unverified.changed)
+		if h.resume != nil && !l.handles.unverified.isPending(h) {
 			l.tasks.complete(h.resume, nil)
 		}
 		if o := l.origins.byKey[h.key]; o != nil {
 			l.origins.advance(o)
 		}
 	}
-	for len(l.resumeSweep.urgent) > 0 && l.scheduler.CountFreeSlots(admission.Sweeps) > 0 {
-		if h := collections.TakeFirst(&l.resumeSweep.urgent); h.resume == nil && l.unverified.isPending(h) {
+	for len(l.handles.sweep.urgent) > 0 && l.scheduler.CountFreeSlots(admission.Sweeps) > 0 {
+		if h := collections.TakeFirst(&l.handles.sweep.urgent); h.resume == nil && l.handles.unverified.isPending(h) {
 			l.startSweptResume(h)
 		}
 	}

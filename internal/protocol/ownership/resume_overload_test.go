@@ -70,7 +70,7 @@ func TestResumeOutlastsTheCallThatBeganIt(t *testing.T) {
 	node := c.rejoinWithHandles(handleCount)
 	node.isQuorumBlocked = true
 	for index := range handleCount {
-		request := makeFencedRequest(node.unverified.byKey[strconv.Itoa(index)].Handle, record.Get())
+		request := makeFencedRequest(node.handles.unverified.byKey[strconv.Itoa(index)].Handle, record.Get())
 		request.Key = strconv.Itoa(index)
 		c.submit(node.self, request)
 	}

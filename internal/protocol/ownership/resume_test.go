@@ -9,6 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
 // rejoin expels a node, and returns the next incarnation of its process.
@@ -165,7 +166,7 @@ func TestRaceHeldRecordWithoutContentsPassesPurge(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
 	c.runFor(time.Hour)
-	require.True(t, isAttached(c.stored[testKey].Holder), "R9 must not list the tombstone")
+	require.True(t, session.IsAttached(c.stored[testKey].Holder), "R9 must not list the tombstone")
 
 	returned := c.rejoin(nodeA)
 	c.requireSuccess(c.call(returned, makeFencedRequest(handle, record.Get())))

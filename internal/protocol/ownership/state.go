@@ -4,6 +4,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
 // state is a version of a record, in the form that jobs change.
@@ -35,11 +36,11 @@ func (s *state) getMetadata() *recordMetadata {
 	return s.decoded
 }
 
-func (s *state) getToken() *tokenState { return &s.getMetadata().Token }
+func (s *state) getToken() *session.Token { return &s.getMetadata().Token }
 
-func (s *state) getEvents() *pendingEvents { return &s.getMetadata().Events }
+func (s *state) getEvents() *session.PendingEvents { return &s.getMetadata().Events }
 
-// getNextVersion returns the version that the next change of w.latest will have.
+// getNextVersion returns the version that the next change of p.latest will have.
 func (p *pipeline) getNextVersion() versioned.Version {
 	if p.latest.version.Sequence != p.entry.sequence {
 		return versioned.Version{Sequence: p.entry.sequence, Counter: 1}
@@ -47,7 +48,7 @@ func (p *pipeline) getNextVersion() versioned.Version {
 	return versioned.Version{Sequence: p.entry.sequence, Counter: p.latest.version.Counter + 1}
 }
 
-// markChanged gives w.latest a new version, which must commit.
+// markChanged gives p.latest a new version, which must commit.
 func (p *pipeline) markChanged() {
 	p.latest.version, p.isDirty = p.getNextVersion(), true
 }
@@ -59,9 +60,14 @@ func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 		requests.DropExpired(new(l.steps.buildWriteContext(p)))
 	}
 	p.storeRequestFloor()
-	p.dropInheritance(storedInheritance)
-	s.updateHolderDeadline()
-	l.updateHolderEventsBit(s)
+	p.dropInheritance(session.StoredInheritance)
+	if _, deadline := versioned.DecodeHolder(s.holder); deadline != 0 {
+		s.holder = s.getMetadata().UpdateHolderDeadline(s.holder, s.record)
+	}
+	// Neither the token nor the events have changed unless the metadata is decoded.
+	if s.decoded != nil {
+		s.holder = s.decoded.UpdateHolderEventsBit(s.holder)
+	}
 	// Metadata this short is not worth decoding to look for expired batches.
 	const maxUntrimmedBytes = 64
 	isTombstone := !s.record.Exists()
@@ -86,4 +92,19 @@ func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 func (l *Layer) encodeString(value wire.Codable) string {
 	l.scratch = wire.Append(l.scratch[:0], value)
 	return string(l.scratch)
+}
+
+func (n *nodeState) buildRecordContext(p *pipeline) record.Context {
+	return record.Context{
+		Now: n.addMilliseconds(0), Version: p.getNextVersion(), MaxBytes: n.clusterMap.Settings.GetParameters().MaxRecordBytes,
+		Held: session.IsAttached(p.latest.holder), HasSession: p.latest.hasSession(), HasHandle: session.IsAttached(p.latest.holder) && p.hasHolder(),
+	}
+}
+
+// setRecord is the only way to change the latest record.
+func (n *nodeState) setRecord(p *pipeline, next record.Record) {
+	p.entry.requests.RecordChange(n.config.getLogConfig(), p.latest.record, next)
+	p.suspendIdleTimeout(next)
+	p.latest.record = next
+	p.markChanged()
 }

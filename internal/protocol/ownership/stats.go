@@ -76,7 +76,7 @@ func (l *Layer) Stats() Stats {
 	stats.IsAtMemoryLimit = !l.memory.hasCapacity()
 	stats.Events = l.eventRouter.GetStats(l.now.Monotonic)
 	stats.Memory = clientapi.NewUsage(l.memory.getReservedBytes(), l.config.MaxMemoryBytes/100*admissionPercent)
-	stats.QueueLengths = map[string]int{"detachments": l.process.countDetachments(), "event_hints": len(l.eventTimers.hints)}
+	stats.QueueLengths = map[string]int{"detachments": l.process.countDetachments(), "event_hints": len(l.sessions.timers.hints)}
 	for class, name := range queueNames {
 		stats.QueueLengths[name] = l.scheduler.CountWaiting(admission.Class(class))
 	}

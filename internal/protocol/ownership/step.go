@@ -24,16 +24,9 @@ type step struct {
 // stepRunner runs steps on the latest state of a record, within the limits of size, memory and work.
 type stepRunner struct {
 	*nodeState
-	memory *memoryAccount
-	work   *workBudget
-	owner  idleTimeoutRules
-}
-
-// idleTimeoutRules keep the idle timeout of a session in step with the contents (Q1).
-type idleTimeoutRules interface {
-	getIdleSuspension(*pipeline) *record.IdleSuspension
-	suspendIdleTimeout(p *pipeline, next record.Record)
-	followIdleTimeout(p *pipeline, previous record.Record, operations []record.Operation)
+	memory   *memoryAccount
+	work     *workBudget
+	sessions *sessionEditor
 }
 
 // applyOperations runs s on the latest record, and reports whether that has changed.
@@ -55,7 +48,7 @@ func (r *stepRunner) applyOperations(p *pipeline, s step) (result lookup.Status,
 	if s.isAcquire {
 		context.Held, context.HasSession, context.HasHandle = true, true, true
 	} else if !record.AreReadOnly(s.operations) {
-		context.Suspension = r.owner.getIdleSuspension(p)
+		context.Suspension = p.getIdleSuspension()
 	}
 	const fixedCostBytes = 512
 	p.processedBytes += len(s.operations) * (fixedCostBytes + len(p.latest.record))
@@ -73,9 +66,11 @@ func (r *stepRunner) applyOperations(p *pipeline, s step) (result lookup.Status,
 	}
 	previous := p.latest.record
 	r.setRecord(p, next)
-	p.latest.setIdleSuspension(context.Suspension)
+	if context.Suspension != nil {
+		p.latest.getToken().SetIdleSuspension(*context.Suspension, next)
+	}
 	if !s.isAcquire {
-		r.owner.followIdleTimeout(p, previous, s.operations)
+		r.sessions.followIdleTimeout(p, previous, s.operations)
 	}
 	return lookup.StatusApplied, true
 }
@@ -104,19 +99,4 @@ func hasFailure(results []record.Result) bool {
 		}
 	}
 	return false
-}
-
-func (r *stepRunner) buildRecordContext(p *pipeline) record.Context {
-	return record.Context{
-		Now: r.addMilliseconds(0), Version: p.getNextVersion(), MaxBytes: r.clusterMap.Settings.GetParameters().MaxRecordBytes,
-		Held: isAttached(p.latest.holder), HasSession: p.latest.hasSession(), HasHandle: isAttached(p.latest.holder) && p.hasHolder(),
-	}
-}
-
-// setRecord is the only way to change the latest record.
-func (r *stepRunner) setRecord(p *pipeline, next record.Record) {
-	p.entry.requests.RecordChange(r.config.getLogConfig(), p.latest.record, next)
-	r.owner.suspendIdleTimeout(p, next)
-	p.latest.record = next
-	p.markChanged()
 }

@@ -128,4 +128,4 @@ func (l *Layer) releaseEntry(e *entry) lookup.Claim {
 	return lookup.Claim{Key: e.key, Sequence: e.sequence}
 }
 
-func (l *Layer) hasEventTimer(key string) bool { return l.eventTimers.hasTimer(key) }
+func (l *Layer) hasEventTimer(key string) bool { return l.sessions.timers.hasTimer(key) }

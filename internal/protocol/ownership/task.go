@@ -102,11 +102,11 @@ func (l *Layer) runWithoutLookup(t *task) bool {
 		return true
 	case clientapi.Release:
 		// Calls that share the commit of a resume need the handle until they have run.
-		if !l.isResuming(l.entries.findServing(request.Key), request.Token) && l.process.EndUnverified(request.Key, request.Token, clientapi.Released) {
+		if !l.handles.isResuming(l.entries.findServing(request.Key), request.Token) && l.process.EndUnverified(request.Key, request.Token, clientapi.Released) {
 			t.hasEndedHandle = true
 		}
 	}
-	if l.awaitsHandle(t) {
+	if l.handles.awaitsHandle(t) {
 		return false
 	}
 	e := l.entries.findServing(request.Key)
@@ -136,14 +136,14 @@ func (l *Layer) failTask(t *task, reason string) {
 	if t.isDone() {
 		return
 	}
-	l.recordFailedTask(t)
+	l.sessions.stalls.recordFailedTask(t)
 	class := clientapi.ErrUnavailable
 	// A release that fails must not leave its handle behind (H10).
-	if request := t.request; (request.Action == clientapi.Release || request.DetachesHandle) && l.endLocalHandle(request.Key, request.Token, clientapi.Released) {
+	if request := t.request; (request.Action == clientapi.Release || request.DetachesHandle) && l.handles.endLocalHandle(request.Key, request.Token, clientapi.Released) {
 		t.hasEndedHandle = true
 	}
 	if t.newToken != 0 {
-		l.discardFailedToken(t.request.Key, t.newToken)
+		l.handles.discardFailedToken(t.request.Key, t.newToken)
 	}
 	if t.inDoubt || t.hasEndedHandle {
 		class = clientapi.ErrOutcomeUnknown

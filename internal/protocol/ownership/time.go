@@ -29,3 +29,8 @@ func (r *stepRunner) hasPrematureExpiry(operations []record.Operation) bool {
 	}
 	return false
 }
+
+// convertToClusterTime returns Unix milliseconds.
+func (n *nodeState) convertToClusterTime(monotonic time.Duration) int64 {
+	return (n.now.Cluster + monotonic - n.now.Monotonic).Milliseconds()
+}

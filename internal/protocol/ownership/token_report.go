@@ -7,6 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
@@ -84,7 +85,7 @@ func (r *tokenReporter) sendReport(e *entry, process clustermap.Incarnation) boo
 }
 
 func (e *entry) isAttachedTo(process clustermap.Incarnation) bool {
-	holder, _ := decodeAttachment(e.holder)
+	holder, _ := session.DecodeAttachment(e.holder)
 	return holder == process
 }
 
@@ -124,14 +125,14 @@ func (r *tokenReporter) advanceBacklog(b *reportBacklog) (isFinished bool) {
 }
 
 // handleTokenReport is the holder's side. A lower token is from before the handle's acquire.
-func (l *Layer) handleTokenReport(message *tokenReport) {
-	switch h := l.unverified.byKey[message.Key]; {
+func (t *handleTable) handleTokenReport(message *tokenReport) {
+	switch h := t.unverified.byKey[message.Key]; {
 	case h == nil:
 	case message.Token > h.token:
-		l.unverified.End(h.key, h.token, clientapi.TakenOver)
+		t.unverified.End(h.key, h.token, clientapi.TakenOver)
 	case message.Token == h.token && message.EndReason != clientapi.NotLost:
-		l.unverified.End(h.key, h.token, message.EndReason)
+		t.unverified.End(h.key, h.token, message.EndReason)
 	case !h.isUrgent || h.recordLeftAt != 0:
-		l.resumeSweep.expedite(h)
+		t.sweep.expedite(h)
 	}
 }

@@ -161,7 +161,7 @@ func changeRecordDuringAbsence(t *testing.T, isTakeover bool) (c *testCluster, h
 // rejoinWithoutSweep is rejoin for nodeA, whose handle is behind very many others in the sweep.
 func (c *testCluster) rejoinWithoutSweep() clustermap.Incarnation {
 	returned := c.rejoin(nodeA)
-	sweep := &c.nodes[returned].resumeSweep
+	sweep := &c.nodes[returned].handles.sweep
 	require.NotEmpty(c.t, sweep.paced)
 	sweep.paced = nil
 	return returned

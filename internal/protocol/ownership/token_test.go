@@ -12,6 +12,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
 var (
@@ -32,7 +33,7 @@ func makeConditionalAcquire(h *Handle) Request {
 	return Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: h.Token()}}
 }
 
-func (c *testCluster) getStoredToken() tokenState {
+func (c *testCluster) getStoredToken() session.Token {
 	stored := newState(new(c.stored[testKey]))
 	return *stored.getToken()
 }
@@ -173,7 +174,7 @@ func TestDetachesArePacedAndComplete(t *testing.T) {
 
 	c.runUntilIdle()
 	for _, handle := range handles {
-		require.False(t, isAttached(c.stored[handle.Key()].Holder))
+		require.False(t, session.IsAttached(c.stored[handle.Key()].Holder))
 	}
 }
 

@@ -25,7 +25,7 @@ func (l *Layer) getTombstoneDeadline(p *pipeline) int64 {
 		l.getWatchDeadline(s),
 	)
 	// The next contents may need the generation, or may expire (N3).
-	if m.Generation != 0 || m.Token.getArmedEvents().ExpiryToken != 0 {
+	if m.Generation != 0 || m.Token.GetArmedEvents().ExpiryToken != 0 {
 		deadline = max(deadline, l.addMilliseconds(l.config.GenerationRetention))
 	}
 	return deadline
@@ -65,17 +65,4 @@ func (r *stepRunner) retainWatchedRevision(p *pipeline, operations []record.Oper
 
 func readsRevision(operations []record.Operation) bool {
 	return slices.ContainsFunc(operations, func(operation record.Operation) bool { return operation.Kind == record.KindGetRevision })
-}
-
-// updateHolderDeadline makes the voters hint at the end of a detached token (H12). They
-// ignore the Deadline of a tombstone, so its Holder must cover the idle expiry.
-func (s *state) updateHolderDeadline() {
-	if _, deadline := versioned.DecodeHolder(s.holder); deadline == 0 || len(s.getEvents().List) > 0 {
-		return
-	}
-	deadline := s.getToken().GraceDeadline
-	if !s.record.Exists() {
-		deadline = s.getEndTime()
-	}
-	s.holder = versioned.EncodeHolderDeadline(deadline)
 }

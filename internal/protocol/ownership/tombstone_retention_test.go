@@ -12,6 +12,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
 // fieldRetention classifies one stored field. Either store gives a tombstone a value in that
@@ -60,35 +61,35 @@ var (
 		}},
 		"Record.queue": withLiveToken,
 
-		"Metadata.Generation":   storeMetadata(func(m *recordMetadata, _ int64) { m.Generation = 1 }),
-		"Metadata.Floor":        storeMetadata(func(m *recordMetadata, now int64) { m.Floor = now }),
-		"Metadata.RequestFloor": storeMetadata(func(m *recordMetadata, now int64) { m.RequestFloor = uint64(now) }),
-		"Metadata.Requests":     storeMetadata(func(m *recordMetadata, now int64) { m.Requests = []format2Request{{ExpiresAt: now + 60_000}} }),
-		"Metadata.Batches":      storeMetadata(func(m *recordMetadata, now int64) { m.Batches = []completedBatch{{ExpiresAt: now + 60_000}} }),
-		"Metadata.Token.Token":  {store: func(l *Layer, p *pipeline) { l.attachToken(p, tokenState{Token: 1}) }},
-		"Metadata.Token.GraceDeadline": {store: func(l *Layer, p *pipeline) {
-			l.setToken(p, tokenState{Token: 1, GraceDeadline: l.now.UnixMilli() + 1})
+		"Metadata.State.Generation":  storeMetadata(func(m *recordMetadata, _ int64) { m.Generation = 1 }),
+		"Metadata.Floor":             storeMetadata(func(m *recordMetadata, now int64) { m.Floor = now }),
+		"Metadata.RequestFloor":      storeMetadata(func(m *recordMetadata, now int64) { m.RequestFloor = uint64(now) }),
+		"Metadata.Requests":          storeMetadata(func(m *recordMetadata, now int64) { m.Requests = []format2Request{{ExpiresAt: now + 60_000}} }),
+		"Metadata.Batches":           storeMetadata(func(m *recordMetadata, now int64) { m.Batches = []completedBatch{{ExpiresAt: now + 60_000}} }),
+		"Metadata.State.Token.Token": {store: func(l *Layer, p *pipeline) { l.sessions.attachToken(p, session.Token{Token: 1}) }},
+		"Metadata.State.Token.GraceDeadline": {store: func(l *Layer, p *pipeline) {
+			l.sessions.setToken(p, session.Token{Token: 1, GraceDeadline: l.now.UnixMilli() + 1})
 		}},
-		"Metadata.Token.ArrivedAt":             withLiveToken,
-		"Metadata.Token.EndReason":             {reason: "a token that the record does not know counts as expired (H3)"},
-		"Metadata.Token.Retried.Token":         withLiveToken,
-		"Metadata.Token.Retried.ClientID":      withLiveToken,
-		"Metadata.Token.Retried.Attempt":       withLiveToken,
-		"Metadata.Token.Options.GracePeriod":   withLiveToken,
-		"Metadata.Token.Options.ReportsLoss":   withLiveToken,
-		"Metadata.Token.Options.LossData":      withLiveToken,
-		"Metadata.Token.Options.ReportsExpiry": storeMetadata(func(m *recordMetadata, _ int64) { m.Token.Token, m.Token.Options.ReportsExpiry = 1, true }),
-		"Metadata.Token.ExpiryToken":           {reason: "it matters only with Token.Options.ReportsExpiry"},
-		"Metadata.Token.LossToken":             withLiveToken,
-		"Metadata.Token.SuspendedIdleTimeout":  withLiveToken,
-		"Metadata.Token.Inherited.LossToken":   withLiveToken,
-		"Metadata.Token.Inherited.LossData":    withLiveToken,
-		"Metadata.Token.Inherited.GracePeriod": withLiveToken,
-		"Metadata.Token.Inherited.ExpiryToken": withLiveToken,
-		"Metadata.isRevocable":                 {reason: "it is not stored"},
-		"Metadata.Events.DueAt":                {reason: "it matters only with Events.List, like the DueAt of each element"},
-		"Metadata.Events.List": {store: func(l *Layer, p *pipeline) {
-			l.addEvent(p, clientapi.EventID{Kind: clientapi.HolderLost, Token: 1}, "")
+		"Metadata.State.Token.ArrivedAt":             withLiveToken,
+		"Metadata.State.Token.EndReason":             {reason: "a token that the record does not know counts as expired (H3)"},
+		"Metadata.State.Token.Retried.Token":         withLiveToken,
+		"Metadata.State.Token.Retried.ClientID":      withLiveToken,
+		"Metadata.State.Token.Retried.Attempt":       withLiveToken,
+		"Metadata.State.Token.Options.GracePeriod":   withLiveToken,
+		"Metadata.State.Token.Options.ReportsLoss":   withLiveToken,
+		"Metadata.State.Token.Options.LossData":      withLiveToken,
+		"Metadata.State.Token.Options.ReportsExpiry": storeMetadata(func(m *recordMetadata, _ int64) { m.Token.Token, m.Token.Options.ReportsExpiry = 1, true }),
+		"Metadata.State.Token.ExpiryToken":           {reason: "it matters only with Token.Options.ReportsExpiry"},
+		"Metadata.State.Token.LossToken":             withLiveToken,
+		"Metadata.State.Token.SuspendedIdleTimeout":  withLiveToken,
+		"Metadata.State.Token.Inherited.LossToken":   withLiveToken,
+		"Metadata.State.Token.Inherited.LossData":    withLiveToken,
+		"Metadata.State.Token.Inherited.GracePeriod": withLiveToken,
+		"Metadata.State.Token.Inherited.ExpiryToken": withLiveToken,
+		"Metadata.State.IsRevocable":                 {reason: "it is not stored"},
+		"Metadata.State.Events.DueAt":                {reason: "it matters only with Events.List, like the DueAt of each element"},
+		"Metadata.State.Events.List": {store: func(l *Layer, p *pipeline) {
+			l.sessions.addEvent(p, clientapi.EventID{Kind: clientapi.HolderLost, Token: 1}, "")
 		}},
 	}
 )

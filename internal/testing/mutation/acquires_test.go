@@ -4,7 +4,7 @@ package mutation
 var acquireMutations = []mutation{
 	{
 		"H21 a discarded token keeps its own event", "ownership.TestFailedAcquireFencesHolderAndCausesItsEvent resp.TestAcquireWithUnsentReplyIsDiscarded",
-		skipStatement("protocol/ownership", "token.discard()"),
+		skipStatement("protocol/session", "next.discard()"),
 	},
 	{
 		"H21 a record is handed over before the discard", "ownership.TestFailedAcquireOfNewKeyCausesNoEvent",
@@ -16,15 +16,15 @@ var acquireMutations = []mutation{
 	},
 	{
 		"H21 a refusal rests on a token that format 5 may undo", "ownership.TestRevocableTokenBecomesFinalBeforeAnyAnswer",
-		forceFalse("protocol/ownership#finalizeToken", "p.latest.getMetadata().isRevocable"),
+		forceFalse("protocol/ownership#finalizeToken", "p.latest.getMetadata().IsRevocable"),
 	},
 	{
 		"H21 an owner refuses a transfer for a token that format 5 may undo", "ownership.TestRevocableTokenBecomesFinalBeforeAnyAnswer",
-		forceFalse("protocol/ownership", "committed.getMetadata().isRevocable"),
+		forceFalse("protocol/ownership", "committed.getMetadata().IsRevocable"),
 	},
 	{
 		"H22 an acquire inherits no event", "ownership.TestFailedAcquireFencesHolderAndCausesItsEvent",
-		replaceText("protocol/ownership", "previous.getSuccessorEvents(p.isTokenUndelivered)", "requestedEvents{}"),
+		replaceText("protocol/ownership", "p.latest.getToken().GetSuccessorEvents(request.Condition, p.isTokenUndelivered)", "session.RequestedEvents{}"),
 	},
 	{
 		"H22 a token with an unsent reply passes on its own event", "ownership.TestLongChainOfUndeliveredTokensKeepsEventOfHolder",
@@ -36,11 +36,11 @@ var acquireMutations = []mutation{
 	},
 	{
 		"H22 a crash loses the inherited event", "ownership.TestCrashBeforeDeliveryCausesOneEvent",
-		replaceText("protocol/ownership", "s.getOwnEvents().withDefaults(s.Inherited)", "s.getOwnEvents()"),
+		replaceText("protocol/session", "t.getOwnEvents().withDefaults(t.Inherited)", "t.getOwnEvents()"),
 	},
 	{
 		"H22 a delivered token keeps an inherited event armed", "ownership.TestCrashAfterDeliveryCausesNoEventOfPredecessor",
-		forceFalse("protocol/ownership", "p.dropInheritance(armedInheritance)"),
+		forceFalse("protocol/ownership", "p.dropInheritance(session.ArmedInheritance)"),
 	},
 	{
 		"H22 a sent reply keeps an inherited event armed", "resp.TestTakeoverWithoutLossEventDisarmsThatOfPredecessor",
@@ -52,11 +52,11 @@ var acquireMutations = []mutation{
 	},
 	{
 		"H22 a detachment confirms an unsent token", "ownership.TestUndeliveredTokenIsDiscardedAfterItsHandleHasEnded",
-		forceTrue("protocol/ownership", "!d.IsUndelivered"),
+		forceTrue("protocol/session", "!d.IsUndelivered"),
 	},
 	{
 		"H22 a continuation confirms no token", "ownership.TestContinuationProvesDeliveryOfTokenWithoutEvent",
-		skipStatement("protocol/ownership", "previous.confirmDelivery()"),
+		forceFalse("protocol/session#GetSuccessorEvents", "condition.Token == t.Token"),
 	},
 	{
 		"H23 an acquire overtakes its cancellation", "ownership.TestAcquireThatIsCancelledBeforeItRunsLeavesHolder resp.TestAcquireThatOvertakesItsCancellationLeavesRetry",

@@ -4,11 +4,11 @@ package mutation
 var handleMutations = []mutation{
 	{
 		"H1 a tombstone drops its token", "ownership.TestTokenOutlastsMovesDeletionAndExpiry",
-		replaceText("protocol/ownership", "return min(s.getToken()", "if !s.record.Exists() { return 0 }; return min(s.getToken()"),
+		replaceText("protocol/session", "return min(t.GraceDeadline", "if !contents.Exists() { return 0 }; return min(t.GraceDeadline"),
 	},
 	{
 		"H1 a resumed handle writes under its token", "ownership.TestRaceLockIsTakenDuringExpulsion",
-		replaceText("protocol/ownership", "l.stats.ResumedHandles++", "e.sequence = resumed.token"),
+		replaceText("protocol/ownership", "t.stats.ResumedHandles++", "e.sequence = resumed.token"),
 	},
 	{
 		"H1 a deletion removes a session's idle timeout", "record.TestIdleTimeoutOutlastsContentsDuringSession",
@@ -24,15 +24,15 @@ var handleMutations = []mutation{
 	},
 	{
 		"H2 a refused acquire counts as holding the record", "ownership.TestRaceRefusedAcquireLoadsIdleRecord",
-		replaceText("protocol/ownership", "Held: isAttached(p.latest.holder)", "Held: p.entry.isHeld()"),
+		replaceText("protocol/ownership", "Held: session.IsAttached(p.latest.holder)", "Held: p.entry.isHeld()"),
 	},
 	{
 		"H3 the owner hands over without a check", "ownership.TestConditionalAcquireLeavesLaterHolderUndisturbed",
-		replaceText("protocol/ownership", "checkAcquire(message.Condition,", "checkAcquire(clientapi.Condition{},"),
+		replaceText("protocol/ownership", "CheckAcquire(message.Condition,", "CheckAcquire(clientapi.Condition{},"),
 	},
 	{
 		"H3 the new owner does not check again", "ownership.TestRaceReleaseCommitsBetweenTransferAndHandover",
-		replaceText("protocol/ownership#executeAcquire", "checkAcquire(request.Condition,", "checkAcquire(clientapi.Condition{},"),
+		replaceText("protocol/ownership#executeAcquire", "CheckAcquire(request.Condition,", "CheckAcquire(clientapi.Condition{},"),
 	},
 	{
 		"H3 a written token is reported as not applied", "ownership.TestConditionalAcquireThatTimesOutAfterItsWriteIsUnknown",
@@ -56,11 +56,11 @@ var handleMutations = []mutation{
 	},
 	{
 		"H5 another client counts as a retry", "ownership.TestRaceConditionalAcquireLosesItsReply",
-		forceTrue("protocol/ownership", "condition.ClientID == s.Retried.ClientID"),
+		forceTrue("protocol/session", "condition.ClientID == t.Retried.ClientID"),
 	},
 	{
 		"H5 an earlier attempt replaces a later one", "ownership.TestRaceFirstAttemptArrivesAfterRetry",
-		forceTrue("protocol/ownership", "condition.Attempt > s.Retried.Attempt"),
+		forceTrue("protocol/session", "condition.Attempt > t.Retried.Attempt"),
 	},
 	{
 		"H6 a resume has no condition", "ownership.TestRaceReporterCrashesAfterItsCommit",
@@ -72,7 +72,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H6 any failure of a resume ends the handle", "ownership.TestRaceSecondExpulsionDuringResume",
-		replaceText("protocol/ownership#queueResume", "l.resumeSweep.awaitReport(h, l.now.Monotonic)", "l.endLocalHandle(h.key, h.token, clientapi.Expired)"),
+		replaceText("protocol/ownership#queueResume", "l.handles.sweep.awaitReport(h, l.now.Monotonic)", "l.handles.endLocalHandle(h.key, h.token, clientapi.Expired)"),
 	},
 	{
 		"H6 a resume drops the fields of a retry", "ownership.TestResumeKeepsRetryFields",
@@ -80,7 +80,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H6 the sweep gives up after a timeout", "ownership.TestSweepRepeatsResumeThatFailsAfterItsCallTimedOut",
-		skipStatement("protocol/ownership#queueResume", "l.resumeSweep.awaitReport(h, l.now.Monotonic)"),
+		skipStatement("protocol/ownership#queueResume", "l.handles.sweep.awaitReport(h, l.now.Monotonic)"),
 	},
 	{
 		"H6 a node that is expelled while draining keeps its handles", "ownership.TestDrainSpreadsUnverifiedHandles",
@@ -88,7 +88,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H7 a call with a request id does not wait", "ownership.TestRaceRequestIDWithUnverifiedToken",
-		replaceText("protocol/ownership", "t.request.Action != clientapi.Execute {", `t.request.Action != clientapi.Execute || t.request.RequestID != "" {`),
+		replaceText("protocol/ownership", "waiting.request.Action != clientapi.Execute {", `waiting.request.Action != clientapi.Execute || waiting.request.RequestID != "" {`),
 	},
 	{
 		"H7 a call between incarnations is fenced", "core.TestHandleWaitsBetweenIncarnations",
@@ -112,7 +112,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H9 every owner restarts the grace period", "ownership.TestGracePeriodStartsOnce",
-		replaceText("protocol/ownership", "graceStart+gracePeriod", "max(graceStart, l.now.UnixMilli())+gracePeriod"),
+		replaceText("protocol/session", "evidence.getEarliestStart(gracePeriod, c)", "max(evidence.getEarliestStart(gracePeriod, c), c.Now)"),
 	},
 	{
 		"H10 a cancelled release is reported as not applied", "ownership.TestCancelledReleaseHasUnknownOutcome",
@@ -120,11 +120,11 @@ var handleMutations = []mutation{
 	},
 	{
 		"H10 a failed release leaves its handle", "ownership.TestReleaseThatFailsInQueueEndsHandle",
-		forceFalse("protocol/ownership#failTask", "l.endLocalHandle(request.Key, request.Token, clientapi.Released)"),
+		forceFalse("protocol/ownership#failTask", "l.handles.endLocalHandle(request.Key, request.Token, clientapi.Released)"),
 	},
 	{
 		"H10 a release only ends the handle", "ownership.TestRaceConditionalAcquireFollowsRelease",
-		replaceText("protocol/ownership", "l.endToken(p, clientapi.Released)", "l.endLocalHandle(p.entry.key, token, clientapi.Released)"),
+		replaceText("protocol/ownership", "s.endToken(p, clientapi.Released)", "s.handles.endLocalHandle(p.entry.key, token, clientapi.Released)"),
 	},
 	{
 		"H10 a release ends any token", "ownership.TestReleaseRunsAtAnyOwner",
@@ -132,7 +132,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H10 the idle expiry leaves the token", "ownership.TestRaceIdleExpiryPrecedesResume",
-		replaceText("protocol/ownership", "s.record.IdleExpiresAt(), ", ""),
+		replaceText("protocol/session", "contents.IdleExpiresAt(), ", ""),
 	},
 	{
 		"H11 an event is delivered before its commit", "ownership.TestRaceEventMissesQuorumBeforeResume",
@@ -144,11 +144,11 @@ var handleMutations = []mutation{
 	},
 	{
 		"H11 a new owner does not repeat the events", "ownership.TestRaceEventPrecedesDeletionAcquireAndCrash",
-		forceFalse("protocol/ownership", "!l.eventRouter.HasEvent(p.entry.key, event.ID)"),
+		forceFalse("protocol/ownership", "!s.router.HasEvent(p.entry.key, event.ID)"),
 	},
 	{
 		"H11 voters do not see a pending event", "ownership.TestEventIsRepeatedUntilAcknowledged",
-		replaceText("protocol/ownership#updateHolder", "versioned.EncodeEventOwner(uint64(l.self))", "0"),
+		replaceText("protocol/session", "versioned.EncodeEventOwner(uint64(owner))", "0"),
 	},
 	{
 		"H12 only the first voter hints", "replication.TestOtherVotersHintIfFirstMissedWrite",
@@ -168,7 +168,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H7 the end of a turn overtakes its resume", "ownership.TestEndOfTurnDoesNotOvertakeItsResume",
-		forceTrue("protocol/ownership", "!origins.owner.awaitsHandle(t)"),
+		forceTrue("protocol/ownership", "!origins.handles.awaitsHandle(t)"),
 	},
 	{
 		"H6 a fast clock shortens the grace period", "core.TestHandleWaitsBetweenIncarnations",

@@ -16,7 +16,7 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N1 an acquire misses a write in its own commit", "ownership.TestRaceOutsideWriteSharesCommitWithAcquire",
-		replaceText("protocol/ownership", "l.attachHandle(e, request.Handle)", "l.attachHandle(e, request.Handle); e.pipeline.outsideChanges.inSent = false"),
+		replaceText("protocol/ownership", "t.attachHandle(e, request.Handle)", "t.attachHandle(e, request.Handle); e.pipeline.outsideChanges.inSent = false"),
 	},
 	{
 		"N2 a resume causes no notice", "ownership.TestRaceOutsideWriteRunsDuringExpulsion",
@@ -24,11 +24,11 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N3 a release cancels the expiry event", "ownership.TestExpiryEventOutlastsRelease",
-		skipStatement("protocol/ownership#endToken", "ended.setExpiryToken(token.getArmedEvents().ExpiryToken)"),
+		skipStatement("protocol/session", "ended.setExpiryToken(t.GetArmedEvents().ExpiryToken)"),
 	},
 	{
 		"N3 an acknowledgement ignores the kind", "ownership.TestEventsOfOneTokenAreAcknowledgedSeparately",
-		replaceText("protocol/ownership", "e.ID == id", "e.ID.Token == id.Token"),
+		replaceText("protocol/session", "e.ID == id", "e.ID.Token == id.Token"),
 	},
 	{
 		"N4 an event stays at its owner", "ownership.TestEventsFollowSubscriber",
@@ -48,7 +48,7 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N5 voters keep hinting at a preloaded record", "ownership.TestPreloadedRecordNeedsNoFurtherHint",
-		skipStatement("protocol/ownership", "l.finishPreload(p)"),
+		skipStatement("protocol/ownership", "s.finishPreload(p)"),
 	},
 	{
 		"N5 a record is released before its timer", "ownership.TestPreloadedRecordNeedsNoFurtherHint",
@@ -56,7 +56,7 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N5 the owner has no timer for the grace deadline", "ownership.TestGracePeriodCountsFromAbsence",
-		skipStatement("protocol/ownership", "includeDeadline(token.GraceDeadline)"),
+		skipStatement("protocol/session", "includeDeadline(s.Token.GraceDeadline)"),
 	},
 	{
 		"N7 reading notices does not renew a lease", "resp.TestLeaseLastsOnlyWhileRenewed",
@@ -84,12 +84,11 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N11 each repeat is a write", "ownership.TestEventWithoutSubscriberCostsNoWrite",
-		replaceText("protocol/ownership#updateHolder", "p.latest.holder = versioned.EncodeEventOwner(uint64(l.self))",
-			"events.DueAt = l.addMilliseconds(l.config.EventRetryInterval); p.latest.holder = versioned.EncodeHolderDeadline(events.DueAt)"),
+		replaceText("protocol/ownership#updateHolder", "p.markChanged()", "if versioned.DecodeEventOwner(p.latest.holder) != 0 { stored.Events.DueAt = s.addMilliseconds(s.config.EventRetryInterval); p.latest.holder = versioned.EncodeHolderDeadline(stored.Events.DueAt) }; p.markChanged()"),
 	},
 	{
 		"N11 a former owner does not hint", "ownership.TestEvictedRecordRepeatsItsEventElsewhere",
-		skipStatement("protocol/ownership", "l.queueEventHint(e.key, deliveries)"),
+		skipStatement("protocol/ownership", "s.queueEventHint(e.key, deliveries)"),
 	},
 	{
 		"N11 voters ignore the departure of an event's owner", "simulator.TestEventOutlastsCrashOfItsOwner",
@@ -117,7 +116,7 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N11 an attached token hides the events", "ownership.TestHeaderOfAttachedTokenShowsPendingEvents",
-		skipStatement("protocol/ownership", "l.updateHolderEventsBit(s)"),
+		skipStatement("protocol/ownership", "s.holder = s.decoded.UpdateHolderEventsBit(s.holder)"),
 	},
 	{
 		"N11 events wait for the sweep", "ownership.TestHandleWithPendingEventResumesAtOnce",

@@ -49,7 +49,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O2 an older generation takes the record", "ownership.TestOlderGenerationIsRefused",
-		replaceText("protocol/ownership", "checkAcquire(message.Condition, message.Generation", "checkAcquire(message.Condition, 0"),
+		replaceText("protocol/ownership", "CheckAcquire(message.Condition, message.Generation", "CheckAcquire(message.Condition, 0"),
 	},
 	{
 		"O2 an acquire's write in flight is reported as not applied", "ownership.TestAcquireWithUncommittedOperationsHasUnknownOutcome",
@@ -354,7 +354,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"H12 the header of a tombstone lacks its idle expiry", "ownership.TestHeaderOfEmptySessionShowsIdleExpiry",
-		skipStatement("protocol/ownership", "s.updateHolderDeadline()"),
+		skipStatement("protocol/ownership", "s.holder = s.getMetadata().UpdateHolderDeadline(s.holder, s.record)"),
 	},
 	{
 		"O23 a purge brings a watched revision back", "ownership.TestWatchedRevisionDoesNotReturnAfterPurge",
@@ -366,7 +366,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O23 a purge removes the request for an expiry event", "ownership.TestRequestForExpiryEventOutlastsDeletion",
-		forceFalse("protocol/ownership#getTombstoneDeadline", "m.Token.getArmedEvents().ExpiryToken != 0"),
+		forceFalse("protocol/ownership#getTombstoneDeadline", "m.Token.GetArmedEvents().ExpiryToken != 0"),
 	},
 	{
 		"O16 a repeat may decode a result in another way", "ownership.TestDerivedArgumentsDoNotCoverResultFormat",
@@ -382,7 +382,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O18 a later change logs no undo entry", "ownership.TestRepeatReturnsRecordThatFirstRunRead",
-		skipStatement("protocol/ownership", "p.entry.requests.RecordChange(r.config.getLogConfig(), p.latest.record, next)"),
+		skipStatement("protocol/ownership", "p.entry.requests.RecordChange(n.config.getLogConfig(), p.latest.record, next)"),
 	},
 	{
 		"O18 a repeated acquire causes no notice", "ownership.TestRepeatedAcquireNotifiesOfEarlierWrite",

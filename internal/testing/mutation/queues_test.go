@@ -12,15 +12,15 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q1 a new session inherits the idle timeout of a deleted record", "ownership.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
-		skipStatement("protocol/ownership", "prepared = previous.TrimIdleTimeout()"),
+		replaceText("protocol/session", "return contents.TrimIdleTimeout()", "return contents"),
 	},
 	{
 		"Q1 a deletion before a resume removes the session's idle timeout", "ownership.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
-		skipStatement("protocol/ownership", "r.owner.suspendIdleTimeout(p, next)"),
+		skipStatement("protocol/ownership", "p.suspendIdleTimeout(next)"),
 	},
 	{
 		"Q1 a removed idle timeout returns with the handle", "ownership.TestSuspendedIdleTimeoutCanBeRemovedOrReplaced",
-		skipStatement("protocol/ownership", "p.latest.setIdleSuspension(context.Suspension)"),
+		skipStatement("protocol/ownership", "p.latest.getToken().SetIdleSuspension(*context.Suspension, next)"),
 	},
 	{
 		"Q1 a repeated acquire begins a new session", "ownership.TestRepeatedAcquireKeepsIdleTimeoutOfFirstRun",

@@ -24,7 +24,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H7 a call misses the failure of its resume", "ownership.TestCallNeedsNoTicksUntilItsResumeFails",
-		skipStatement("protocol/ownership", "l.unverified.changed = append(l.unverified.changed, h)"),
+		skipStatement("protocol/ownership", "l.handles.unverified.changed = append(l.handles.unverified.changed, h)"),
 	},
 	{
 		"B2 the windows of resumes narrow", "ownership.TestSlowResumesKeepTheirWindows",
@@ -56,7 +56,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H17 a release fences the calls that follow a resume", "ownership.TestReleaseDoesNotFenceCallsThatFollowResume",
-		forceTrue("protocol/ownership", "!l.isResuming(l.entries.findServing(request.Key), request.Token)"),
+		forceTrue("protocol/ownership", "!l.handles.isResuming(l.entries.findServing(request.Key), request.Token)"),
 	},
 	{
 		"H18 the token of an unverified handle is not queued", "ownership.TestRaceTokenLosesItsHandleAroundExpulsion",
@@ -68,11 +68,11 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H18 the token of a current handle is not queued", "ownership.TestRaceOwnerAbandonsUncommittedRelease",
-		skipStatement("protocol/ownership", "l.process.queueDetachment(e.key, detached)"),
+		skipStatement("protocol/ownership", "t.process.queueDetachment(e.key, detached)"),
 	},
 	{
 		"H18 a detachment ignores its token", "ownership.TestRaceDetachmentOfFailedAcquireMeetsOlderToken",
-		replaceText("protocol/ownership", "l.detachToken(p, request.detached)", "l.detachToken(p, detachment{Token: p.latest.getToken().Token})"),
+		replaceText("protocol/ownership", "l.sessions.detachToken(p, request.detached)", "l.sessions.detachToken(p, lookup.Detachment{Token: p.latest.getToken().Token})"),
 	},
 	{
 		"H18 a detachment is sent once", "ownership.TestDetachmentIsRepeatedUntilAnswered",
@@ -100,7 +100,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H19 a loader does not report", "ownership.TestRaceRecordChangesDuringAbsence",
-		skipStatement("protocol/ownership", "p.unreportedProcess, p.unreportedLimit = decodeAttachment(copied.Holder)"),
+		skipStatement("protocol/ownership", "p.unreportedProcess, p.unreportedLimit = session.DecodeAttachment(copied.Holder)"),
 	},
 	{
 		"H19 a higher token only starts a resume", "ownership.TestReportEndsReplacedHandleWithoutResume",
@@ -112,7 +112,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H19 a report starts no resume", "ownership.TestRaceLookupOfFailedAcquireFollowsItsRetry",
-		skipStatement("protocol/ownership#handleTokenReport", "l.resumeSweep.expedite(h)"),
+		skipStatement("protocol/ownership#handleTokenReport", "t.sweep.expedite(h)"),
 	},
 	{
 		"H20 a transfer ends the handle", "ownership.TestRaceLookupOfFailedAcquireFollowsItsRetry ownership.TestCancelledAcquireLeavesHandleAndCausesNoEvent",

@@ -50,7 +50,7 @@ var timeMutations = []mutation{
 	},
 	{
 		"T3 an unsynchronized owner runs jobs", "ownership.TestJobWaitsForClusterTime",
-		replaceText("protocol/ownership", "&& l.now.IsSynchronized()\n}", "\n}"),
+		replaceText("protocol/ownership", "&& n.now.IsSynchronized()\n}", "\n}"),
 	},
 	{
 		"T3 an unsynchronized owner reads a record with a deadline", "simulator.TestUnsynchronizedOwnerServesNoExpiredRecord",

@@ -4,11 +4,11 @@ package mutation
 var tokenMutations = []mutation{
 	{
 		"H14 a token is attached to an incarnation", "ownership.TestTokenOfRejoinedProcessStaysAttached",
-		replaceText("protocol/ownership", "l.clusterMap.FindMember(l.self).GetProcess()", "l.self"),
+		replaceText("protocol/ownership", "s.clusterMap.FindMember(s.self).GetProcess()", "s.self"),
 	},
 	{
 		"H14 the limit ignores a new idle timeout", "ownership.TestIdleTimeoutCountsFromAbsenceWithOrWithoutReads",
-		skipStatement("protocol/ownership", "p.latest.holder = l.encodeAttachment(&p.latest, process, limit)"),
+		skipStatement("protocol/ownership", "p.latest.holder = p.latest.getToken().EncodeAttachment(p.latest.record, process, limit, s.buildSessionContext(p))"),
 	},
 	{
 		"H15 a grant of a newer epoch confirms an absence", "presence.TestRaceRejoinIsNotInstalledWhenLimitPasses",
@@ -16,7 +16,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H15 an owner counts an absence without grants", "ownership.TestRaceOwnerHasNoGrantWhenLimitPasses",
-		replaceText("protocol/ownership#expireToken", "timeline.GetConfirmedTime()", "l.now.UnixMilli()"),
+		replaceText("protocol/ownership#expireToken", "s.host.GetTimeline().GetConfirmedTime()", "s.now.UnixMilli()"),
 	},
 	{
 		"H15 an absence continues across a skipped map", "presence.TestRaceMapBetweenTwoAbsencesIsSkipped",
@@ -36,7 +36,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H16 an owner detaches any token without a handle", "ownership.TestRaceRecordIsLoadedLongBeforeResume",
-		replaceText("protocol/ownership", "if limit == 0 {", "if true {"),
+		replaceText("protocol/session", "if limit == 0 {", "if true {"),
 	},
 	{
 		"H16 a voter hints at the departure", "replication.TestVoterHintsWhenAbsenceReachesLimit",
@@ -44,11 +44,11 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H16 the grace period counts from the detach", "ownership.TestGracePeriodCountsFromAbsence simulator.TestGracePeriodsEndOnTimeDuringRoll",
-		replaceText("protocol/ownership", "l.getGraceStart(p) + l.getGracePeriod", "l.now.UnixMilli() + l.getGracePeriod"),
+		replaceText("protocol/session", "getGraceStart(holder, c) + t.getGracePeriod", "c.Now + t.getGracePeriod"),
 	},
 	{
 		"H16 a new idle timeout counts from an earlier absence", "ownership.TestIdleTimeoutThatIsSetDuringAbsenceStartsThen",
-		forceFalse("protocol/ownership#followIdleTimeout", "l.host.GetTimeline().IsAbsent(process)"),
+		forceFalse("protocol/ownership#followIdleTimeout", "s.host.GetTimeline().IsAbsent(process)"),
 	},
 	{
 		"H23 an acquire outlasts its client's connection", "resp.TestAcquireOfDisconnectedClientDoesNotFenceItsRetry",
@@ -72,7 +72,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"N6 an outage uses up the period of a detached token", "ownership.TestOutageRestartsGracePeriod simulator.TestGracePeriodsOutlastOutages",
-		replaceText("protocol/ownership", "l.restartPeriods(p); ", ""),
+		replaceText("protocol/ownership", "s.restartPeriods(p); ", ""),
 	},
 	{
 		"N6 an outage counts as an absence", "presence.TestGapIsOutageUnlessLeaderKnowsBetter",
@@ -80,15 +80,15 @@ var tokenMutations = []mutation{
 	},
 	{
 		"N6 an outage uses up the idle timeout of a session", "ownership.TestOutageRestartsIdleTimeoutOnlyOfLiveToken",
-		skipStatement("protocol/ownership", "l.steps.setRecord(p, current.WithIdleStart(idleStart))"),
+		skipStatement("protocol/ownership", "s.setRecord(p, p.latest.record.WithIdleStart(idleStart))"),
 	},
 	{
 		"N6 a token ends as an outage begins", "ownership.TestOutageRestartsGracePeriod",
-		forceTrue("protocol/ownership#getEarliestStart", "l.host.HasLease(l.now)"),
+		forceTrue("protocol/ownership#restartPeriods", "s.host.HasLease(s.now)"),
 	},
 	{
 		"N6 hung reads use up the grace period", "ownership.TestSlowLoadRestartsGracePeriod",
-		replaceText("protocol/ownership", "l.getStallEnd(p)", "0"),
+		replaceText("protocol/ownership", "s.stalls.getEnd(p)", "0"),
 	},
 	{
 		"N6 a backlog of hints is an outage", "simulator.TestBacklogOfWillsRestartsNoGracePeriod",
