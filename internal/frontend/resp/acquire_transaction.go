@@ -63,7 +63,7 @@ func respondToAcquireTransaction(c *connection, done *call) {
 	results := done.request.Results
 	if done.request.Handle == nil {
 		// The last result has the failure of whichever operation aborted the step.
-		c.output.writeError(convertFailure(done.request.Operations[len(results)-1].Kind, &results[len(results)-1]))
+		c.output.writeErrors(convertFailure(done.request.Operations[len(results)-1].Kind, &results[len(results)-1]), done.errorCount)
 		return
 	}
 	c.output.writeArrayHeader(1 + len(done.invocations))

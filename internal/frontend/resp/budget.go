@@ -166,8 +166,12 @@ func (u *usage) waitForRoom(ctx context.Context) {
 // hasStalled reports whether a client that has made no progress since progressAt
 // has held memory that others need for too long.
 func (u *usage) hasStalled(progressAt time.Time) bool {
-	if u.isExhausted() {
-		return time.Since(progressAt) >= u.stallTimeout/exhaustedTimeoutDivisor
+	return (u.isExhausted() || u.exceedsShare()) && time.Since(progressAt) >= u.getStallTimeout()
+}
+
+func (b *budget) getStallTimeout() time.Duration {
+	if b.isExhausted() {
+		return b.stallTimeout / exhaustedTimeoutDivisor
 	}
-	return u.exceedsShare() && time.Since(progressAt) >= u.stallTimeout
+	return b.stallTimeout
 }

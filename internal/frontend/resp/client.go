@@ -157,10 +157,11 @@ func (c *connection) runClient(arguments []string, _ requestOptions) (err error)
 	case subcommand == "SETNAME" && count == 1:
 		err = setClientAttribute(&c.name, "Client names", arguments[1])
 	case subcommand == "SETINFO" && count == 2 && strings.EqualFold(arguments[1], "lib-name"):
-		c.recordLibraryName(arguments[2])
-		err = cmp.Or(setClientAttribute(&c.libraryName, "lib-name", arguments[2]), c.adaptToLibrary())
+		c.waitUntilIdle()
+		err = cmp.Or(setClientAttribute(&c.libraryName, "lib-name", arguments[2]), c.library.SetLibraryName(arguments[2]))
 	case subcommand == "SETINFO" && count == 2 && strings.EqualFold(arguments[1], "lib-ver"):
-		err = cmp.Or(setClientAttribute(&c.libraryVersion, "lib-ver", arguments[2]), c.adaptToLibrary())
+		c.waitUntilIdle()
+		err = cmp.Or(setClientAttribute(&c.libraryVersion, "lib-ver", arguments[2]), c.library.SetLibraryVersion(c.libraryVersion))
 	case (subcommand == "NO-EVICT" || subcommand == "NO-TOUCH") && count == 1: // nothing is ever evicted
 	default:
 		return newSubcommandError("CLIENT", arguments[0])

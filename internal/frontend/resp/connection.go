@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/frontend/resp/goredis"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/runtime/node"
@@ -65,6 +66,10 @@ type connection struct {
 	needsNodeFlush bool
 	isClosing      bool
 	isBroken       bool
+	// isOutputBlocked is set while commands are refused, because the client reads no replies until it has written more.
+	isOutputBlocked bool
+	// hasPendingInput is set while input has been read whose commands have not all started.
+	hasPendingInput bool
 	// inputBytes is the memory of the input buffer and of the parser, and
 	// chargedBytes what updateUsage has charged in all.
 	inputBytes, chargedBytes int
@@ -75,8 +80,7 @@ type connection struct {
 	role                              access.Role
 	name, libraryName, libraryVersion string
 	transaction                       transaction
-	// sentLibraryName is the latest lib-name, even if it was refused.
-	sentLibraryName string
+	library                           *goredis.Client
 	// autoReleased holds the handles that end with the connection.
 	autoReleased map[*acquisition]struct{}
 	unsentTokens []unsentToken
@@ -102,6 +106,7 @@ func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *conne
 		server: server, id: server.acceptedConnections.Add(1), socket: socket, stream: socket, usage: socket.usage,
 		inbox: &inbox{wake: wakeup.NewSignal()},
 	}
+	c.library = server.resendGuard.NewClient(getHost(socket.RemoteAddr()), socket, server.node.GetTimeout())
 	if tlsConfig != nil {
 		c.stream = tls.Server(socket, tlsConfig)
 	}
@@ -114,6 +119,7 @@ func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *conne
 // serveClient runs the connection until it has closed.
 func (c *connection) serveClient() {
 	defer c.server.openConnections.Add(-1)
+	defer c.library.Close()
 	c.server.poller.addSocket(c.socket.age)
 	defer c.server.poller.removeSocket(c.socket.age)
 	defer context.AfterFunc(c.server.ctx, c.abortCalls)()
@@ -159,11 +165,13 @@ func (c *connection) completeHandshake() error {
 // runBatch runs the complete commands in input.
 func (c *connection) runBatch(input []byte) (consumed int) {
 	var window [clientapi.MaxPrefetchKeys][]string
-	c.batchCount++
+	if c.batchCount++; c.batchCount == 1 && len(input) > 0 && input[0] != '*' {
+		c.library.RecordInlineCommand()
+	}
 	for !c.isClosing {
 		commands, size, err := c.parseWindow(window[:0], input[consumed:])
 		consumed += size
-		c.pipeline.stalls.hasOneCommand = len(commands) == 1 && size == c.pipeline.stalls.inputBytes
+		c.library.RecordWindow(len(commands), size)
 		c.runWindow(commands)
 		if err != nil && !c.isClosing {
 			c.server.protocolErrors.Add(1)
@@ -174,6 +182,7 @@ func (c *connection) runBatch(input []byte) (consumed int) {
 			break
 		}
 	}
+	c.hasPendingInput = consumed < len(input) || c.isClosing
 	c.flushOutput()
 	return consumed
 }
@@ -217,7 +226,9 @@ func (c *connection) runWindow(commands [][]string) {
 		if c.isClosing || c.ctx.Err() != nil {
 			return
 		}
+		c.library.RecordCommand(arguments)
 		c.dispatchCommand(arguments)
+		c.adaptErrors()
 		c.applyBackpressure()
 	}
 	c.ranCommandsAt = time.Now()
@@ -265,6 +276,9 @@ func (c *connection) flushOutput() {
 	var err error
 	sendSize := len(c.output.buffer) - c.countHeldBytes()
 	hasOutput, held := sendSize > 0 && !c.isBroken, c.output.buffer[sendSize:]
+	if len(held) == 0 && c.pipeline.count == 0 && !c.hasPendingInput {
+		c.library.RecordAnswered()
+	}
 	if hasOutput {
 		_, err = c.stream.Write(c.output.buffer[:sendSize])
 	}
@@ -275,8 +289,8 @@ func (c *connection) flushOutput() {
 	c.dropSentTokens()
 	c.updateUsage()
 	c.endWaitsIfStalled()
-	if hasOutput && err == nil {
-		err = c.socket.waitForBacklog()
+	if (hasOutput || c.isOutputBlocked) && err == nil {
+		err = c.waitForBacklog()
 	}
 	if err != nil {
 		c.handleSocketError(err)

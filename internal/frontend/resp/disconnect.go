@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/frontend/resp/goredis"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/support/nonblocking"
@@ -25,7 +26,8 @@ const (
 
 var errDisconnected = node.WrapUnavailable(errors.New("the client closed its connection before the acquire started"))
 
-func (s *socket) isDisconnected() (isHungUp bool) {
+// IsDisconnected reports whether the client has closed its output, even behind unread input.
+func (s *socket) IsDisconnected() (isHungUp bool) {
 	err := s.raw.Control(func(descriptor uintptr) { isHungUp = nonblocking.IsHungUp(descriptor) })
 	return isHungUp || err != nil
 }
@@ -44,8 +46,8 @@ func (c *connection) waitForCalls() {
 	if stallTime >= interval {
 		c.socket.readAhead()
 	}
-	if stallTime >= minStallTime {
-		c.recordBlockedInput()
+	if stallTime >= goredis.MinStallTime && c.socket.hasBlockedInput() {
+		c.library.RecordBlockedInput()
 	}
 	if stallTime >= acquireCheckInterval || hasAcquires {
 		c.checkDisconnection(stallTime)
@@ -56,7 +58,7 @@ func (c *connection) waitForCalls() {
 }
 
 func (c *connection) checkDisconnection(stallTime time.Duration) {
-	if !c.socket.isDisconnected() {
+	if !c.socket.IsDisconnected() {
 		return
 	}
 	if c.pipeline.acquireCount > 0 {
@@ -88,12 +90,12 @@ func (c *connection) endIfAbandoned() {
 	c.mutex.Unlock()
 	c.socket.readSenderBacklog()
 	c.mutex.Lock()
-	c.isClosing = c.isClosing || c.socket.isDisconnected()
+	c.isClosing = c.isClosing || c.socket.IsDisconnected()
 }
 
 // protectRetries keeps an acquire from fencing a retry that its client has sent meanwhile.
 func (c *connection) protectRetries(request *node.Request) {
-	request.IsCancelled = c.socket.isDisconnected
+	request.IsCancelled = c.socket.IsDisconnected
 	request.ConnectionID, request.SubmittedAt = c.id, c.server.node.ReadMonotonicTime()
 	request.MaxInputAge = time.Since(c.socket.sentAfter)
 }

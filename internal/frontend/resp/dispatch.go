@@ -23,6 +23,8 @@ type requestOptions struct {
 	token       uint64
 	requestID   string
 	confirmRead bool
+	// errorCount is that of the call of an EXEC.
+	errorCount int
 }
 
 // dispatchCommand runs one command. The elements of line alias the input buffer.
@@ -33,18 +35,21 @@ func (c *connection) dispatchCommand(line []string) {
 		found = findPrefixedCommand(line)
 	case c.transaction.isOpen && !found.hasFlag(allowedInMulti):
 		err = c.queueInTransaction(found, arguments, options)
+	case c.isOutputBlocked && found.run == nil:
+		err = errOutputBlocked
 	case found.parse != nil:
 		err = c.runRecordCommand(found, arguments, options)
 	case found.answer != nil:
 		found.answer(c, c.getWriter(), arguments)
 	default:
-		if err = found.run(c, arguments, options); err == nil {
-			c.adaptToHello(line)
+		if found == execCommand && c.library.IsTxPipeline(line) {
+			options.errorCount = len(c.transaction.invocations)
 		}
+		err = found.run(c, arguments, options)
 	}
 	if err != nil {
 		c.transaction.handleError(found)
-		c.getWriter().writeError(err)
+		c.getWriter().writeErrors(err, options.errorCount)
 	}
 }
 
@@ -179,7 +184,7 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 
 func (c *connection) submitOperations(pending *call, key string, options requestOptions) {
 	pending.request.Key, pending.request.Token, pending.request.RequestID = key, options.token, options.requestID
-	pending.request.ConfirmRead = options.confirmRead
+	pending.request.ConfirmRead, pending.errorCount = options.confirmRead, options.errorCount
 	c.submitCall(pending)
 }
 

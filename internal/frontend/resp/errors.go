@@ -28,6 +28,8 @@ const (
 	errTooManyClients = replyError("ERR max number of clients reached")
 )
 
+const retryPrefix = "TRYAGAIN"
+
 // maxQuotedBytes limits how much of an argument an error repeats.
 const maxQuotedBytes = 128
 

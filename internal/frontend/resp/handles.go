@@ -53,7 +53,7 @@ func (c *connection) newAcquireCall(arguments []string) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.socket.isDisconnected() {
+	if c.socket.IsDisconnected() {
 		return nil, errDisconnected
 	}
 	tracked := options.tracked

@@ -3,9 +3,11 @@ package resp
 import (
 	"errors"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/frontend/resp/goredis"
 	"github.com/roamkv/roamkv/internal/model/record"
 )
 
@@ -22,13 +24,19 @@ func (c *connection) readCommands() {
 
 		c.mutex.Lock()
 		followsEmptySocket := c.batchCount == 0 || c.socket.emptyReadCount != emptyReadCount
-		c.updateStallBudget(size, followsEmptySocket, len(input) > size)
+		c.library.RecordInput(goredis.Input{
+			Size: size, SentAfter: c.socket.sentAfter, FollowsIdleTime: followsEmptySocket && len(input) == size && c.pipeline.count == 0,
+		})
+		c.hasPendingInput = true
 		if errors.Is(err, errSlowClient) {
 			c.handleSocketError(err)
 		}
-		c.readAheadInSlowPipeline()
+		if c.library.IsSlow() {
+			c.socket.readAhead()
+		}
 		consumed := c.runBatch(input)
 		if err != nil || c.isClosing {
+			c.library.RecordEndOfInput(errors.Is(err, syscall.ECONNRESET))
 			c.mutex.Unlock()
 			return
 		}

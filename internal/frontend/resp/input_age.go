@@ -95,6 +95,13 @@ func (a *inputAge) mayHaveBacklog() bool {
 	return a.backlogAt.After(a.sentAfter)
 }
 
+// getBacklogTime returns when much input last arrived.
+func (a *inputAge) getBacklogTime() time.Time {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.backlogAt
+}
+
 // getAcceptedAfter is for a listener, and returns a time before its latest connection arrived.
 // It ignores the latest poll, which can have run between the accept and this call.
 func (a *inputAge) getAcceptedAfter() time.Time {

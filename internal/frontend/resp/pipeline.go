@@ -36,9 +36,10 @@ type call struct {
 	// acquisition is set for a ROAM.ACQUIRE whose handle must be tracked.
 	acquisition *acquisition
 	// queryErr is the result of FindAppliedChanges, which replaces request.Err.
-	queryErr error
-	// startedAt is set only if the connection has a stallBudget.
+	queryErr  error
 	startedAt time.Time
+	// errorCount, if not 0, makes the reply to a failure an array with that many copies of the error.
+	errorCount int
 
 	next *call
 	// following holds the replies between this call and the next.
@@ -102,7 +103,6 @@ type pipeline struct {
 	size int
 	// keyCounts has the number of submitted calls for each key.
 	keyCounts map[string]int
-	stalls    stallBudget
 }
 
 func (p *pipeline) pushCall(pending *call) {
@@ -113,9 +113,7 @@ func (p *pipeline) pushCall(pending *call) {
 		p.tail.size += len(p.tail.following.buffer)
 		p.size += len(p.tail.following.buffer)
 	}
-	if p.stalls.readTimeout != 0 {
-		pending.startedAt = time.Now()
-	}
+	pending.startedAt = time.Now()
 	p.tail = pending
 	p.count++
 	if isAcquire(&pending.request) {
@@ -187,7 +185,7 @@ func (c *connection) submitCall(pending *call) {
 	pending.isResultRequired = pending.maxResultBytes > 0 && !pending.isPureRead()
 	c.usage.addAwaitedBytes(pending.maxResultBytes)
 	c.pipeline.pushCall(pending)
-	if pending.request.Err = cmp.Or(c.checkStop(), c.limitRequestTimeout(pending)); pending.request.Err != nil {
+	if pending.request.Err = c.admitCall(pending); pending.request.Err != nil {
 		pending.markDone()
 		return
 	}
@@ -265,7 +263,7 @@ func (c *connection) writeCompletedCalls() {
 		done := c.pipeline.popDone()
 		switch {
 		case done.request.Err != nil:
-			c.output.writeError(cmp.Or(done.queryErr, done.request.Err))
+			c.output.writeErrors(cmp.Or(done.queryErr, done.request.Err), done.errorCount)
 		case done.request.Handle != nil:
 			c.respondWithToken(done)
 		default:

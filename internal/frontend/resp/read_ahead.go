@@ -26,7 +26,7 @@ type inputChunk struct {
 // readAhead takes the input that has arrived, within the limit and the budget.
 func (s *socket) readAhead() {
 	var chunk [readAheadChunkBytes]byte
-	_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which isDisconnected reports
+	_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which IsDisconnected reports
 		for s.mayReadAhead() {
 			size, sentAfter, _ := s.age.readInput(descriptor, chunk[:]) // after an error, Read finds the end of the input
 			if s.isDrained = size <= 0; s.isDrained {
@@ -51,21 +51,22 @@ func (s *socket) mayReadAhead() bool {
 }
 
 // hasBlockedInput reports whether the limits leave so much input in the kernel that more may wait at the client.
-func (s *socket) hasBlockedInput() (isBlocked bool) {
-	if !s.mayReadAhead() {
-		var chunk [readAheadChunkBytes]byte
-		_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which isDisconnected reports
-			size, _, _ := unix.Recvfrom(int(descriptor), chunk[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
-			isBlocked = size == len(chunk)
-		})
-	}
-	return isBlocked
+func (s *socket) hasBlockedInput() bool { return !s.mayReadAhead() && s.hasPendingInput() }
+
+// hasPendingInput reports whether the kernel has at least a chunk of input. Any goroutine may call it.
+func (s *socket) hasPendingInput() (hasInput bool) {
+	var chunk [readAheadChunkBytes]byte
+	_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which IsDisconnected reports
+		size, _, _ := unix.Recvfrom(int(descriptor), chunk[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		hasInput = size == len(chunk)
+	})
+	return hasInput
 }
 
 // readSenderBacklog also takes the input that a closed receive window has held back.
 func (s *socket) readSenderBacklog() {
 	for range maxRoundCount {
-		if s.readAhead(); !s.age.mayHaveBacklog() || !s.mayReadAhead() || s.isDisconnected() {
+		if s.readAhead(); !s.age.mayHaveBacklog() || !s.mayReadAhead() || s.IsDisconnected() {
 			return
 		}
 		time.Sleep(s.age.roundTime)

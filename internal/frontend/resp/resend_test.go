@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/frontend/resp/goredis"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/runtime/node"
@@ -116,7 +117,11 @@ func (s *timeoutRecorder) FindAppliedChanges(ctx context.Context, _ *node.Reques
 	return nil, s.waitForDeadline(ctx)
 }
 
-const defaultNodeTimeout = 5 * time.Second
+const (
+	defaultNodeTimeout, goRedisReadTimeout = 5 * time.Second, 5 * time.Second
+	// minSplitBytes is the smallest write buffer of go-redis.
+	minSplitBytes = 4096
+)
 
 func connectGoRedis(t *testing.T, version string) (*testClient, *timeoutRecorder) {
 	store := &timeoutRecorder{Store: testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)}
@@ -179,27 +184,11 @@ func TestScanInLaterPieceOfGoRedisPipelineHasDeadline(t *testing.T) {
 	client, store := connectGoRedis(t, "9.24.0")
 	client.sendRaw(encodeCommand("INCR", "counter"))
 	client.receiveReply()
-	time.Sleep(minStallTime) // lets the server find the socket empty
+	time.Sleep(goredis.MinStallTime) // lets the server find the socket empty
 
 	client.requireReply("DBSIZE", errorReply(retryPrefix))
 
 	require.Less(t, time.Duration(store.totalTimeout.Load()), goRedisReadTimeout)
-}
-
-func TestBudgetCountsWholeDurationOfPipeline(t *testing.T) {
-	for duration := time.Duration(0); duration < 2*goRedisReadTimeout; duration += minStallTime {
-		budget := stallBudget{readTimeout: goRedisReadTimeout, startedAt: time.Now().Add(-duration)}
-		if timeout := budget.getMaxTimeout(); timeout >= minStallTime {
-			require.Less(t, duration+timeout, goRedisReadTimeout)
-		}
-	}
-}
-
-func TestUnreadInputEndsNoPipelineAtItsStart(t *testing.T) {
-	budget := stallBudget{readTimeout: goRedisReadTimeout}
-	require.Equal(t, time.Second, budget.getRefusalTime(maxReadAheadBytes))
-	budget.recordTimeout()
-	require.Greater(t, budget.getRefusalTime(maxReadAheadBytes), goRedisReadTimeout)
 }
 
 func TestDeclaredReadTimeoutLengthensBudget(t *testing.T) {
@@ -211,14 +200,6 @@ func TestDeclaredReadTimeoutLengthensBudget(t *testing.T) {
 
 	require.Greater(t, store.GetTimeout(), goRedisReadTimeout)
 	require.Equal(t, store.GetTimeout(), time.Duration(store.latestTimeout.Load()))
-}
-
-func TestInvalidDeclaredReadTimeoutKeepsDefault(t *testing.T) {
-	for _, value := range []string{"", "60", "-1s", "10ms", "25h", "long"} {
-		readTimeout, err := getGoRedisReadTimeout("go-redis(read_timeout="+value+",go1.26)", "9.24.0")
-		require.ErrorContains(t, err, "read_timeout '"+value+"'")
-		require.Equal(t, goRedisReadTimeout, readTimeout)
-	}
 }
 
 func TestWaitForMemoryEndsWithBudgetOfGoRedisPipeline(t *testing.T) {
@@ -236,12 +217,13 @@ func TestWaitForMemoryEndsWithBudgetOfGoRedisPipeline(t *testing.T) {
 }
 
 func TestCommandsAfterBudgetAreRefusedWithoutCalls(t *testing.T) {
-	c := &connection{socket: new(socket), server: &Server{node: new(virtualStore)}}
-	c.pipeline.stalls = stallBudget{readTimeout: goRedisReadTimeout, startedAt: time.Now().Add(-goRedisReadTimeout)}
-	require.Equal(t, errPipelineStalled, c.limitRequestTimeout(new(call)))
+	c := &connection{socket: new(socket), library: goredis.NewGuard().NewClient("", nil, defaultNodeTimeout)}
+	c.library.RecordCommand([]string{"incr"})
+	c.library.RecordInput(goredis.Input{Size: 1, SentAfter: time.Now().Add(-3 * time.Second), FollowsIdleTime: true})
+	c.library.RecordTimeout()
 
-	require.Equal(t, errPipelineStalled, c.runAcquire([]string{"key"}, requestOptions{}))
-	require.Equal(t, errPipelineStalled, c.runRecordCommand(findCommand("INCR"), []string{"key"}, requestOptions{}))
+	require.Equal(t, goredis.ErrBudgetExhausted, c.runAcquire([]string{"key"}, requestOptions{}))
+	require.Equal(t, goredis.ErrBudgetExhausted, c.runRecordCommand(findCommand("INCR"), []string{"key"}, requestOptions{}))
 	require.Zero(t, c.pipeline.count)
 }
 
@@ -251,27 +233,12 @@ func TestLaterPieceOfGoRedisPipelineKeepsBudget(t *testing.T) {
 	blocked := encodeCommand("GET", blockedKey)
 	client.sendRaw(blocked + blocked[:5])
 	require.Equal(t, errorReply(retryPrefix), client.receiveReply())
-	time.Sleep(minStallTime) // lets the server find the socket empty
+	time.Sleep(goredis.MinStallTime) // lets the server find the socket empty
 
 	client.sendRaw(blocked[5:])
 
 	require.Equal(t, errorReply(retryPrefix), client.receiveReply())
 	require.Less(t, time.Duration(store.totalTimeout.Load()), goRedisReadTimeout)
-}
-
-func TestOnlyLargePipelineWithTimeoutContinuesAfterItsReplies(t *testing.T) {
-	mayContinue := func(inputBytes int, hasTimedOut bool, duration time.Duration) bool {
-		c := new(connection)
-		c.pipeline.stalls = stallBudget{readTimeout: time.Hour, startedAt: time.Now().Add(-duration), inputBytes: inputBytes}
-		if hasTimedOut {
-			c.pipeline.stalls.recordTimeout()
-		}
-		return c.mayContinuePipeline(false)
-	}
-	require.True(t, mayContinue(minSplitBytes, true, 0))
-	require.False(t, mayContinue(minSplitBytes-1, true, 0))
-	require.False(t, mayContinue(minSplitBytes, false, 0))
-	require.False(t, mayContinue(minSplitBytes, true, time.Hour))
 }
 
 // connectSocket returns both ends of a Unix socket, whose writes are readable at once.

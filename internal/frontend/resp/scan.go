@@ -82,7 +82,10 @@ func writeScanPage(w *replyWriter, cursor uint64, elements []string) {
 // runClusterWide runs a command that reads every key after the connection's
 // earlier commands and before its later ones.
 func (c *connection) runClusterWide(run func(context.Context) (func(*replyWriter), error)) {
-	c.waitUntilIdle()
+	if c.waitUntilIdle(); c.isOutputBlocked {
+		c.getWriter().writeError(errOutputBlocked)
+		return
+	}
 	ctx, cancel := c.newScanContext()
 	defer cancel()
 	c.runInBackground(func() (func(*replyWriter), error) { return run(ctx) })

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/roamkv/roamkv/internal/frontend/resp/goredis"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/support/connlimit"
 )
@@ -28,14 +29,15 @@ const warningInterval = 10 * time.Second
 
 // Server serves the Redis protocol.
 type Server struct {
-	config    Config
-	node      Store
-	throttle  *acceptThrottle
-	listeners []net.Listener
-	startedAt time.Time
-	leases    leaseTable
-	budget    *budget
-	poller    socketPoller
+	config      Config
+	node        Store
+	throttle    *acceptThrottle
+	listeners   []net.Listener
+	startedAt   time.Time
+	leases      leaseTable
+	budget      *budget
+	poller      socketPoller
+	resendGuard *goredis.Guard
 
 	refusalWarnings, slowClientWarnings, retryWarnings rate.Sometimes
 
@@ -82,7 +84,7 @@ func Listen(config Config, served Store) (*Server, error) {
 		return nil, err
 	}
 	config.applyDefaults()
-	s := &Server{config: config, node: served, startedAt: time.Now()}
+	s := &Server{config: config, node: served, startedAt: time.Now(), resendGuard: goredis.NewGuard()}
 	s.readOnlyTombstones = rate.NewLimiter(readOnlyTombstonesPerSecond, readOnlyTombstoneBurst)
 	s.budget = newBudget(&config, &s.openConnections)
 	s.refusalWarnings.Interval, s.slowClientWarnings.Interval, s.retryWarnings.Interval = warningInterval, warningInterval, warningInterval

@@ -62,7 +62,7 @@ func (c *connection) followStop(isServing context.Context) {
 func (c *connection) readUntilPipelineEnds(buffer []byte, hasPartialCommand bool) (int, error) {
 	for c.socket.setNonblocking(); time.Since(c.server.stoppedAt) < endInputAfter; time.Sleep(stopPollInterval) {
 		// The time is read first, so that a pause cannot hide a piece.
-		isPieceLate := time.Since(c.socket.largeInputAt) >= c.getPieceTimeout()
+		isPieceLate := time.Since(c.socket.largeInputAt) >= c.library.LimitDelay(pieceTimeout)
 		if size, err := c.stream.Read(buffer); size > 0 {
 			return size, nil
 		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -73,13 +73,6 @@ func (c *connection) readUntilPipelineEnds(buffer []byte, hasPartialCommand bool
 		}
 	}
 	return 0, errStopped
-}
-
-func (c *connection) getPieceTimeout() time.Duration {
-	if readTimeout := c.pipeline.stalls.readTimeout; readTimeout != 0 {
-		return min(pieceTimeout, readTimeout/2)
-	}
-	return pieceTimeout
 }
 
 // awaitsExec reports whether a transaction has begun that can still commit.

@@ -71,7 +71,9 @@ type socket struct {
 	// goroutine runs exactly while backlogBytes is positive and err is nil.
 	backlogBytes    int
 	maxBacklogBytes int
-	err             error
+	// chunkSentAt is when the backlog began, or a whole chunk of it last left.
+	chunkSentAt time.Time
+	err         error
 }
 
 // newSocket takes a connection that has arrived after acceptedAfter.
@@ -167,6 +169,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	if len(s.unsent) > 0 && s.err == nil {
 		s.appendBacklog(s.unsent)
 		if !isDraining {
+			s.chunkSentAt = time.Now()
 			go s.flushBacklog()
 		}
 	}
@@ -216,7 +219,11 @@ func (s *socket) flushBacklog() {
 		chunk, s.backlogBytes = chunk[size:], s.backlogBytes-size
 		s.usage.addBytes(-size)
 		s.sentBytes.Add(int64(size))
-		switch {
+		if len(chunk) == 0 {
+			s.chunkSentAt = time.Now()
+		}
+		// A client that is still writing its pipeline cannot read yet.
+		switch progressAt = getLaterTime(progressAt, s.age.getBacklogTime()); {
 		case err != nil && !errors.Is(err, os.ErrDeadlineExceeded):
 			s.err = err
 		case size > 0:
@@ -231,23 +238,33 @@ func (s *socket) flushBacklog() {
 	s.backlog, s.backlogBytes = nil, 0
 }
 
-// waitForBacklog waits until the backlog is within its limit and the budget.
-func (s *socket) waitForBacklog() error {
+// fullBacklog is a backlog that exceeds its limit or the budget.
+type fullBacklog struct {
+	size       int
+	progressAt time.Time
+}
+
+// checkBacklog returns the zero value if the backlog is within its limit and the budget, or after an error.
+func (s *socket) checkBacklog() (fullBacklog, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.err == nil && (s.backlogBytes > s.maxBacklogBytes || s.backlogBytes > 0 && s.usage.exceedsShare()) {
-		s.mutex.Unlock()
-		<-s.progress
-		s.mutex.Lock()
+	if s.err == nil && (s.backlogBytes > s.maxBacklogBytes || s.backlogBytes > 0 && s.usage.exceedsShare()) {
+		return fullBacklog{s.backlogBytes, s.chunkSentAt}, nil
 	}
-	return s.err
+	return fullBacklog{}, s.err
 }
 
 // waitUntilSent waits until the backlog is empty.
 func (s *socket) waitUntilSent() error {
-	s.setMaxBacklogBytes(0)
-	return s.waitForBacklog()
+	for s.setMaxBacklogBytes(0); ; <-s.progress {
+		if full, err := s.checkBacklog(); full.size == 0 {
+			return err
+		}
+	}
 }
+
+// HasUnsentOutput reports whether the kernel has not got all output.
+func (s *socket) HasUnsentOutput() bool { return s.sentBytes.Load() < s.acceptedBytes.Load() }
 
 func (s *socket) setMaxBacklogBytes(maxBytes int) {
 	s.mutex.Lock()

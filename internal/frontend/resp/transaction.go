@@ -228,6 +228,7 @@ func (c *connection) runExec(_ []string, options requestOptions) error {
 	if err := t.mergeOptions(options); err != nil {
 		return err
 	}
+	t.options.errorCount = options.errorCount
 	switch {
 	case t.isWatchBroken && (!t.hasKey || t.options.requestID == ""):
 		c.getWriter().writeNull('*')
@@ -292,7 +293,7 @@ func respondToTransaction(c *connection, done *call) {
 // so that a delayed earlier attempt with the request id could still apply (O15).
 func respondAfterFailedWatch(c *connection, done *call) {
 	if done.request.Results[0].Failure == record.FailureRevisionMismatch {
-		c.output.writeError(errFailedWatch)
+		c.output.writeErrors(errFailedWatch, done.errorCount)
 	} else {
 		respondToTransaction(c, done)
 	}

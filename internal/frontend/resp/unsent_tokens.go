@@ -21,7 +21,7 @@ type unsentToken struct {
 // respondWithToken writes the reply of an acquire that has succeeded, unless its client has gone.
 func (c *connection) respondWithToken(done *call) {
 	handle := done.request.Handle
-	if c.isBroken || c.socket.isDisconnected() {
+	if c.isBroken || c.socket.IsDisconnected() {
 		c.discardHandle(handle)
 		c.output.writeError(errHandleDiscarded)
 		return

@@ -47,6 +47,16 @@ func (w *replyWriter) writeError(err error) {
 	w.writeLine('-', lineBreakRemover.Replace(text))
 }
 
+// writeErrors writes an array of count copies of err, or only err if count is 0.
+func (w *replyWriter) writeErrors(err error, count int) {
+	if count > 0 {
+		w.writeArrayHeader(count)
+	}
+	for range max(count, 1) {
+		w.writeError(err)
+	}
+}
+
 func (w *replyWriter) writeInteger(number int64) { w.writeHeader(':', number) }
 
 // writeFlag writes 1 or 0, as Redis does for a condition in both protocols.

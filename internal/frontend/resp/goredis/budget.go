@@ -1,0 +1,226 @@
+package goredis
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
+
+// This file ends every wait of a pipeline within ReadTimeout of its first byte, which also satisfies WriteTimeout.
+
+const (
+	// The calls of a pipeline may take budgetPercent of ReadTimeout. One call gets timeoutPercent
+	// of the remainder, so that those that start after its timeout can still run.
+	budgetPercent, timeoutPercent = 90, 80
+	// MinStallTime separates a stall from the ordinary wait for a commit.
+	MinStallTime = 100 * time.Millisecond
+	// minTimeoutDivisor lowers the shortest timeout of a call from MinStallTime if ReadTimeout is short.
+	minTimeoutDivisor = 10
+	// go-redis sends a pipeline of less than minSplitBytes, its smallest default write buffer, in one write.
+	minSplitBytes = 4096
+	// refusalTimePerByte of unread input is reserved for refusing its commands and for the client to read those replies.
+	// Before a timeout, that is limited to maxEarlyReservePercent of ReadTimeout, so that one slow call does not end a large pipeline.
+	refusalTimePerByte     = time.Microsecond
+	maxEarlyReservePercent = 20
+	// A probable client may be a bulk load by another program, so its pipeline has a deadline only after a gap of maxProgressGap.
+	maxProgressGap = 500 * time.Millisecond
+	// A possible client only gets possibleCallTimeout for each call, and not if the node's timeout was raised above its default.
+	possibleCallTimeout = 2500 * time.Millisecond
+	defaultNodeTimeout  = 5 * time.Second
+)
+
+// ErrBudgetExhausted refuses the rest of a pipeline.
+var ErrBudgetExhausted = fmt.Errorf("%w: the pipeline has taken most of the client's ReadTimeout: "+
+	"shorten it, or raise ReadTimeout and declare that with an IdentitySuffix such as read_timeout=60s", clientapi.ErrUnavailable)
+
+// budget is the time of one pipeline.
+type budget struct {
+	startedAt  time.Time
+	inputBytes int
+	// hasOneCommand is set while a command runs that is all the input of its pipeline.
+	hasOneCommand bool
+	// hasTimedOut is also set by a refusal for lack of time.
+	hasTimedOut bool
+	// hasStalled is set once maxProgressGap has passed after progressAt, the start of the latest call.
+	hasStalled bool
+	progressAt time.Time
+	// delayedAt is the latest time of a timeout, of such a refusal, or of a stall that blocked the client's write.
+	delayedAt time.Time
+	// wroteAt is the start of the latest write. It outlasts a restart, because a long pipeline arrives in pieces.
+	wroteAt time.Time
+	// readAt is the time of the latest read, and exhaustedAt that of the first read that found no time for a call.
+	readAt, exhaustedAt time.Time
+	// idleTime is the sum of the intervals between reads at whose end the pipeline may have been complete.
+	idleTime time.Duration
+}
+
+// Input describes one read of a connection.
+type Input struct {
+	Size int
+	// SentAfter precedes the sending of the input.
+	SentAfter time.Time
+	// FollowsIdleTime is set if the socket was empty before, and every earlier command complete and answered.
+	FollowsIdleTime bool
+}
+
+// RecordInput follows each read, and is the only function that restarts a budget.
+// Whatever its state, a budget ends readTimeout after it is exhausted. go-redis has then ended that pipeline.
+func (c *Client) RecordInput(input Input) {
+	if c.certainty == excluded || input.Size == 0 {
+		return
+	}
+	b, now := &c.budget, time.Now()
+	if input.FollowsIdleTime {
+		b.idleTime += now.Sub(b.readAt)
+	}
+	hasExpired := !b.exhaustedAt.IsZero() && now.Sub(b.exhaustedAt) >= c.readTimeout
+	if hasExpired || input.FollowsIdleTime && !c.mayContinuePipeline() {
+		startedAt := input.SentAfter
+		if b.readAt.After(startedAt) {
+			startedAt = b.readAt
+		}
+		*b = budget{startedAt: startedAt, progressAt: startedAt, wroteAt: b.wroteAt}
+		c.writes.startPipeline(startedAt)
+	}
+	c.writes.isUnanswered.Store(true)
+	b.readAt, b.inputBytes = now, b.inputBytes+input.Size
+	if b.exhaustedAt.IsZero() && c.hasDeadline() && c.getShare(b.startedAt) < c.getMinTimeout() {
+		b.exhaustedAt = now
+	}
+}
+
+// mayContinuePipeline reports whether input that follows an idle time can belong to the current pipeline.
+// go-redis starts no pipeline before it has all replies. A piece can also end exactly after an answered command,
+// so a pipeline of several writes that the node has delayed lasts for the whole readTimeout, or until its last piece must have arrived.
+// Separate commands are told apart by their idleTime, which includes the waits for their replies.
+func (c *Client) mayContinuePipeline() bool {
+	b := &c.budget
+	return b.inputBytes >= minSplitBytes && max(time.Since(b.delayedAt), b.idleTime) < defaultReadTimeout && time.Since(b.startedAt) < c.readTimeout
+}
+
+// RecordWindow precedes commandCount commands of size bytes in all.
+func (c *Client) RecordWindow(commandCount, size int) {
+	c.budget.hasOneCommand = commandCount == 1 && size == c.budget.inputBytes
+}
+
+// RecordError takes the error, or nil, of a wait that began at startedAt.
+func (c *Client) RecordError(err error, startedAt time.Time) {
+	if (errors.Is(err, clientapi.ErrUnavailable) || errors.Is(err, clientapi.ErrOutcomeUnknown)) && time.Since(startedAt) >= MinStallTime {
+		c.RecordTimeout()
+	}
+}
+
+// RecordTimeout follows a wait that has reached its deadline.
+func (c *Client) RecordTimeout() { c.budget.hasTimedOut, c.budget.delayedAt = true, time.Now() }
+
+// RecordBlockedInput follows a stall during which the client could not finish its write.
+func (c *Client) RecordBlockedInput() { c.budget.delayedAt = time.Now() }
+
+// hasDeadline reports whether the pipeline as a whole is limited. go-redis at its defaults ends a pipeline within
+// its WriteTimeout and its ReadTimeout, so a probable client that still waits after both does not resend.
+func (c *Client) hasDeadline() bool {
+	b := &c.budget
+	return c.certainty == named || c.certainty == probable && (b.hasStalled || b.hasTimedOut) && time.Since(b.startedAt) < 2*c.readTimeout
+}
+
+// GetDeadline returns the time at which all waits of the pipeline end, if there is one.
+func (c *Client) GetDeadline() (deadline time.Time, isLimited bool) {
+	return c.getDeadline(c.updateStart()), c.isResending()
+}
+
+func (c *Client) getDeadline(startedAt time.Time) time.Time {
+	return startedAt.Add(c.readTimeout * budgetPercent / 100)
+}
+
+// updateStart precedes a wait, and returns the time from which the budget counts for it.
+func (c *Client) updateStart() time.Time {
+	b := &c.budget
+	if c.certainty != probable {
+		return b.startedAt
+	}
+	now := time.Now()
+	b.hasStalled, b.progressAt = b.hasStalled || now.Sub(b.progressAt) >= maxProgressGap, now
+	if c.hasDeadline() {
+		return b.startedAt
+	}
+	return now
+}
+
+// getShare returns the part of the remaining time that a call gets.
+// Successful calls use up that time too, because any later call may be blocked.
+func (c *Client) getShare(startedAt time.Time) time.Duration {
+	return time.Until(c.getDeadline(startedAt)) * timeoutPercent / 100
+}
+
+func (c *Client) getMinTimeout() time.Duration {
+	return min(MinStallTime, c.readTimeout/minTimeoutDivisor)
+}
+
+// getRefusalTime returns the time to reserve for unreadBytes of input.
+func (c *Client) getRefusalTime(unreadBytes int) time.Duration {
+	refusalTime := time.Duration(unreadBytes) * refusalTimePerByte
+	if c.budget.hasTimedOut && c.hasDeadline() {
+		return refusalTime
+	}
+	return min(refusalTime, c.readTimeout*maxEarlyReservePercent/100)
+}
+
+// IsSlow reports whether the pipeline has used half of its time. GetCallTimeout should then know all of its input.
+func (c *Client) IsSlow() bool {
+	return c.hasDeadline() && time.Since(c.budget.startedAt) >= c.readTimeout/2
+}
+
+// GetCallTimeout returns the limit for a request that starts now, or 0 for none. Its error is ErrBudgetExhausted.
+// unreadBytes is the known input behind the request.
+func (c *Client) GetCallTimeout(unreadBytes int) (time.Duration, error) {
+	if !c.isResending() {
+		return c.getTimeoutWithoutBudget(), nil
+	}
+	timeout := c.getShare(c.updateStart()) - c.getRefusalTime(unreadBytes)
+	if timeout < c.getMinTimeout() {
+		c.RecordTimeout()
+		return 0, ErrBudgetExhausted
+	}
+	return timeout, nil
+}
+
+func (c *Client) getTimeoutWithoutBudget() time.Duration {
+	if c.certainty == possible && c.nodeTimeout <= defaultNodeTimeout {
+		return possibleCallTimeout
+	}
+	return 0
+}
+
+// CheckBudget returns the error of GetCallTimeout once a call has timed out, so that the rest of a pipeline is refused cheaply.
+func (c *Client) CheckBudget(unreadBytes int) (err error) {
+	if c.budget.hasTimedOut {
+		_, err = c.GetCallTimeout(unreadBytes)
+	}
+	return err
+}
+
+// RecordWrite takes the start of a request that may change a record.
+func (c *Client) RecordWrite(startedAt time.Time) { c.budget.wroteAt = startedAt }
+
+// GetReplyTimeout returns the limit for a wait that delays a reply, other than that for a request.
+// A delay before the read does not count for a single command that writes no record, because a resend of that is harmless.
+func (c *Client) GetReplyTimeout() (timeout time.Duration, isLimited bool) {
+	if !c.isResending() {
+		timeout = c.getTimeoutWithoutBudget()
+		return min(timeout, c.nodeTimeout), timeout != 0
+	}
+	startedAt := c.updateStart()
+	if b := &c.budget; b.hasOneCommand && b.wroteAt.Before(b.readAt) {
+		startedAt = b.readAt
+	}
+	return min(c.getShare(startedAt), c.nodeTimeout), true
+}
+
+// GetScanTimeout has a limit only if a resend could repeat a write, since a scan can be long without a fault.
+// go-redis sends all pieces of a pipeline within its WriteTimeout, whose default is its ReadTimeout.
+func (c *Client) GetScanTimeout() (timeout time.Duration, isLimited bool) {
+	b := &c.budget
+	return c.getShare(c.updateStart()), c.isResending() && !b.wroteAt.IsZero() && b.startedAt.Sub(b.wroteAt) < c.readTimeout
+}

@@ -1,0 +1,106 @@
+package goredis
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startPipeline returns a client that has sent commands, which commas separate, in size bytes.
+func startPipeline(t *testing.T, commands string, size int) *Client {
+	c := NewGuard().NewClient("", nil, defaultNodeTimeout)
+	c.RecordInput(Input{Size: size, SentAfter: time.Now(), FollowsIdleTime: true})
+	for line := range strings.SplitSeq(commands, ",") {
+		if name, isName := strings.CutPrefix(line, "name="); isName {
+			require.NoError(t, c.SetLibraryName(name))
+			require.NoError(t, c.SetLibraryVersion("9.24.0"))
+			c.RecordInput(Input{Size: size, SentAfter: time.Now(), FollowsIdleTime: true})
+		} else {
+			c.RecordCommand(strings.Fields(line))
+		}
+	}
+	return c
+}
+
+func TestFirstCommandsSelectTimeoutOfCall(t *testing.T) {
+	for commands, expected := range map[string]time.Duration{
+		"hello 3,name=go-redis":                     3600 * time.Millisecond,
+		"hello 3,name=go-redis(read_timeout=200ms)": 144 * time.Millisecond,
+		"hello 3,ROAM.ACQUIRE key":                  2160 * time.Millisecond,
+		"auth secret,ROAM.ACQUIRE key":              2160 * time.Millisecond,
+		"ROAM.ACQUIRE key,incr key":                 2160 * time.Millisecond,
+		"incr key,INFO":                             2160 * time.Millisecond,
+		"ROAM.ACQUIRE key":                          possibleCallTimeout,
+		"AUTH secret,incr key":                      0,
+		"COMMAND DOCS,incr key":                     0,
+		"info,incr key":                             0,
+		"hello 3,name=ioredis,incr key":             0,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			timeout, err := startPipeline(t, commands, 1).GetCallTimeout(0)
+			require.NoError(t, err)
+			require.Equal(t, expected, timeout, commands)
+		})
+	}
+}
+
+func TestBudgetCountsWholeDurationOfPipeline(t *testing.T) {
+	for commands, readTimeout := range map[string]time.Duration{"name=go-redis": defaultReadTimeout, "incr key": earlyReadTimeout} {
+		for duration := time.Duration(0); duration < 2*readTimeout; duration += MinStallTime {
+			synctest.Test(t, func(t *testing.T) {
+				c := startPipeline(t, commands, 1)
+				time.Sleep(duration)
+				if timeout, err := c.GetCallTimeout(0); err == nil {
+					require.Less(t, duration+timeout, readTimeout)
+				}
+			})
+		}
+	}
+}
+
+func TestBulkLoadOfUnnamedClientHasNoDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startPipeline(t, "set key value", minSplitBytes)
+		for startedAt := time.Now(); time.Since(startedAt) < time.Minute; {
+			if time.Sleep(maxProgressGap / 2); time.Since(startedAt) > 2*earlyReadTimeout {
+				time.Sleep(maxProgressGap)
+			}
+			c.RecordInput(Input{Size: minSplitBytes, SentAfter: startedAt})
+			_, err := c.GetCallTimeout(12 << 20)
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestUnreadInputEndsNoPipelineAtItsStart(t *testing.T) {
+	const unreadBytes = 12 << 20
+	c := startPipeline(t, "name=go-redis", 1)
+	require.Equal(t, time.Second, c.getRefusalTime(unreadBytes))
+	c.RecordTimeout()
+	require.Greater(t, c.getRefusalTime(unreadBytes), defaultReadTimeout)
+}
+
+func TestInvalidDeclaredReadTimeoutKeepsDefault(t *testing.T) {
+	for _, value := range []string{"", "60", "-1s", "10ms", "25h", "long"} {
+		c := startPipeline(t, "name=go-redis", 1)
+		require.ErrorContains(t, c.SetLibraryName("go-redis(read_timeout="+value+",go1.26)"), "read_timeout '"+value+"'")
+		require.Equal(t, defaultReadTimeout, c.readTimeout)
+	}
+}
+
+func TestOnlyLargePipelineWithTimeoutContinuesAfterItsReplies(t *testing.T) {
+	mayContinue := func(inputBytes int, hasTimedOut bool, duration time.Duration) bool {
+		c := &Client{readTimeout: time.Hour, budget: budget{startedAt: time.Now().Add(-duration), inputBytes: inputBytes}}
+		if hasTimedOut {
+			c.RecordTimeout()
+		}
+		return c.mayContinuePipeline()
+	}
+	require.True(t, mayContinue(minSplitBytes, true, 0))
+	require.False(t, mayContinue(minSplitBytes-1, true, 0))
+	require.False(t, mayContinue(minSplitBytes, false, 0))
+	require.False(t, mayContinue(minSplitBytes, true, time.Hour))
+}

@@ -1,0 +1,119 @@
+package goredis
+
+import (
+	"hash/maphash"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type testPeer struct {
+	*Client
+	isClosed, hasUnsentOutput bool
+}
+
+func (p *testPeer) IsDisconnected() bool  { return p.isClosed }
+func (p *testPeer) HasUnsentOutput() bool { return p.hasUnsentOutput }
+
+// connectPeer returns a connection that has started a pipeline.
+func connectPeer(guard *Guard, host string) *testPeer {
+	p := new(testPeer)
+	p.Client = guard.NewClient(host, p, defaultNodeTimeout)
+	p.RecordCommand([]string{"incr"})
+	p.RecordInput(Input{Size: 1, SentAfter: time.Now(), FollowsIdleTime: true})
+	return p
+}
+
+func (p *testPeer) checkWrites(keys ...string) (errs []error) {
+	for _, key := range keys {
+		errs = append(errs, p.CheckWrite(func(hash *maphash.Hash) { maphash.WriteComparable(hash, key) }))
+	}
+	return errs
+}
+
+func TestEachAbandonedWriteRefusesOneRepeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard := NewGuard()
+		original := connectPeer(guard, "host")
+		require.Equal(t, []error{nil, nil, nil}, original.checkWrites("a", "b", "a"))
+		time.Sleep(minAbandonedAge)
+		original.isClosed = true // which its connection has not noticed yet
+
+		require.Equal(t, []error{nil}, connectPeer(guard, "other host").checkWrites("a"))
+		resent := connectPeer(guard, "host")
+		require.Equal(t, []error{errResent, errResent, errResent, nil}, resent.checkWrites("a", "b", "a", "c"))
+		require.Equal(t, []error{errAbandoned}, original.checkWrites("c"))
+
+		time.Sleep(minAbandonedAge)
+		resent.isClosed = true
+		require.Equal(t, []error{errResent, errResent, errResent, errResent}, connectPeer(guard, "host").checkWrites("a", "b", "a", "c"))
+		require.Equal(t, []error{nil, nil, nil}, connectPeer(guard, "host").checkWrites("a", "b", "c"))
+	})
+}
+
+func TestOnlySlowPipelineWithUnreadRepliesIsAbandoned(t *testing.T) {
+	for name, test := range map[string]struct {
+		duration, resendDelay                time.Duration
+		isAnswered, isReset, hasUnsentOutput bool
+		expected                             error
+	}{
+		"unanswered":       {duration: minAbandonedAge, expected: errResent},
+		"unread replies":   {duration: minAbandonedAge, isAnswered: true, isReset: true, expected: errResent},
+		"unsent replies":   {duration: minAbandonedAge, isAnswered: true, hasUnsentOutput: true, expected: errResent},
+		"answered":         {duration: minAbandonedAge, isAnswered: true},
+		"early close":      {duration: minAbandonedAge / 2},
+		"after the window": {duration: minAbandonedAge, resendDelay: resendWindow},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			guard := NewGuard()
+			original := connectPeer(guard, "")
+			original.checkWrites("key")
+			if time.Sleep(test.duration); test.isAnswered {
+				original.RecordAnswered()
+			}
+			original.isClosed, original.hasUnsentOutput = true, test.hasUnsentOutput
+			original.RecordEndOfInput(test.isReset)
+			original.Close()
+			time.Sleep(test.resendDelay)
+
+			require.Equal(t, []error{test.expected}, connectPeer(guard, "").checkWrites("key"), name)
+		})
+	}
+}
+
+func TestPipelineThatWasClosedUnreadStartsNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard := NewGuard()
+		original := connectPeer(guard, "")
+		time.Sleep(minAbandonedAge)
+		original.isClosed = true
+
+		require.Equal(t, []error{errAbandoned}, original.checkWrites("key"))
+		require.Equal(t, []error{nil}, connectPeer(guard, "").checkWrites("key"))
+	})
+}
+
+func TestMemoryOfGuardIsBoundedAndFreed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard := NewGuard()
+		idle, abandoned := connectPeer(guard, ""), connectPeer(guard, "")
+		for index := range maxFingerprintCount {
+			idle.checkWrites(strconv.Itoa(index))
+			abandoned.checkWrites(strconv.Itoa(index))
+		}
+		require.LessOrEqual(t, cap(idle.writes.fingerprints)+cap(abandoned.writes.fingerprints), maxFingerprintCount)
+		idle.RecordAnswered()
+		time.Sleep(minAbandonedAge)
+		abandoned.isClosed = true
+		abandoned.RecordEndOfInput(false)
+		time.Sleep(resendWindow)
+
+		connectPeer(guard, "").checkWrites("key")
+
+		require.EqualValues(t, fingerprintBlockLength, guard.fingerprintCount.Load())
+		require.Empty(t, guard.abandoned)
+	})
+}

@@ -1,0 +1,166 @@
+package clients
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	redisv8 "github.com/go-redis/redis/v8"
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/frontend/resp"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
+)
+
+// blockingStore lets each request for the key "blocked" time out, as if its owner were paused.
+type blockingStore struct{ resp.Store }
+
+func (s blockingStore) Submit(request *node.Request) {
+	if request.Key != "blocked" {
+		s.Store.Submit(request)
+		return
+	}
+	time.AfterFunc(cmp.Or(request.Timeout, s.GetTimeout()), func() {
+		request.Err = roamkv.ErrUnavailable
+		request.Done(request)
+	})
+}
+
+func (blockingStore) Cancel(*node.Request) {}
+
+func (blockingStore) GetTimeout() time.Duration { return 5 * time.Second }
+
+// runPipeline sends commands, and returns the error of the pipeline.
+type runPipeline func(ctx context.Context, address string, commands [][]any) error
+
+func useVersion8(options redisv8.Options) runPipeline {
+	return func(ctx context.Context, address string, commands [][]any) error {
+		options := options
+		options.Addr = address
+		client := redisv8.NewClient(&options)
+		defer client.Close()
+		pipeline := client.Pipeline()
+		for _, command := range commands {
+			pipeline.Do(ctx, command...)
+		}
+		_, err := pipeline.Exec(ctx)
+		return err
+	}
+}
+
+func useVersion9(options redis.Options) runPipeline {
+	return func(ctx context.Context, address string, commands [][]any) error {
+		options := options
+		options.Addr = address
+		client := redis.NewClient(&options)
+		defer client.Close()
+		pipeline := client.Pipeline()
+		for _, command := range commands {
+			pipeline.Do(ctx, command...)
+		}
+		_, err := pipeline.Exec(ctx)
+		return err
+	}
+}
+
+func repeatCommand(count int, command ...any) (commands [][]any) {
+	for range count {
+		commands = append(commands, command)
+	}
+	return commands
+}
+
+// requireAtMostOnce runs INCR and then commands on pipelineCount connections at once.
+func requireAtMostOnce(t *testing.T, store resp.Store, config resp.Config, run runPipeline, pipelineCount int, commands [][]any) {
+	config.Address = "127.0.0.1:0"
+	server, err := resp.Listen(config, store)
+	require.NoError(t, err)
+	defer server.Close()
+	var senders errgroup.Group
+	for index := range pipelineCount {
+		senders.Go(func() error {
+			return run(t.Context(), server.Address(), append([][]any{{"incr", fmt.Sprint(t.Name(), index)}}, commands...))
+		})
+	}
+	t.Log("first error:", senders.Wait())
+	observer := redis.NewClient(&redis.Options{Addr: server.Address()})
+	defer observer.Close()
+	for index := range pipelineCount {
+		require.Equal(t, "1", observer.Get(t.Context(), fmt.Sprint(t.Name(), index)).Val())
+	}
+}
+
+func TestGoRedisAppliesBlockedPipelineOnce(t *testing.T) {
+	store := blockingStore{testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)}
+	for name, run := range map[string]runPipeline{
+		"8":                      useVersion8(redisv8.Options{}),
+		"8 with a lower timeout": useVersion8(redisv8.Options{ReadTimeout: time.Second}),
+		"9":                      useVersion9(redis.Options{}),
+		"9.0":                    useVersion9(redis.Options{DisableIdentity: true, ReadTimeout: 3 * time.Second}),
+		"9 with a lower timeout": useVersion9(redis.Options{ReadTimeout: time.Second}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// Of 300 reads, 64 are in progress at a time.
+			for _, blockedCount := range []int{1, 300} {
+				t.Run(fmt.Sprint(blockedCount), func(t *testing.T) {
+					t.Parallel()
+					requireAtMostOnce(t, store, resp.Config{}, run, 3, repeatCommand(blockedCount, "get", "blocked"))
+				})
+			}
+		})
+	}
+}
+
+func TestGoRedisAppliesPipelineWithLargeRepliesOnce(t *testing.T) {
+	cluster, value := testcluster.Start(t, testcluster.Options{Nodes: 1}), strings.Repeat("x", 100_000)
+	require.NoError(t, cluster.Node(0).Set(t.Context(), "large", value))
+	commands := append(repeatCommand(100, "get", "large"), repeatCommand(150, "set", "target", value)...)
+	for name, run := range map[string]runPipeline{"8": useVersion8(redisv8.Options{}), "9": useVersion9(redis.Options{})} {
+		t.Run(name+" at its limit", func(t *testing.T) {
+			requireAtMostOnce(t, cluster.Internal(0), resp.Config{MaxOutputBytes: 4 << 20}, run, 1, commands)
+		})
+		t.Run(name+" at its share", func(t *testing.T) {
+			requireAtMostOnce(t, cluster.Internal(0), resp.Config{MaxMemoryBytes: 32 << 20}, run, 4, commands)
+		})
+	}
+}
+
+func TestFailedTransactionKeepsConnectionOfGoRedis(t *testing.T) {
+	ctx := t.Context()
+	client := redis.NewClient(&redis.Options{Addr: startServer(t, testcluster.Start(t, testcluster.Options{Nodes: 1}), 0, access.Policy{}).Address()})
+	defer client.Close()
+	connection := client.Conn()
+	defer connection.Close()
+	currentToken, staleToken := connection.Do(ctx, "ROAM.ACQUIRE", "a", "AUTORELEASE").Val(), connection.Do(ctx, "ROAM.ACQUIRE", "b").Val()
+	require.NoError(t, connection.Do(ctx, "ROAM.ACQUIRE", "b").Err())
+	futureID := fmt.Sprintf("once@%d:id", time.Now().Add(time.Hour).UnixMilli())
+	for prefix, commands := range map[string][][]any{
+		"FENCED":    {{"ROAM.FENCED", staleToken, "INCR", "b"}, {"GET", "b"}},
+		"TRYAGAIN":  {{"ROAM.ONCE", futureID, "INCR", "b"}},
+		"ERR":       {{"ROAM.ACQUIRE", "b", "UNKNOWN"}, {"INCR", "b"}},
+		"WRONGTYPE": {{"ROAM.ACQUIRE", "b"}, {"INCR", "b"}, {"HSET", "b", "field", 1}},
+	} {
+		transaction := connection.TxPipeline()
+		for _, command := range commands {
+			transaction.Do(ctx, command...)
+		}
+
+		results, err := transaction.Exec(ctx)
+
+		require.Regexp(t, "^"+prefix, err)
+		for _, result := range results {
+			require.Equal(t, err, result.Err())
+		}
+		require.NoError(t, connection.Do(ctx, "ROAM.FENCED", currentToken, "INCR", "a").Err(), prefix)
+	}
+	require.ErrorIs(t, client.Get(ctx, "b").Err(), redis.Nil)
+}
