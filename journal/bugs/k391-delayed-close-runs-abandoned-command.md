@@ -1,17 +1,16 @@
 # K391: a command runs although its client has given up, if the close is delayed
 
-State: open
+State: fixed
 
 **Found** by models, as the rest of K7 and K281.
 
-**Partial fix** (H23). After a pause, the limits on reading ahead could hide a close behind unread input. The connection's acquires are now refused retryably for as long as they do.
-That also refuses a live client's long pipeline of acquires, but only after a pause, and beyond 12 MiB or a quarter of the clients' memory.
+**Cause.** The node relied on the close to cancel an acquire. Unread input, the limits on reading ahead, a proxy or the network can all hide it, so an acquire that had waited in a paused node fenced its own retry.
 
-Since [K572](k572-go-redis-budget-omits-pause.md), a go-redis write that has waited in a paused node for the client's `ReadTimeout` is refused, even if no close has arrived.
+**Fix** (H23, H24). Each acquire carries [a bound on its age](../design/input-age.md), and an old one is [refused if the record has been acquired since](../design/late-acquires.md). No close is needed.
+The earlier argument that no fix is complete compared only the bytes of a client that waits and of one that has gone. The record tells them apart where it matters.
 
-**Why no fix is complete.** A client that still waits, and one whose close the network or a proxy holds, have sent the node the same bytes. The first must be served.
-Other commands behind over 12 MiB of input still run too: TCP delivers a close only after that input, and refusing them would fail every large pipeline that waits.
-A close behind a backlog that a slow link delivers at the rate of a steady client also stays hidden ([K470](k470-read-ahead-stalls-steady-connection.md)).
-An acquire with `GENERATION` or `IFTOKEN`, and a write with `ROAM.FENCED`, are safe.
+**Cost.** An acquire that has waited for over 200 ms gets `TRYAGAIN` if another has overtaken it.
 
-**Tests.** `TestAcquiresAfterPauseAreRefusedWhileMemoryLimitHidesClose`. `TestAcquireWithDelayedCloseDoesNotFenceRetry` is expected to fail.
+**Impossible rest.** A command that the network delays arrives like a new one. Any write without a reply may also still be applied, as its outcome is unknown.
+
+**Tests.** `TestAcquireWithDelayedCloseDoesNotFenceRetry`, `TestAcquiresCarryTheirAgeAfterPause`.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/access"
@@ -35,6 +36,9 @@ const (
 	lingerTimeout       = 2 * time.Second
 	lingerCheckInterval = 50 * time.Millisecond
 )
+
+// lastConnectionID is shared by all servers, because a node can have several and tells their acquires apart by it.
+var lastConnectionID atomic.Uint64
 
 // connection is one client.
 type connection struct {
@@ -102,8 +106,9 @@ type connection struct {
 }
 
 func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *connection {
+	server.acceptedConnections.Add(1)
 	c := &connection{
-		server: server, id: server.acceptedConnections.Add(1), socket: socket, stream: socket, usage: socket.usage,
+		server: server, id: lastConnectionID.Add(1), socket: socket, stream: socket, usage: socket.usage,
 		inbox: &inbox{wake: wakeup.NewSignal()},
 	}
 	c.library = server.resendGuard.NewClient(getHost(socket.RemoteAddr()), socket, server.node.GetTimeout())

@@ -83,7 +83,7 @@ func (p *pipeline) hasWaitingCommand() bool {
 // endIfAbandoned drops the commands of a closed connection if they were held up before the node could run them.
 // It does not read ahead before authentication, when a client has little memory.
 func (c *connection) endIfAbandoned() {
-	if c.role == access.RoleNone || time.Since(getLaterTime(c.socket.sentAfter, c.ranCommandsAt)) < halfCloseTimeout {
+	if c.role == access.RoleNone || time.Since(getLaterTime(c.socket.arrival.sentAfter, c.ranCommandsAt)) < halfCloseTimeout {
 		return
 	}
 	c.flushOutput()
@@ -97,5 +97,5 @@ func (c *connection) endIfAbandoned() {
 func (c *connection) protectRetries(request *node.Request) {
 	request.IsCancelled = c.socket.IsDisconnected
 	request.ConnectionID, request.SubmittedAt = c.id, c.server.node.ReadMonotonicTime()
-	request.MaxInputAge = time.Since(c.socket.sentAfter)
+	request.MaxInputAge = c.socket.arrival.getAcquireAge()
 }

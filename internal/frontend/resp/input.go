@@ -25,7 +25,7 @@ func (c *connection) readCommands() {
 		c.mutex.Lock()
 		followsEmptySocket := c.batchCount == 0 || c.socket.emptyReadCount != emptyReadCount
 		c.library.RecordInput(goredis.Input{
-			Size: size, SentAfter: c.socket.sentAfter, FollowsIdleTime: followsEmptySocket && len(input) == size && c.pipeline.count == 0,
+			Size: size, SentAfter: c.socket.arrival.sentAfter, FollowsIdleTime: followsEmptySocket && len(input) == size && c.pipeline.count == 0,
 		})
 		c.hasPendingInput = true
 		if errors.Is(err, errSlowClient) {

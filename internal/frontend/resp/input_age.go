@@ -23,7 +23,25 @@ const (
 	minRoundTime, maxRoundTime = 2 * time.Millisecond, 50 * time.Millisecond
 	// maxKernelInputBytes exceeds the largest default buffers of Linux: 4 MiB at the client, and 6 MiB here.
 	maxKernelInputBytes = 12 << 20
+	// maxPromptReadDelay is the wait that an acquire's owner ignores (H24).
+	maxPromptReadDelay = 200 * time.Millisecond
 )
+
+// arrival says when input was sent.
+type arrival struct {
+	sentAfter time.Time
+	// firstReadAt is when the first input since sentAfter was read.
+	firstReadAt time.Time
+}
+
+// getAcquireAge omits the time before a prompt first read. The last acquires of a long
+// pipeline would otherwise yield to those that other clients completed just before it was sent.
+func (a arrival) getAcquireAge() time.Duration {
+	if a.firstReadAt.Sub(a.sentAfter) <= maxPromptReadDelay {
+		return time.Since(getLaterTime(a.sentAfter, a.firstReadAt))
+	}
+	return time.Since(a.sentAfter)
+}
 
 // inputAge is the bound of one socket. It is safe for concurrent use.
 type inputAge struct {
@@ -34,6 +52,8 @@ type inputAge struct {
 	mutex sync.Mutex
 	// sentAfter precedes the sending of all input that has not been read. previousSentAfter is its value before the latest poll.
 	sentAfter, previousSentAfter time.Time
+	// firstReadAt is zero until input has followed the latest empty socket.
+	firstReadAt time.Time
 	// backlogAt is when roundBytes last reached backlogBytes.
 	backlogAt  time.Time
 	roundBytes int
@@ -50,18 +70,22 @@ func newInputAge(raw syscall.RawConn, sentAfter time.Time) *inputAge {
 	return a
 }
 
-// readInput makes one read system call, and returns a time before its input was sent.
-func (a *inputAge) readInput(descriptor uintptr, buffer []byte) (size int, sentAfter time.Time, err error) {
+// readInput makes one read system call.
+func (a *inputAge) readInput(descriptor uintptr, buffer []byte) (size int, arrived arrival, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	startedAt, sentAfter := time.Now(), a.sentAfter
+	startedAt := time.Now()
 	if size, err = nonblocking.Read(descriptor, buffer); size > 0 {
+		if a.firstReadAt.IsZero() {
+			a.firstReadAt = startedAt
+		}
+		arrived = arrival{a.sentAfter, a.firstReadAt}
 		a.recordInput(size)
 	}
 	if size > 0 && size < len(buffer) || errors.Is(err, syscall.EAGAIN) {
 		a.recordEmptySocket(startedAt)
 	}
-	return size, sentAfter, err
+	return size, arrived, err
 }
 
 func (a *inputAge) recordInput(size int) {
@@ -77,7 +101,7 @@ func (a *inputAge) recordInput(size int) {
 // recordEmptySocket takes a time from before the system call that found no input.
 func (a *inputAge) recordEmptySocket(emptyAt time.Time) {
 	if emptyAt.Sub(a.backlogAt) >= a.roundTime {
-		a.sentAfter, a.roundBytes = getLaterTime(a.sentAfter, emptyAt), 0
+		a.sentAfter, a.firstReadAt, a.roundBytes = getLaterTime(a.sentAfter, emptyAt), time.Time{}, 0
 	}
 }
 

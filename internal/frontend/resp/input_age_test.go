@@ -71,6 +71,32 @@ func TestAcquiresCarryTheirAgeAfterPause(t *testing.T) {
 	require.Greater(t, resumedAt.Sub(store.sentAfter), halfCloseTimeout)
 }
 
+// The client has given up, but a proxy or the network still has its close.
+func TestAcquireWithDelayedCloseDoesNotFenceRetry(t *testing.T) {
+	t.Parallel()
+	server, store := startPausedServer(t)
+	abandoned := store.connectPausedClient(t, server)
+	abandoned.sendCommands("ROAM.ACQUIRE device", "ROAM.ACQUIRE other")
+	time.Sleep(2 * maxPromptReadDelay)
+	retrying := connectClient(t, serveStore(t, store.Store))
+	token := retrying.callForString("ROAM.ACQUIRE device")
+
+	close(store.resumed)
+
+	replies := abandoned.receiveElements(3)
+	requireErrorReply(t, replies[1], retryPrefix)
+	require.IsType(t, "", replies[2], "nobody has acquired that record since")
+	retrying.requireReply("ROAM.FENCED "+token+" SET device value", okReply)
+}
+
+func TestAgeOfAcquireOmitsOnlyShortDelayBeforeFirstRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		firstReadAt := time.Now().Add(-time.Second)
+		require.Equal(t, time.Second, arrival{firstReadAt.Add(-pollInterval), firstReadAt}.getAcquireAge())
+		require.Equal(t, 2*time.Second, arrival{firstReadAt.Add(-time.Second), firstReadAt}.getAcquireAge())
+	})
+}
+
 func TestLongPauseDropsCommandsOfClosedConnections(t *testing.T) {
 	t.Parallel()
 	server, store := startPausedServer(t)

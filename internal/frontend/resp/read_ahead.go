@@ -19,8 +19,8 @@ const (
 
 // inputChunk is input that was read ahead.
 type inputChunk struct {
-	data      []byte
-	sentAfter time.Time
+	data    []byte
+	arrival arrival
 }
 
 // readAhead takes the input that has arrived, within the limit and the budget.
@@ -28,12 +28,12 @@ func (s *socket) readAhead() {
 	var chunk [readAheadChunkBytes]byte
 	_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which IsDisconnected reports
 		for s.mayReadAhead() {
-			size, sentAfter, _ := s.age.readInput(descriptor, chunk[:]) // after an error, Read finds the end of the input
+			size, arrival, _ := s.age.readInput(descriptor, chunk[:]) // after an error, Read finds the end of the input
 			if s.isDrained = size <= 0; s.isDrained {
 				s.burstBytes = 0
 				return
 			}
-			s.unread = append(s.unread, inputChunk{slices.Clone(chunk[:size]), sentAfter})
+			s.unread = append(s.unread, inputChunk{slices.Clone(chunk[:size]), arrival})
 			s.addUnreadBytes(size)
 			s.recordInput(size)
 		}
@@ -77,7 +77,7 @@ func (s *socket) readSenderBacklog() {
 func (s *socket) takeUnread(buffer []byte) int {
 	first := &s.unread[0]
 	size := copy(buffer, first.data)
-	s.sentAfter = first.sentAfter
+	s.arrival = first.arrival
 	if first.data = first.data[size:]; len(first.data) == 0 {
 		*first, s.unread = inputChunk{}, s.unread[1:]
 	}

@@ -45,8 +45,8 @@ type socket struct {
 	unread      []inputChunk
 	unreadBytes int
 	age         *inputAge
-	// sentAfter precedes the sending of the input of the latest Read.
-	sentAfter time.Time
+	// arrival is that of the input of the latest Read.
+	arrival arrival
 	// burstBytes is the input since the kernel last had none.
 	burstBytes int
 	// emptyReadCount counts the calls of Read whose input arrived after the kernel had none.
@@ -101,7 +101,10 @@ type readAttempt struct {
 func (s *socket) receiveInput(descriptor uintptr) (isDone bool) {
 	r := &s.reading
 	r.hasWaited = r.err != nil
-	r.size, s.sentAfter, r.err = s.age.readInput(descriptor, r.buffer)
+	var arrived arrival
+	if r.size, arrived, r.err = s.age.readInput(descriptor, r.buffer); r.size > 0 {
+		s.arrival = arrived
+	}
 	return !errors.Is(r.err, syscall.EAGAIN)
 }
 
