@@ -164,7 +164,7 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 			if err := c.waitForReplyRoom(len(current) * len(arguments)); err != nil { // each argument can repeat the contents
 				return err
 			}
-			return c.answerLocally(found, arguments, options, current)
+			return c.answerLocally(found, arguments, current)
 		}
 	}
 	if err := c.checkPipelineTime(); err != nil {
@@ -196,7 +196,7 @@ func (c *connection) readLocal(key string, token uint64) (record.Record, bool) {
 }
 
 // answerLocally runs a read on a record in local memory, without allocating.
-func (c *connection) answerLocally(found *command, arguments []string, options requestOptions, current record.Record) error {
+func (c *connection) answerLocally(found *command, arguments []string, current record.Record) error {
 	local := &c.localInvocation
 	if *local = parseInvocation(found, arguments[0], arguments[1:]); local.err != nil {
 		return local.err

@@ -53,14 +53,16 @@ func (c *connection) admitCall(pending *call) error {
 	// The time is read first, so that a pause cannot postpone the deadline.
 	now := c.server.node.ReadMonotonicTime()
 	maxTimeout, err := c.library.GetCallTimeout(c.socket.unreadBytes)
-	if maxTimeout == 0 {
+	if err != nil {
 		return err
 	}
-	pending.request.Timeout, pending.request.Deadline = min(maxTimeout, c.server.node.GetTimeout()), now+maxTimeout
-	if !pending.isPureRead() {
-		c.library.RecordWrite(pending.startedAt)
+	if maxTimeout != 0 {
+		pending.request.Timeout, pending.request.Deadline = min(maxTimeout, c.server.node.GetTimeout()), now+maxTimeout
 	}
-	if pending.wouldApplyTwice() {
+	if pending.isPureRead() {
+		return nil
+	}
+	if c.library.RecordWrite(pending.startedAt); pending.wouldApplyTwice() {
 		return c.library.CheckWrite(pending.describeWrite)
 	}
 	return nil

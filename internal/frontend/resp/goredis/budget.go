@@ -118,16 +118,22 @@ func (c *Client) RecordTimeout() { c.budget.hasTimedOut, c.budget.delayedAt = tr
 // RecordBlockedInput follows a stall during which the client could not finish its write.
 func (c *Client) RecordBlockedInput() { c.budget.delayedAt = time.Now() }
 
-// hasDeadline reports whether the pipeline as a whole is limited. go-redis at its defaults ends a pipeline within
-// its WriteTimeout and its ReadTimeout, so a probable client that still waits after both does not resend.
+// isBulkLoad reports whether a client without a name has outlasted go-redis, which at its defaults
+// ends a pipeline within its WriteTimeout and its ReadTimeout. Nothing then limits that pipeline.
+func (c *Client) isBulkLoad() bool {
+	return c.certainty != named && time.Since(c.budget.startedAt) >= 2*c.readTimeout
+}
+
+func (c *Client) hasBudget() bool { return c.isResending() && !c.isBulkLoad() }
+
+// hasDeadline reports whether the pipeline as a whole is limited, and not only each call.
 func (c *Client) hasDeadline() bool {
-	b := &c.budget
-	return c.certainty == named || c.certainty == probable && (b.hasStalled || b.hasTimedOut) && time.Since(b.startedAt) < 2*c.readTimeout
+	return c.certainty == named || (c.budget.hasStalled || c.budget.hasTimedOut) && c.hasBudget()
 }
 
 // GetDeadline returns the time at which all waits of the pipeline end, if there is one.
 func (c *Client) GetDeadline() (deadline time.Time, isLimited bool) {
-	return c.getDeadline(c.updateStart()), c.isResending()
+	return c.getDeadline(c.updateStart()), c.hasBudget()
 }
 
 func (c *Client) getDeadline(startedAt time.Time) time.Time {
@@ -161,7 +167,7 @@ func (c *Client) getMinTimeout() time.Duration {
 // getRefusalTime returns the time to reserve for unreadBytes of input.
 func (c *Client) getRefusalTime(unreadBytes int) time.Duration {
 	refusalTime := time.Duration(unreadBytes) * refusalTimePerByte
-	if c.budget.hasTimedOut && c.hasDeadline() {
+	if c.budget.hasTimedOut {
 		return refusalTime
 	}
 	return min(refusalTime, c.readTimeout*maxEarlyReservePercent/100)
@@ -175,7 +181,7 @@ func (c *Client) IsSlow() bool {
 // GetCallTimeout returns the limit for a request that starts now, or 0 for none. Its error is ErrBudgetExhausted.
 // unreadBytes is the known input behind the request.
 func (c *Client) GetCallTimeout(unreadBytes int) (time.Duration, error) {
-	if !c.isResending() {
+	if !c.hasBudget() {
 		return c.getTimeoutWithoutBudget(), nil
 	}
 	timeout := c.getShare(c.updateStart()) - c.getRefusalTime(unreadBytes)
@@ -187,7 +193,7 @@ func (c *Client) GetCallTimeout(unreadBytes int) (time.Duration, error) {
 }
 
 func (c *Client) getTimeoutWithoutBudget() time.Duration {
-	if c.certainty == possible && c.nodeTimeout <= defaultNodeTimeout {
+	if c.certainty == possible && c.nodeTimeout <= defaultNodeTimeout && !c.isBulkLoad() {
 		return possibleCallTimeout
 	}
 	return 0
@@ -207,7 +213,7 @@ func (c *Client) RecordWrite(startedAt time.Time) { c.budget.wroteAt = startedAt
 // GetReplyTimeout returns the limit for a wait that delays a reply, other than that for a request.
 // A delay before the read does not count for a single command that writes no record, because a resend of that is harmless.
 func (c *Client) GetReplyTimeout() (timeout time.Duration, isLimited bool) {
-	if !c.isResending() {
+	if !c.hasBudget() {
 		timeout = c.getTimeoutWithoutBudget()
 		return min(timeout, c.nodeTimeout), timeout != 0
 	}
@@ -222,5 +228,5 @@ func (c *Client) GetReplyTimeout() (timeout time.Duration, isLimited bool) {
 // go-redis sends all pieces of a pipeline within its WriteTimeout, whose default is its ReadTimeout.
 func (c *Client) GetScanTimeout() (timeout time.Duration, isLimited bool) {
 	b := &c.budget
-	return c.getShare(c.updateStart()), c.isResending() && !b.wroteAt.IsZero() && b.startedAt.Sub(b.wroteAt) < c.readTimeout
+	return c.getShare(c.updateStart()), c.hasBudget() && !b.wroteAt.IsZero() && b.startedAt.Sub(b.wroteAt) < c.readTimeout
 }

@@ -69,8 +69,9 @@ func TestBulkLoadOfUnnamedClientHasNoDeadline(t *testing.T) {
 				time.Sleep(maxProgressGap)
 			}
 			c.RecordInput(Input{Size: minSplitBytes, SentAfter: startedAt})
-			_, err := c.GetCallTimeout(12 << 20)
+			timeout, err := c.GetCallTimeout(12 << 20)
 			require.NoError(t, err)
+			require.Equal(t, time.Since(startedAt) >= 2*earlyReadTimeout, timeout == 0)
 		}
 	})
 }

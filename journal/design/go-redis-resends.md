@@ -1,0 +1,27 @@
+# Resends of go-redis
+
+**Problem.** go-redis resends a whole pipeline after a timeout, up to three times. The time budget covered only connections that named the library, and only the default or a declared `ReadTimeout` ([K833](../bugs/k833-unnamed-go-redis-resends.md)).
+go-redis 8 sends no handshake at all, and times out after 3 s.
+
+| Option | Result |
+|---|---|
+| A default `timeout` below 3 s | Bounds one command, but not a pipeline: 300 blocked reads run in five rounds. It would also shorten every Go call through a recovery. Kept only for Redis clients that show nothing of themselves. |
+| The budget for every client | Fails every healthy pipeline of over 2.7 s. `valkey-cli --pipe` takes 11 to 17 s for 500,000 writes on four busy cores. |
+| The budget for every client that sends lower-case commands | Fails the bulk loads that are spelled so, and a full-duplex `AutoPipeline`. |
+| **That budget only after a stall of 0.5 s, and only in the first 6 s** | Chosen. A pipeline that makes progress has no deadline, and one that outlasts both timeouts of go-redis is none of its. |
+| A budget for a `ReadTimeout` of 1 s, to cover lowered ones | Not built: no command would outlast a failover, and a still lower one would resend. |
+| Replay the replies to a resend | Unsafe. Another caller's identical command would get them, and be lost. |
+| **Refuse one identical write for each abandoned one** | Chosen, behind the budget. It needs no knowledge of the client's timer. |
+
+**Why the refusal is right.** Its error is `UNKNOWN`, which is true of a resend and of another caller's write alike, and go-redis does not retry it. If the other caller is refused, the resend runs in its place, so there are never more runs than calls.
+Refusing all identical writes for a time was rejected, because one timeout would stop a hot counter.
+
+**The race.** A resend follows the close after 8 ms, and a stalled connection checks for its close every 100 ms. So a write looks up the pipelines in progress that start with the same write, and checks their sockets itself.
+
+**What each part gains.** In `TestGoRedisAppliesBlockedPipelineOnce`, the budget alone ends the pipelines of go-redis 8 and 9.0 after 2.2 to 2.6 s. With a `ReadTimeout` of 1 s, all four attempts time out, and the refusal keeps the counter at 1.
+
+**Cost.** One hash for each write of such a client, and at most 2^20 remembered writes for each node. In `valkey-benchmark` on a busy machine, lower-case `set`s, which pay for it, took 21.0 to 23.2 µs of the node's CPU, and upper-case ones 20.7 to 22.6 µs (three runs).
+
+**Wrong guess.** The first version kept its 2.5 s for each call throughout a bulk load. On an overloaded machine, 1,723 of 1,000,000 commands then failed, probably at that timeout.
+
+**Limit.** A resend to another node or from another address is not recognized. Only the budget, or `ROAM.ONCE`, covers that.
