@@ -36,7 +36,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H3 a written token is reported as not applied", "ownership.TestConditionalAcquireThatTimesOutAfterItsWriteIsUnknown",
-		replaceText("protocol/ownership#executeAcquire", "t.inDoubt = true", "t.inDoubt = isChanged"),
+		replaceText("protocol/ownership#executeAcquire", "t.inDoubt = true", "t.inDoubt = len(request.Operations) > 0"),
 	},
 	{
 		"H4 a refusal does not wait for the write-back", "ownership.TestRaceLoadSeesUncommittedTokenAndIsAbandoned",
@@ -44,7 +44,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H4 the owner refuses on uncommitted state", "ownership.TestRaceReleaseCommitsBetweenTransferAndHandover",
-		replaceText("protocol/ownership#checkTransfer", "newState(new(e.getCommitted()))", "&e.pipeline.latest"),
+		replaceText("protocol/ownership#checkTransfer", "newState(new(e.getCommitted()))", "e.pipeline.latest"),
 	},
 	{
 		"H4 an owner without a lease fences a newer token", "ownership.TestRaceOwnerWithoutLeaseSeesNewerToken",
@@ -104,7 +104,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H8 an acquire in flight is replayed", "ownership.TestAcquireInFlightIsNotReplayed",
-		replaceText("protocol/ownership#executeAcquire", "t.inDoubt = true", "t.inDoubt = isChanged || request.Condition.Token != 0"),
+		replaceText("protocol/ownership#executeAcquire", "t.inDoubt = true", "t.inDoubt = len(request.Operations) > 0 || request.Condition.Token != 0"),
 	},
 	{
 		"H8 a node without a lease sends a write at once", "ownership.TestWriteAfterPauseWaitsForNextIncarnation",
@@ -136,7 +136,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H11 an event is delivered before its commit", "ownership.TestRaceEventMissesQuorumBeforeResume",
-		replaceText("protocol/ownership", "id clientapi.EventID, data string) {", "id clientapi.EventID, data string) { l.eventRouter.addStray(clientapi.Event{p.entry.key, id, data}); l.eventRouter.routeEvents()"),
+		replaceText("protocol/ownership", "id clientapi.EventID, data string) {", "id clientapi.EventID, data string) { defer func() { l.eventRouter.MarkCommitted(p.entry.key); l.eventRouter.Tick(l.now.Monotonic) }()"),
 	},
 	{
 		"H11 a release causes an event", "ownership.TestReleaseAndTakeoverCauseNoEvent",

@@ -85,7 +85,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O5 a transfer waits for any outstanding id", "ownership.TestRaceRequesterMissesGrantAndRetries",
-		replaceText("protocol/ownership#deferUntilOwned", "origins.findOutstanding(named.Key, named.LookupID)", "l.origins[named.Key]"),
+		replaceText("protocol/ownership#deferUntilOwned", "origins.findOutstanding(named.Key, named.LookupID)", "origins.byKey[named.Key]"),
 	},
 	{
 		"O5 a transfer does not wait for the outstanding id", "ownership.TestRaceTransferOvertakesGrant",
@@ -93,7 +93,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O5 a node hands over before its load and acquire finish", "ownership.TestRaceEachGrantIsFollowedByTransfer",
-		replaceText("protocol/ownership#handleTransfer", "l.advancePipeline(e)", "if !e.hasCommitted() { l.giveUpRecord(e) } else { l.advancePipeline(e) }"),
+		replaceText("protocol/ownership#handleTransfer", "l.advancePipeline(e)", "if !e.hasCommitted() { l.releaseOwnership(e) } else { l.advancePipeline(e) }"),
 	},
 	{
 		"O5 a node ends its acquire's handle before it exists", "ownership.TestRaceTransferArrivesDuringAcquire",
@@ -101,7 +101,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O6 an acquire on the owner keeps the sequence", "ownership.TestAcquireFencesEarlierHandle",
-		replaceText("protocol/ownership", "case clientapi.Acquire:\n\t\treturn l.refuseAcquireAtMemoryLimit(t)", "case clientapi.Acquire:\n\t\tif l.findServingEntry(request.Key) == nil { return false }"),
+		replaceText("protocol/ownership", "case clientapi.Acquire:\n\t\treturn l.refuseAcquireAtMemoryLimit(t)", "case clientapi.Acquire:\n\t\tif l.entries.findServing(request.Key) == nil { return false }"),
 	},
 	{
 		"O7 a result needs no lease", "ownership.TestRaceExpelledOwnerAnswersFailedCompareAndSwap simulator.TestRaceExpelledOwnerAnswersFromMemory",
