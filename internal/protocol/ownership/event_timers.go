@@ -121,7 +121,7 @@ func (l *Layer) startEventHints() {
 			if err != nil {
 				l.sessions.queueEventHint(hint.key, hint.deliveries)
 			}
-			l.eventRouter.RecordFailures(hint.deliveries, l.now.Monotonic)
+			l.sessions.router.RecordFailures(hint.deliveries, l.now.Monotonic)
 		})
 	}
 }

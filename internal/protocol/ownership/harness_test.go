@@ -55,6 +55,7 @@ type testCluster struct {
 type testNode struct {
 	*Layer
 	cluster  *testCluster
+	shared   *Shared
 	sink     *replaceableSink
 	hasLease bool
 	// quorumCalls are the node's loads, writes and confirmations in flight.
@@ -98,7 +99,8 @@ func (c *testCluster) startIncarnation(id clustermap.Incarnation, config Config,
 	node := &testNode{cluster: c, hasLease: true}
 	node.sink = &replaceableSink{config.EventSink}
 	config.EventSink = node.sink
-	node.Layer = New(config, id, c.clusterMap, testHost{node, id}, testReplicator{node}, noTails{}, process)
+	node.shared = NewShared(config, id, c.clusterMap, testHost{node, id}, process)
+	node.Layer = New(config, id, c.clusterMap, testHost{node, id}, testReplicator{node}, noTails{}, node.shared)
 	c.nodes[id] = node
 }
 
@@ -174,6 +176,7 @@ func (c *testCluster) changeMap(delta clustermap.Delta) {
 	c.clusterMap, c.timeline = next, c.timeline.WithMap(addLiveVoter(next))
 	c.grantLeases(presence.Never)
 	for _, node := range c.listMembers() {
+		node.shared.InstallMap(next)
 		node.InstallMap(next)
 	}
 }
@@ -232,9 +235,19 @@ func (c *testCluster) deliver(p packet) {
 	if c.clusterMap.IsMember(p.from) && c.clusterMap.IsMember(p.to) {
 		message := NewMessage(p.kind)
 		require.NoError(c.t, wire.Decode(p.encoded, message))
-		c.nodes[p.to].Receive(p.from, message)
+		if node := c.nodes[p.to]; IsSharedKind(p.kind) {
+			node.shared.Receive(p.from, message, c.now.Monotonic)
+		} else {
+			node.Receive(p.from, message)
+		}
 	}
 	c.requireOneOwner()
+}
+
+func (n *testNode) Stats() Stats {
+	stats := n.Layer.Stats()
+	n.shared.AddStats(&stats, n.cluster.now.Monotonic)
+	return stats
 }
 
 // requireByteCounts compares the totals of each node with its entries.
@@ -313,6 +326,7 @@ func (c *testCluster) tick(duration time.Duration) {
 	c.grantLeases(availableSince)
 	for _, node := range c.listMembers() {
 		node.Tick()
+		node.shared.Tick(c.now.Monotonic)
 	}
 }
 

@@ -76,6 +76,3 @@ func (e *entry) estimateSize() int64 {
 	const overheadBytes = 224
 	return int64(overheadBytes + len(e.key) + len(e.readable.get()) + len(e.metadata) + e.requests.EstimateSize())
 }
-
-// IsAtMemoryLimit reports whether the layer takes no new records.
-func (l *Layer) IsAtMemoryLimit() bool { return !l.memory.hasCapacity() }

@@ -69,13 +69,10 @@ var queueNames = [...]string{
 // Stats takes time in proportion to the number of owned records.
 func (l *Layer) Stats() Stats {
 	stats := l.stats
-	stats.OwnedRecords, stats.OwnedBytes, stats.PendingRequests = len(l.entries.all), l.memory.ownedBytes, len(l.tasks.all)
+	stats.OwnedRecords, stats.PendingRequests = len(l.entries.all), len(l.tasks.all)
 	for _, e := range l.entries.all {
 		stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
 	}
-	stats.IsAtMemoryLimit = !l.memory.hasCapacity()
-	stats.Events = l.eventRouter.GetStats(l.now.Monotonic)
-	stats.Memory = clientapi.NewUsage(l.memory.getReservedBytes(), l.config.MaxMemoryBytes/100*admissionPercent)
 	stats.QueueLengths = map[string]int{"detachments": l.process.countDetachments(), "event_hints": len(l.sessions.timers.hints)}
 	for class, name := range queueNames {
 		stats.QueueLengths[name] = l.scheduler.CountWaiting(admission.Class(class))

@@ -23,7 +23,7 @@ func TestUnverifiedHandleCountsOnceTowardsMemoryLimit(t *testing.T) {
 	returned := c.rejoin(nodeA)
 
 	require.True(t, c.nodes[returned].process.IsUnverified(testKey, held.Token()))
-	require.False(t, c.nodes[returned].IsAtMemoryLimit())
+	require.False(t, c.nodes[returned].shared.IsAtMemoryLimit())
 	c.requireSuccess(c.call(returned, Request{Action: clientapi.Acquire, Key: "other"}))
 	c.requireSuccess(c.call(returned, makeFencedRequest(held, record.Read())))
 	c.requireSuccess(c.call(returned, Request{Action: clientapi.Acquire, Key: "third"}))
@@ -35,7 +35,7 @@ func TestUnverifiedHandlesCountTowardsMemoryLimit(t *testing.T) {
 	returned := c.rejoin(nodeA)
 
 	require.ErrorContains(t, c.call(returned, Request{Action: clientapi.Acquire, Key: "other"}).Err, "memory limit")
-	require.True(t, c.nodes[returned].IsAtMemoryLimit())
+	require.True(t, c.nodes[returned].shared.IsAtMemoryLimit())
 	require.True(t, c.nodes[returned].process.IsUnverified(testKey, replaced.Token()))
 
 	c.acquire(returned)

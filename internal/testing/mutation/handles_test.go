@@ -136,7 +136,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H11 an event is delivered before its commit", "ownership.TestRaceEventMissesQuorumBeforeResume",
-		replaceText("protocol/ownership", "id clientapi.EventID, data string) {", "id clientapi.EventID, data string) { defer func() { l.eventRouter.MarkCommitted(p.entry.key); l.eventRouter.Tick(l.now.Monotonic) }()"),
+		replaceText("protocol/ownership", "id clientapi.EventID, data string) {", "id clientapi.EventID, data string) { defer func() { s.router.MarkCommitted(p.entry.key); s.router.Tick(s.now.Monotonic) }()"),
 	},
 	{
 		"H11 a release causes an event", "ownership.TestReleaseAndTakeoverCauseNoEvent",
