@@ -154,16 +154,16 @@ func ExampleRecord_ReadQueue() {
 	defer closeNode()
 
 	if _, err := node.Apply(ctx, "device:42", []roamkv.Change{roamkv.Enqueue("hello"), roamkv.Enqueue("again")}); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	record, err := node.Get(ctx, "device:42")
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	var sent roamkv.QueueCursor
 	messages, _, err := record.ReadQueue(sent)
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	for cursor, message := range messages {
 		fmt.Println(cursor.Sequence(), message)

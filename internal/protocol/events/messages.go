@@ -26,11 +26,17 @@ func NewMessage(kind wire.Kind) wire.Message {
 // A member answers that request once it has a subscriber with room for the batch.
 type Subscription struct{ IsCredit bool }
 
-func (*Subscription) Kind() wire.Kind      { return KindSubscription }
+// Kind implements wire.Message.
+func (*Subscription) Kind() wire.Kind { return KindSubscription }
+
+// Code implements wire.Codable.
 func (m *Subscription) Code(c *wire.Codec) { wire.Bool(c, &m.IsCredit) }
 
 // Batch goes to a member that has given a credit.
 type Batch struct{ Events []clientapi.Event }
 
-func (*Batch) Kind() wire.Kind      { return KindBatch }
+// Kind implements wire.Message.
+func (*Batch) Kind() wire.Kind { return KindBatch }
+
+// Code implements wire.Codable.
 func (m *Batch) Code(c *wire.Codec) { wire.Slice(c, &m.Events, wire.Struct) }

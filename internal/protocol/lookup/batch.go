@@ -26,6 +26,7 @@ type Call struct {
 	Detached      Detachment
 }
 
+// Code implements wire.Codable.
 func (m *Call) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Operations, wire.Struct)
 	wire.String(c, &m.RequestID)
@@ -61,6 +62,7 @@ type Batch struct {
 	Turn        clientapi.Turn
 }
 
+// Code implements wire.Codable.
 func (m *Batch) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ID)
 	wire.Int(c, &m.CreatedAt)
@@ -92,8 +94,10 @@ type ForwardedBatch struct {
 	Batch  Batch
 }
 
+// Kind implements wire.Message.
 func (*ForwardedBatch) Kind() wire.Kind { return KindForwardedBatch }
 
+// Code implements wire.Codable.
 func (m *ForwardedBatch) Code(c *wire.Codec) {
 	m.Claim.Code(c)
 	m.Attempt.Code(c)
@@ -110,6 +114,7 @@ type Detachment struct {
 	IsUndelivered bool
 }
 
+// Code implements wire.Codable.
 func (d *Detachment) Code(c *wire.Codec) {
 	if wire.Uint(c, &d.Token); d.Token == 0 {
 		return

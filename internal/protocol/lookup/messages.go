@@ -80,8 +80,10 @@ type Request struct {
 	Batch         Batch
 }
 
+// Kind implements wire.Message.
 func (*Request) Kind() wire.Kind { return KindRequest }
 
+// Code implements wire.Codable.
 func (m *Request) Code(c *wire.Codec) {
 	wire.String(c, &m.Key)
 	wire.Uint(c, &m.Purpose)
@@ -109,6 +111,7 @@ type Attempt struct {
 	Hops uint8
 }
 
+// Code implements wire.Codable.
 func (a *Attempt) Code(c *wire.Codec) {
 	wire.Uint(c, &a.Origin)
 	wire.Uint(c, &a.ID)
@@ -130,6 +133,7 @@ type Claim struct {
 	LookupID uint64
 }
 
+// Code implements wire.Codable.
 func (m *Claim) Code(c *wire.Codec) {
 	wire.String(c, &m.Key)
 	wire.Uint(c, &m.Sequence)
@@ -147,8 +151,10 @@ type Transfer struct {
 	ArrivalCutoff int64
 }
 
+// Kind implements wire.Message.
 func (*Transfer) Kind() wire.Kind { return KindTransfer }
 
+// Code implements wire.Codable.
 func (m *Transfer) Code(c *wire.Codec) {
 	m.Claim.Code(c)
 	m.Attempt.Code(c)
@@ -172,8 +178,10 @@ type Handover struct {
 	IsUndelivered bool
 }
 
+// Kind implements wire.Message.
 func (*Handover) Kind() wire.Kind { return KindHandover }
 
+// Code implements wire.Codable.
 func (m *Handover) Code(c *wire.Codec) {
 	wire.String(c, &m.Key)
 	m.Attempt.Code(c)
@@ -202,8 +210,10 @@ type TransferAnswer struct {
 	Hops        uint8
 }
 
+// Kind implements wire.Message.
 func (*TransferAnswer) Kind() wire.Kind { return KindTransferAnswer }
 
+// Code implements wire.Codable.
 func (m *TransferAnswer) Code(c *wire.Codec) {
 	wire.String(c, &m.Key)
 	wire.Uint(c, &m.NewSequence)
@@ -248,8 +258,10 @@ type Answer struct {
 	Entries string
 }
 
+// Kind implements wire.Message.
 func (*Answer) Kind() wire.Kind { return KindAnswer }
 
+// Code implements wire.Codable.
 func (m *Answer) Code(c *wire.Codec) {
 	wire.String(c, &m.Key)
 	m.Attempt.Code(c)

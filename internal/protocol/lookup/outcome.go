@@ -27,6 +27,7 @@ type Outcome struct {
 	Results []record.Result
 }
 
+// Code implements wire.Codable.
 func (o *Outcome) Code(c *wire.Codec) {
 	wire.Uint(c, &o.Status)
 	wire.Slice(c, &o.Results, wire.Struct)

@@ -30,6 +30,7 @@ const (
 	RefusedForLateness
 )
 
+// Code implements wire.Codable.
 func (r *Refusal) Code(c *wire.Codec) {
 	wire.Uint(c, &r.Cause)
 	wire.Uint(c, &r.Reason)

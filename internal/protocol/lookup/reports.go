@@ -14,6 +14,7 @@ type PageID struct {
 	Index     uint32
 }
 
+// Code implements wire.Codable.
 func (m *PageID) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Partition)
 	wire.Uint(c, &m.Term)
@@ -27,6 +28,7 @@ type ReportPage struct {
 	IsLast bool
 }
 
+// Code implements wire.Codable.
 func (m *ReportPage) Code(c *wire.Codec) {
 	m.ID.Code(c)
 	wire.Slice(c, &m.Claims, wire.Struct)
@@ -40,8 +42,10 @@ type Report struct {
 	Pages        []ReportPage
 }
 
+// Kind implements wire.Message.
 func (*Report) Kind() wire.Kind { return KindReport }
 
+// Code implements wire.Codable.
 func (m *Report) Code(c *wire.Codec) {
 	visitPages := func(c *wire.Codec) { wire.Slice(c, &m.Pages, wire.Struct) }
 	if wire.Bool(c, &m.IsCompressed); m.IsCompressed {
@@ -54,18 +58,27 @@ func (m *Report) Code(c *wire.Codec) {
 // ReportAck goes from the home to the member.
 type ReportAck struct{ Pages []PageID }
 
-func (*ReportAck) Kind() wire.Kind      { return KindReportAck }
+// Kind implements wire.Message.
+func (*ReportAck) Kind() wire.Kind { return KindReportAck }
+
+// Code implements wire.Codable.
 func (m *ReportAck) Code(c *wire.Codec) { wire.Slice(c, &m.Pages, wire.Struct) }
 
 // Audit goes from the home to a node that its directory names (O11).
 type Audit struct{ Claims []Claim }
 
-func (*Audit) Kind() wire.Kind      { return KindAudit }
+// Kind implements wire.Message.
+func (*Audit) Kind() wire.Kind { return KindAudit }
+
+// Code implements wire.Codable.
 func (m *Audit) Code(c *wire.Codec) { wire.Slice(c, &m.Claims, wire.Struct) }
 
 // Disown tells the home that the sender does not hold these records, and never
 // will under these sequences (O11).
 type Disown struct{ Claims []Claim }
 
-func (*Disown) Kind() wire.Kind      { return KindDisown }
+// Kind implements wire.Message.
+func (*Disown) Kind() wire.Kind { return KindDisown }
+
+// Code implements wire.Codable.
 func (m *Disown) Code(c *wire.Codec) { wire.Slice(c, &m.Claims, wire.Struct) }

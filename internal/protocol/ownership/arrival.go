@@ -10,7 +10,7 @@ import (
 
 // This file takes the records that a lookup brings, and runs the requests that waited for them (O2, O4, O5).
 
-func (l *Layer) handleAnswer(from clustermap.Incarnation, message *lookup.Answer) {
+func (l *Layer) handleAnswer(message *lookup.Answer) {
 	l.stats.MaxHops = max(l.stats.MaxHops, int(message.Attempt.Hops))
 	switch message.AnswerKind {
 	case lookup.AnswerLocated:

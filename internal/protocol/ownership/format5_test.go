@@ -21,7 +21,7 @@ func makeRevocable(t *testing.T, metadata string) string {
 
 func TestRevocableTokenBecomesFinalBeforeAnyAnswer(t *testing.T) {
 	c := newEventCluster(t)
-	c.setFormat(finalFormatVersion - 1)
+	c.useFormat5()
 	c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Acquire, AwaitsDelivery: true}))
 	owned, stored := c.nodes[nodeB].entries.find(testKey), c.stored[testKey]
 	stored.Metadata = makeRevocable(t, stored.Metadata)

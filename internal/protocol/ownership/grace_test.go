@@ -40,9 +40,9 @@ func (c *testCluster) setLeaderless(isLeaderless bool) {
 	}
 }
 
-func (c *testCluster) setFormat(version uint32) {
+func (c *testCluster) useFormat5() {
 	settings := c.clusterMap.Settings
-	settings.FormatVersion = version
+	settings.FormatVersion = 5
 	c.changeMap(clustermap.Delta{Settings: &settings})
 }
 

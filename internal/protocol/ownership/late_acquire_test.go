@@ -156,7 +156,7 @@ func TestContendedAcquiresSucceedAfterLongWaits(t *testing.T) {
 
 func TestFormat5RefusesAcquireFromOldInputOnlyForHandleOfMember(t *testing.T) {
 	c := newTestCluster(t)
-	c.setFormat(finalFormatVersion - 1)
+	c.useFormat5()
 	holder := c.acquire(nodeA)
 	require.Zero(t, c.getStoredToken().ArrivedAt, "the previous release could not decode it")
 

@@ -35,7 +35,7 @@ func (c *testCluster) forwardPlainID(firstSeenAt int64) *testRequest {
 
 func newFormat5Cluster(t *testing.T) *testCluster {
 	c := newTestCluster(t)
-	c.setFormat(5)
+	c.useFormat5()
 	c.runFor(2 * time.Minute)
 	c.acquire(nodeA)
 	return c

@@ -52,7 +52,7 @@ func TestRefusalForSizeIsFinalForItsRequestID(t *testing.T) {
 
 func TestOriginChecksKeyOfRequestWithIDInFormat5(t *testing.T) {
 	c := newTestCluster(t)
-	c.setFormat(5)
+	c.useFormat5()
 	require.ErrorIs(t, c.call(nodeA, oversizedRequests["key"]).Err, clientapi.ErrTooLarge)
 }
 
