@@ -15,10 +15,18 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/testing/resptest"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 const clientsDirectory = "testdata/clients"
+
+func serveStore(t *testing.T, store Store) *Server {
+	server, err := Listen(Config{Address: "127.0.0.1:0"}, store)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, server.Close()) })
+	return server
+}
 
 // runProgram runs a client in clientsDirectory and returns its output.
 func runProgram(t *testing.T, input, program string, arguments ...string) string {
@@ -33,8 +41,8 @@ func runProgram(t *testing.T, input, program string, arguments ...string) string
 }
 
 func TestRedisCLI(t *testing.T) {
-	program := findProgram(t, "redis-cli")
-	_, port, err := net.SplitHostPort(startSingleNode(t, Config{}).Address())
+	program := resptest.FindProgram(t, "redis-cli")
+	_, port, err := net.SplitHostPort(serveStore(t, testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)).Address())
 	require.NoError(t, err)
 	runCLI := func(input string, arguments ...string) string {
 		return runProgram(t, input, program, append([]string{"-p", port}, arguments...)...)
@@ -50,32 +58,33 @@ func TestRedisCLI(t *testing.T) {
 // TestScriptedClients runs one session with each client library at its default
 // settings. Each script takes the addresses of two nodes.
 func TestScriptedClients(t *testing.T) {
-	_, servers := startThreeNodes(t)
+	cluster := testcluster.Start(t, testcluster.Options{})
+	servers := []*Server{serveStore(t, cluster.Internal(0)), serveStore(t, cluster.Internal(1))}
 	runScript := func(t *testing.T, interpreter, script string) {
 		require.Contains(t, runProgram(t, "", interpreter, script, servers[0].Address(), servers[1].Address()), "passed")
 	}
 	for library, script := range map[string]string{"redis": "node_redis.js", "ioredis": "ioredis.js"} {
 		t.Run(script, func(t *testing.T) {
 			_, err := os.Stat(clientsDirectory + "/node_modules/" + library)
-			skipIfMissing(t, library+" (npm ci in "+clientsDirectory+")", err)
-			runScript(t, findProgram(t, "node"), script)
+			resptest.SkipIfMissing(t, library+" (npm ci in "+clientsDirectory+")", err)
+			runScript(t, resptest.FindProgram(t, "node"), script)
 		})
 	}
 	t.Run("redis_py.py", func(t *testing.T) { runScript(t, findPythonWithRedis(t), "redis_py.py") })
 }
 
 func findPythonWithRedis(t *testing.T) string {
-	python := findProgram(t, "python3")
+	python := resptest.FindProgram(t, "python3")
 	if exec.Command(python, "-c", "import redis").Run() != nil {
 		python = "/usr/bin/python3" // the one that a distribution's python3-redis is for
-		skipIfMissing(t, "redis-py", exec.Command(python, "-c", "import redis").Run())
+		resptest.SkipIfMissing(t, "redis-py", exec.Command(python, "-c", "import redis").Run())
 	}
 	return python
 }
 
 // blockedDeviceStore refuses to continue the session of blockedKey until it is asked to continue that of lastKey.
 type blockedDeviceStore struct {
-	Store
+	*node.Node
 	blockedKey, lastKey string
 	isUnblocked         atomic.Bool
 }
@@ -90,31 +99,31 @@ func (s *blockedDeviceStore) Submit(request *node.Request) {
 		request.Done(request)
 		return
 	}
-	s.Store.Submit(request)
+	s.Node.Submit(request)
 }
 
 func TestFailoverScriptContinuesDevicesBehindBlockedKey(t *testing.T) {
 	python, cluster := findPythonWithRedis(t), testcluster.Start(t, testcluster.Options{Settings: testcluster.LongLease})
-	failing := startServer(t, cluster, 0, Config{})
-	remaining := serveStore(t, &blockedDeviceStore{Store: cluster.Internal(1), blockedKey: "stayed:0", lastKey: "stayed:599"})
+	failing := serveStore(t, cluster.Internal(0))
+	remaining := serveStore(t, &blockedDeviceStore{Node: cluster.Internal(1), blockedKey: "stayed:0", lastKey: "stayed:599"})
 	runFailoverScript(t, python, failing, remaining)
 }
 
 // storeWithEndpoints also lists extraEndpoints.
 type storeWithEndpoints struct {
-	Store
+	*node.Node
 	extraEndpoints []node.ClientEndpoint
 }
 
 func (s storeWithEndpoints) ListClientEndpoints(ctx context.Context) ([]node.ClientEndpoint, error) {
-	endpoints, err := s.Store.ListClientEndpoints(ctx)
+	endpoints, err := s.Node.ListClientEndpoints(ctx)
 	return slices.Concat(endpoints, s.extraEndpoints), err
 }
 
 func TestFailoverScriptSkipsFrozenNodes(t *testing.T) {
 	const frozenCount = 40
 	python, cluster := findPythonWithRedis(t), testcluster.Start(t, testcluster.Options{Settings: testcluster.LongLease})
-	store := storeWithEndpoints{Store: cluster.Internal(0)}
+	store := storeWithEndpoints{Node: cluster.Internal(0)}
 	for range frozenCount {
 		// The kernel accepts connections, and nothing reads them.
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -122,7 +131,7 @@ func TestFailoverScriptSkipsFrozenNodes(t *testing.T) {
 		defer listener.Close()
 		store.extraEndpoints = append(store.extraEndpoints, node.ClientEndpoint{Address: listener.Addr().String()})
 	}
-	remaining := startServer(t, cluster, 1, Config{})
+	remaining := serveStore(t, cluster.Internal(1))
 	runFailoverScript(t, python, serveStore(t, store), remaining)
 }
 

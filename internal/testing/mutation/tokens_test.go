@@ -56,7 +56,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H23 an unread acquire outlasts its client's connection", "resp.TestUnreadAcquireOfDisconnectedClientDoesNotStart",
-		forceFalse("frontend/resp#newAcquireCall", "c.socket.IsDisconnected()"),
+		forceFalse("frontend/resp#CheckConnected", "c.socket.IsDisconnected()"),
 	},
 	{
 		"H23 an acquire has no age", "resp.TestAcquiresCarryTheirAgeAfterPause",

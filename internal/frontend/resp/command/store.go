@@ -1,0 +1,46 @@
+package command
+
+import (
+	"context"
+
+	"github.com/roamkv/roamkv/internal/frontend/resp/conn"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+// Store is the part of a [node.Node] that the Redis protocol needs.
+type Store interface {
+	conn.Store
+	recordStore
+	eventSource
+	clusterMember
+}
+
+type recordStore interface {
+	ReadLocal(key string) (record.Record, bool)
+	ReadFenced(key string, token uint64) (record.Record, bool)
+	Prefetch(keys []string)
+	BeginScan(ctx context.Context) (err error)
+	Scan(ctx context.Context, partition clustermap.PartitionID, afterKey string, options node.ScanOptions) (node.ScanPage, error)
+	Count(ctx context.Context) (int, error)
+}
+
+type eventSource interface {
+	ReceiveEvents(ctx context.Context, subscriber *node.EventSubscriber, maxCount int) ([]clientapi.Event, error)
+	StartAcknowledgement(key string, id clientapi.EventID) error
+	GetDepartureCursor() node.DepartureCursor
+	WaitForDepartures(ctx context.Context, cursor node.DepartureCursor) (clustermap.ExpulsionPage, error)
+}
+
+type clusterMember interface {
+	Name() string
+	Self() clustermap.Incarnation
+	GetEpoch() uint64
+	ResolveLocation(location clientapi.Location) node.Location
+	ListClientEndpoints(ctx context.Context) ([]node.ClientEndpoint, error)
+	WaitForContact(ctx context.Context) error
+	WaitForIsolation(ctx context.Context, isIsolated bool) bool
+	CheckIsolation() error
+}

@@ -1,0 +1,44 @@
+package conn
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/frontend/resp/codec"
+	"github.com/roamkv/roamkv/internal/testing/resptest"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
+)
+
+func TestClientThatWritesBeforeItReadsGetsEveryReply(t *testing.T) {
+	t.Parallel()
+	const readCount, writeCount = 100, 150
+	store, value := testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0), strings.Repeat("x", 100_000)
+	resptest.ConnectClient(t, serveStore(t, store)).RequireReply("SET large "+value, resptest.OKReply)
+	for name, config := range map[string]Config{"own limit": {MaxOutputBytes: 1 << 20}, "share": {MaxMemoryBytes: 8 << 20, StallTimeout: longStallTimeout}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runOnEachTransport(t, store, config, func(t *testing.T, server *Server, client *resptest.Client) {
+				transaction := resptest.EncodeCommand("MULTI") + resptest.EncodeCommand("INCR", t.Name()) + resptest.EncodeCommand("ECHO", value) + resptest.EncodeCommand("EXEC")
+				stopWatching := watchPeak(server, server.budget.usedBytes.Load)
+
+				client.SendRaw(strings.Repeat(resptest.EncodeCommand("GET", "large"), readCount) + strings.Repeat(transaction, writeCount))
+
+				require.Less(t, stopWatching(), int64(writeCount*len(value)))
+				refusal, appliedCount := resptest.ErrorReply(codec.FormatError(errOutputBlocked)), int64(0)
+				for _, reply := range client.ReceiveElements(readCount) {
+					require.True(t, reply == value || reply == refusal)
+				}
+				for range writeCount {
+					if reply := client.ReceiveElements(4)[3]; reply != refusal {
+						appliedCount++
+						require.Equal(t, appliedCount, reply.([]any)[0])
+					}
+				}
+				client.RequireReply("INCR "+t.Name(), appliedCount+1)
+				require.Zero(t, server.Stats().SlowClients)
+			})
+		})
+	}
+}

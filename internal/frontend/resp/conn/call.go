@@ -1,0 +1,124 @@
+package conn
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/frontend/resp/codec"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/support/wakeup"
+)
+
+// MaxPooledBytes bounds each buffer that a pooled call keeps.
+const MaxPooledBytes = 16 << 10
+
+// Command is the command that a call belongs to. The connection calls it under its mutex.
+type Command interface {
+	// WriteReply or WriteFailure writes to the connection's Output, once all earlier replies are there.
+	WriteReply()
+	WriteFailure(err error)
+	// Recycle follows either, and is the connection's last use of the call.
+	Recycle()
+	// WouldApplyTwice reports whether the client may resend the command by itself, and a record would then change again.
+	WouldApplyTwice() bool
+	// DescribeWrite passes everything that identifies such a command to hash.
+	DescribeWrite(hash *maphash.Hash)
+}
+
+// Call is a command in progress, whose reply later replies must wait for.
+type Call struct {
+	// Request is what SubmitCall starts.
+	Request node.Request
+	// Size is the memory of the command. The connection adds that of its results and of following.
+	Size int
+
+	command     Command
+	isSubmitted bool
+	isCancelled bool
+	// isWaiting marks a command that waits for notices, events or departures.
+	isWaiting bool
+	isDone    atomic.Bool
+	wake      wakeup.Signal
+	usage     *usage
+	// queryErr is the result of FindAppliedChanges, which replaces the request's error.
+	queryErr  error
+	startedAt time.Time
+
+	next *Call
+	// following holds the replies between this call and the next.
+	following codec.Writer
+	// resultBytes is the size of the results of a call that is done.
+	resultBytes int
+	// maxResultBytes is what the call adds to the budget's awaitedBytes until it is done.
+	maxResultBytes int
+	// isResultRequired marks a call that may return a value and is not a pure read.
+	isResultRequired bool
+}
+
+// InitCall prepares a call that is new or was reset.
+func (c *Conn) InitCall(pending *Call, command Command) {
+	if pending.Request.Done == nil {
+		pending.Request.Done = func(*node.Request) { pending.markDone() }
+	}
+	pending.command, pending.wake, pending.usage = command, c.wake, c.usage
+	pending.following.IsRESP3, pending.following.ReportRetryReason = c.Output.IsRESP3, c.Output.ReportRetryReason
+}
+
+// markDone runs under the node's lock. The call may be reused once it is done.
+func (pending *Call) markDone() {
+	if pending.isSubmitted {
+		pending.chargeResults()
+	}
+	wake := pending.wake
+	pending.isDone.Store(true)
+	wake.Raise()
+}
+
+// ResetForReuse keeps only the call's small buffers. It fails if the node may still
+// refer to the request, as after a failure or a cancellation.
+func (pending *Call) ResetForReuse() (isReusable bool) {
+	request := &pending.Request
+	if request.Err != nil || pending.isCancelled {
+		return false
+	}
+	clear(request.Operations)
+	clear(request.Results)
+	pending.following.ResetBuffer(MaxPooledBytes)
+	*pending = Call{
+		Request:   node.Request{Done: request.Done, Operations: request.Operations[:0], Results: request.Results[:0]},
+		following: pending.following,
+	}
+	return true
+}
+
+// QueueReply queues a call without a request, so that its reply is written in its turn.
+func (c *Conn) QueueReply(pending *Call) {
+	c.pipeline.pushCall(pending)
+	pending.markDone()
+}
+
+// backgroundCall is a call that waits for a function instead of a request.
+type backgroundCall struct {
+	Call
+	output      *codec.Writer
+	writeResult func(*codec.Writer)
+}
+
+func (b *backgroundCall) WriteReply()               { b.writeResult(b.output) }
+func (b *backgroundCall) WriteFailure(err error)    { b.output.WriteError(err) }
+func (*backgroundCall) Recycle()                    {}
+func (*backgroundCall) WouldApplyTwice() bool       { return false }
+func (*backgroundCall) DescribeWrite(*maphash.Hash) {}
+
+// runInBackground queues the reply of a slow function, which returns how to
+// write that reply.
+func (c *Conn) runInBackground(run func() (func(*codec.Writer), error)) {
+	pending := &backgroundCall{output: &c.Output}
+	c.InitCall(&pending.Call, pending)
+	c.pipeline.pushCall(&pending.Call)
+	go func() {
+		pending.writeResult, pending.Request.Err = run()
+		pending.markDone()
+	}()
+}

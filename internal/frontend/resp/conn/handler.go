@@ -1,0 +1,71 @@
+package conn
+
+import (
+	"net"
+
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/support/wakeup"
+)
+
+// Handler runs the commands of one connection. The connection calls it under its mutex.
+type Handler interface {
+	// PrefetchKeys precedes the calls of RunCommand for several commands.
+	PrefetchKeys(commands [][]string)
+	// RunCommand writes the reply of a command, or queues a call for it. The elements of line alias the input buffer.
+	RunCommand(line []string)
+	GetTransaction() Transaction
+	// HandleWakeup follows each raise of the connection's GetWakeup.
+	HandleWakeup()
+	// ReleaseInput drops every reference to the input buffer.
+	ReleaseInput()
+	// ReleaseHandles ends the handles that end with the connection.
+	ReleaseHandles()
+	// Close frees the handler's memory after the last reply.
+	Close()
+}
+
+// Transaction is what a connection needs to know of WATCH and MULTI.
+type Transaction struct {
+	IsWatching, IsOpen bool
+	// Size is the memory of the queued commands.
+	Size int
+}
+
+func (t Transaction) isStarted() bool { return t.IsOpen || t.IsWatching }
+
+// GetID returns a number that is unique in the process.
+func (c *Conn) GetID() uint64 { return c.id }
+
+// GetAddresses returns both ends of the socket.
+func (c *Conn) GetAddresses() (remote, local net.Addr) {
+	return c.socket.RemoteAddr(), c.socket.LocalAddr()
+}
+
+// GetRole returns what the client may do.
+func (c *Conn) GetRole() access.Role { return c.role }
+
+// Authenticate gives the client the role of password, and reports whether there is one.
+func (c *Conn) Authenticate(password string) bool {
+	role := c.server.config.Access.Authenticate(password)
+	if role == access.RoleNone {
+		c.server.authenticationFailures.Add(1)
+		return false
+	}
+	c.setRole(role)
+	return true
+}
+
+// ResetRole gives the client the role of a new connection.
+func (c *Conn) ResetRole() { c.setRole(c.server.config.Access.Authenticate("")) }
+
+// GetBatchCount returns the number of reads so far. Commands of one read were sent without awaiting each other's replies.
+func (c *Conn) GetBatchCount() uint64 { return c.batchCount }
+
+// GetWakeup returns the signal that causes a call of HandleWakeup. Any goroutine may raise it.
+func (c *Conn) GetWakeup() wakeup.Signal { return c.wake }
+
+// CloseAfterReply makes the current command the last.
+func (c *Conn) CloseAfterReply() { c.isClosing = true }
+
+// HasCall reports whether a request for key is in progress.
+func (c *Conn) HasCall(key string) bool { return c.pipeline.hasKey(key) }

@@ -1,0 +1,96 @@
+package conn
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// This file moves input from the kernel to memory, so that a close behind it can arrive (H23).
+// Only the goroutine that reads may call its methods.
+
+const (
+	maxReadAheadBytes   = maxKernelInputBytes
+	readAheadChunkBytes = 16 << 10
+	// maxRoundCount rounds transfer the 4 MiB of a sender's buffer at 1 Gbit/s.
+	maxRoundCount = 20
+)
+
+// inputChunk is input that was read ahead.
+type inputChunk struct {
+	data    []byte
+	arrival arrival
+}
+
+// readAhead takes the input that has arrived, within the limit and the budget.
+func (s *socket) readAhead() {
+	var chunk [readAheadChunkBytes]byte
+	_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which IsDisconnected reports
+		for s.mayReadAhead() {
+			size, arrival, _ := s.age.readInput(descriptor, chunk[:]) // after an error, Read finds the end of the input
+			if s.isDrained = size <= 0; s.isDrained {
+				s.burstBytes = 0
+				return
+			}
+			s.unread = append(s.unread, inputChunk{slices.Clone(chunk[:size]), arrival})
+			s.addUnreadBytes(size)
+			s.recordInput(size)
+		}
+	})
+}
+
+func (s *socket) recordInput(size int) {
+	if s.burstBytes += size; s.burstBytes >= minSegmentBytes {
+		s.largeInputAt = time.Now()
+	}
+}
+
+func (s *socket) mayReadAhead() bool {
+	return s.unreadBytes < maxReadAheadBytes && s.usage.allowsIdleBuffers()
+}
+
+// hasBlockedInput reports whether the limits leave so much input in the kernel that more may wait at the client.
+func (s *socket) hasBlockedInput() bool { return !s.mayReadAhead() && s.hasPendingInput() }
+
+// hasPendingInput reports whether the kernel has at least a chunk of input. Any goroutine may call it.
+func (s *socket) hasPendingInput() (hasInput bool) {
+	var chunk [readAheadChunkBytes]byte
+	_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which IsDisconnected reports
+		size, _, _ := unix.Recvfrom(int(descriptor), chunk[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		hasInput = size == len(chunk)
+	})
+	return hasInput
+}
+
+// readSenderBacklog also takes the input that a closed receive window has held back.
+func (s *socket) readSenderBacklog() {
+	for range maxRoundCount {
+		if s.readAhead(); !s.age.mayHaveBacklog() || !s.mayReadAhead() || s.IsDisconnected() {
+			return
+		}
+		time.Sleep(s.age.roundTime)
+	}
+}
+
+// takeUnread moves the oldest input that was read ahead to buffer.
+func (s *socket) takeUnread(buffer []byte) int {
+	first := &s.unread[0]
+	size := copy(buffer, first.data)
+	s.arrival = first.arrival
+	if first.data = first.data[size:]; len(first.data) == 0 {
+		*first, s.unread = inputChunk{}, s.unread[1:]
+	}
+	s.addUnreadBytes(-size)
+	return size
+}
+
+func (s *socket) addUnreadBytes(delta int) {
+	s.unreadBytes += delta
+	s.usage.addBytes(delta)
+}
+
+func (s *socket) discardUnread() {
+	s.unread = nil
+	s.addUnreadBytes(-s.unreadBytes)
+}
