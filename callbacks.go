@@ -59,14 +59,14 @@ type callbackRunner struct {
 }
 
 // bindTo returns nil if there is no callback.
-func (c callbacks) bindTo(request *ownership.Request, handle *Handle) *callbackRunner {
+func (c callbacks) bindTo(acquire *ownership.Acquire, handle *Handle) *callbackRunner {
 	if c.onChange == nil && c.onLost == nil {
 		return nil
 	}
 	r := &callbackRunner{callbacks: c, handle: handle}
 	r.pendingCount.Store(1)
-	if request.OnLost = r.addLossNotice; r.onChange != nil {
-		request.OnChange = r.addNotice
+	if acquire.OnLost = r.addLossNotice; r.onChange != nil {
+		acquire.OnChange = r.addNotice
 	}
 	return r
 }

@@ -28,7 +28,7 @@ type Handle struct {
 func (n *Node) Acquire(ctx context.Context, key string, options ...AcquireOption) (*Handle, error) {
 	c := calls.Get().(*call)
 	defer c.recycle()
-	return n.acquire(ctx, &c.request, key, options)
+	return n.acquire(ctx, c, key, options)
 }
 
 // AcquireAndApply is [Node.Acquire] followed by changes, as one atomic step. It
@@ -41,38 +41,37 @@ func (n *Node) Acquire(ctx context.Context, key string, options ...AcquireOption
 func (n *Node) AcquireAndApply(ctx context.Context, key string, changes []Change, options ...AcquireOption) (handle *Handle, previous Record, err error) {
 	c := calls.Get().(*call)
 	defer c.recycle()
-	request := &c.request
-	request.Results = c.results[:0]
-	if request.Operations, err = appendOperations(append(c.operations[:0], record.Read()), changes); err != nil {
+	c.acquire.Results = c.results[:0]
+	if c.acquire.Operations, err = appendOperations(append(c.operations[:0], record.Read()), changes); err != nil {
 		return nil, Record{}, err
 	}
-	handle, err = n.acquire(ctx, request, key, options)
+	handle, err = n.acquire(ctx, c, key, options)
 	if err == nil {
-		return handle, Record{request.Results[0].Record()}, nil
+		return handle, Record{c.acquire.Results[0].Record()}, nil
 	}
-	results, err := n.internal.FindAppliedChanges(ctx, request, err)
+	results, err := n.internal.FindAppliedChanges(ctx, &c.request, err)
 	if results != nil {
 		previous = Record{results[0].Record()}
 	}
 	return nil, previous, err
 }
 
-func (n *Node) acquire(ctx context.Context, request *ownership.Request, key string, options []AcquireOption) (*Handle, error) {
-	handle := new(Handle)
-	request.Action, request.Key, request.HandleBuffer = clientapi.Acquire, key, &handle.buffer
+func (n *Node) acquire(ctx context.Context, c *call, key string, options []AcquireOption) (*Handle, error) {
+	request, acquire, handle := &c.request, &c.acquire, new(Handle)
+	request.Payload, request.Key, acquire.HandleBuffer = acquire, key, &handle.buffer
 	var requested callbacks
-	if err := applyAcquireOptions(request, &requested, options); err != nil {
+	if err := applyAcquireOptions(acquire, &requested, options); err != nil {
 		return nil, err
 	}
-	runner := requested.bindTo(request, handle)
+	runner := requested.bindTo(acquire, handle)
 	if err := n.internal.Execute(ctx, request); err != nil {
 		return nil, err
 	}
-	if err := findFailure(request.Results); err != nil {
+	if err := findFailure(acquire.Results); err != nil {
 		return nil, err
 	}
 	// The node has its own copy of key, so the handle does not keep the caller's alive.
-	handle.recordRef = recordRef{node: n, key: request.Handle.Key(), handle: request.Handle}
+	handle.recordRef = recordRef{node: n, key: acquire.Handle.Key(), handle: acquire.Handle}
 	runner.start()
 	return handle, nil
 }
@@ -142,7 +141,7 @@ func (h *Handle) endToken(ctx context.Context, isAbandoned bool) error {
 	if ctx.Err() != nil {
 		ctx = context.WithoutCancel(ctx)
 	}
-	request := ownership.Request{Action: clientapi.Release, Key: h.key, Token: h.Token(), IsAbandoned: isAbandoned}
+	request := ownership.Request{Key: h.key, Payload: &ownership.Release{Token: h.Token(), IsAbandoned: isAbandoned}}
 	err := h.node.internal.Execute(ctx, &request)
 	if errors.Is(err, ErrFenced) {
 		return nil

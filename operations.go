@@ -33,7 +33,7 @@ func (r recordRef) Apply(ctx context.Context, changes []Change, options ...Optio
 		return nil, err
 	}
 	defer c.recycle()
-	results, outcomes := make([]Result, len(changes)), c.request.Results[len(c.request.Results)-len(changes):]
+	results, outcomes := make([]Result, len(changes)), c.execute.Results[len(c.execute.Results)-len(changes):]
 	for index := range changes {
 		results[index] = changes[index].convertResult(&outcomes[index])
 	}

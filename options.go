@@ -136,12 +136,12 @@ func WithExpiryEvent() AcquireOption { return AcquireOption{kind: expiryOption} 
 
 var errInvalidAttempt = errors.New("WithAttempt requires IfToken and a clientID that is not empty")
 
-func applyAcquireOptions(request *ownership.Request, bound *callbacks, options []AcquireOption) error {
-	condition, hasAttempt := &request.Condition, false
+func applyAcquireOptions(acquire *ownership.Acquire, bound *callbacks, options []AcquireOption) error {
+	condition, hasAttempt := &acquire.Condition, false
 	for _, option := range options {
 		switch option.kind {
 		case generationOption:
-			request.Generation = cmp.Or(option.number, request.Generation)
+			acquire.Generation = cmp.Or(option.number, acquire.Generation)
 		case tokenOption:
 			if condition.Token = option.number; condition.Token == 0 {
 				return ownership.ErrZeroToken
@@ -149,20 +149,20 @@ func applyAcquireOptions(request *ownership.Request, bound *callbacks, options [
 		case attemptOption:
 			condition.ClientID, condition.Attempt, hasAttempt = option.text, option.number, true
 		case requestIDOption:
-			if len(request.Operations) == 0 {
+			if len(acquire.Operations) == 0 {
 				continue
 			}
-			if request.RequestID = option.text; option.text == "" {
+			if acquire.RequestID = option.text; option.text == "" {
 				return errZeroRequestID
 			}
 		case gracePeriodOption:
-			if request.Options.GracePeriod = time.Duration(option.number); request.Options.GracePeriod <= 0 {
-				return fmt.Errorf("WithGracePeriod requires a positive period, not %v", request.Options.GracePeriod)
+			if acquire.Options.GracePeriod = time.Duration(option.number); acquire.Options.GracePeriod <= 0 {
+				return fmt.Errorf("WithGracePeriod requires a positive period, not %v", acquire.Options.GracePeriod)
 			}
 		case holderLossOption:
-			request.Options.ReportsLoss, request.Options.LossData = true, option.text
+			acquire.Options.ReportsLoss, acquire.Options.LossData = true, option.text
 		case expiryOption:
-			request.Options.ReportsExpiry = true
+			acquire.Options.ReportsExpiry = true
 		case onChangeOption:
 			bound.onChange = chainCallbacks(bound.onChange, *option.callback)
 		case onLostOption:

@@ -43,7 +43,10 @@ const maxOperationsPerCall = 3
 
 // call is a request together with the memory for its slices.
 type call struct {
-	request    ownership.Request
+	request ownership.Request
+	// One of these is the payload of request.
+	execute    ownership.Execute
+	acquire    ownership.Acquire
 	operations [maxOperationsPerCall]record.Operation
 	results    [maxOperationsPerCall]record.Result
 }
@@ -69,7 +72,7 @@ func (r recordRef) runStep(ctx context.Context, option Option, turn clientapi.Tu
 		return record.Result{}, err
 	}
 	defer c.recycle()
-	return c.request.Results[len(c.request.Results)-1], nil
+	return c.execute.Results[len(c.execute.Results)-1], nil
 }
 
 // executeStep applies operations as one atomic step. It returns the first
@@ -79,23 +82,24 @@ func (r recordRef) executeStep(ctx context.Context, option Option, turn clientap
 		return nil, errZeroRequestID
 	}
 	c := calls.Get().(*call)
-	request := &c.request
+	request, execute := &c.request, &c.execute
 	// A composite literal would take a copy of the request on each waiting caller's stack.
-	request.Key, request.Operations, request.Results = r.key, c.operations[:0], c.results[:0]
-	request.RequestID, request.ConfirmRead, request.Turn = option.requestID, option.confirmRead, turn
-	request.HasNoPredecessor = true
+	request.Key, request.Payload, request.ConfirmRead = r.key, execute, option.confirmRead
+	execute.Operations, execute.Results = c.operations[:0], c.results[:0]
+	execute.RequestID, execute.Turn = option.requestID, turn
+	execute.HasNoPredecessor = true
 	if r.handle != nil {
-		request.Token = r.handle.Token()
+		execute.Token = r.handle.Token()
 	}
 	for required := option.locks; required != nil; required = required.next {
-		request.Operations = append(request.Operations, record.RequireLock(required.lock.Name, required.lock.Token))
+		execute.Operations = append(execute.Operations, record.RequireLock(required.lock.Name, required.lock.Token))
 	}
-	request.Operations = append(request.Operations, operations...)
+	execute.Operations = append(execute.Operations, operations...)
 	if err := r.node.internal.Execute(ctx, request); err != nil {
 		// c is not reused: an abandoned batch may still refer to its operations.
 		return nil, err
 	}
-	if err := findFailure(request.Results); err != nil {
+	if err := findFailure(execute.Results); err != nil {
 		c.recycle()
 		return nil, err
 	}

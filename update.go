@@ -142,6 +142,6 @@ func (u *update) abandonTurn() {
 	if u.commitTurn != clientapi.EndTurn {
 		return
 	}
-	u.node.internal.Submit(&ownership.Request{Key: u.key, Turn: clientapi.EndTurn, Done: func(*ownership.Request) {}})
+	u.node.internal.Submit(&ownership.Request{Key: u.key, Payload: &ownership.Execute{Turn: clientapi.EndTurn}, Done: func(*ownership.Request) {}})
 	u.node.internal.Flush()
 }

@@ -80,11 +80,11 @@ func (s *Server) checkExistence(request *http.Request) (any, error) {
 	key, placement, err := s.findPlacement(request)
 	if err == nil && s.monitor.GetClusterView().Health.BlockedLogs > 0 {
 		// No barrier can pass, but the key's home knows whether that log can have a write of it (L10).
-		read := node.Request{Key: key, Operations: []record.Operation{record.GetType()}, KeepsOwner: true}
+		read := node.Request{Key: key, Payload: &node.Execute{Step: node.Step{Operations: []record.Operation{record.GetType()}}, KeepsOwner: true}}
 		if err := s.store.Execute(request.Context(), &read); err != nil {
 			return nil, err
 		}
-		return map[string]bool{"exists": read.Results[0].Found}, nil
+		return map[string]bool{"exists": read.GetResults()[0].Found}, nil
 	}
 	if err == nil {
 		err = s.store.BeginPartitionScan(request.Context(), clustermap.PartitionID(placement.Partition))

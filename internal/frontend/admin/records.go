@@ -128,7 +128,7 @@ func (s *Server) waitUntilRecordIsReadable(request *http.Request, byteCount int)
 	if err != nil || byteCount <= maxFreeBytes {
 		return err
 	}
-	return s.store.Execute(request.Context(), &node.Request{Key: key, Operations: []record.Operation{record.GetType()}, KeepsOwner: true})
+	return s.store.Execute(request.Context(), &node.Request{Key: key, Payload: &node.Execute{Step: node.Step{Operations: []record.Operation{record.GetType()}}, KeepsOwner: true}})
 }
 
 func (s *Server) getRecord(request *http.Request) (*largeReply, error) {
@@ -137,11 +137,11 @@ func (s *Server) getRecord(request *http.Request) (*largeReply, error) {
 		return nil, err
 	}
 	// The public Record cannot tell an empty string from an empty queue.
-	read := node.Request{Key: key, Operations: []record.Operation{record.Read()}}
+	read := node.Request{Key: key, Payload: &node.Execute{Step: node.Step{Operations: []record.Operation{record.Read()}}}}
 	if err := s.store.Execute(request.Context(), &read); err != nil {
 		return nil, err
 	}
-	stored := read.Results[0].Record()
+	stored := read.GetResults()[0].Record()
 	if !stored.Exists() {
 		return nil, newError(CodeNotFound, "key %q has no record", key)
 	}

@@ -21,7 +21,10 @@ func TestRecordThatExpiresAfterYear9999IsReadable(t *testing.T) {
 
 	// The first results from an EXPIREAT that is given milliseconds.
 	for _, expiresAt := range []int64{1000 * time.Now().UnixMilli(), math.MaxInt64} {
-		request := node.Request{Key: "key", Operations: []record.Operation{record.Set("value", expiresAt).With(record.AbsoluteTime)}}
+		request := node.Request{
+			Key:     "key",
+			Payload: &node.Execute{Step: node.Step{Operations: []record.Operation{record.Set("value", expiresAt).With(record.AbsoluteTime)}}},
+		}
 		require.NoError(t, node.From(cluster.Node(0)).Execute(t.Context(), &request))
 		stored, err := client.GetRecord(t.Context(), url.Values{"key": {"key"}})
 		require.NoError(t, err)

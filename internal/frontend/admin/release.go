@@ -37,7 +37,7 @@ func (s *Server) releaseHandle(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = s.store.Execute(request.Context(), &node.Request{Action: clientapi.Release, Key: key, Token: token, IsAbandoned: isAbandoned})
+	err = s.store.Execute(request.Context(), &node.Request{Key: key, Payload: &node.Release{Token: token, IsAbandoned: isAbandoned}})
 	if errors.Is(err, clientapi.ErrFenced) {
 		return nil, newError(CodeRefused, "token %d of key %q is not current", token, key)
 	}
@@ -52,17 +52,18 @@ func (s *Server) selectToken(ctx context.Context, key string, query url.Values) 
 		return location.Token, err
 	}
 	// A handle on a node outside the cluster can still resume. Its token is in the record, which a read gives an owner.
-	if err := s.store.Execute(ctx, &node.Request{Key: key, Operations: []record.Operation{record.GetType()}, KeepsOwner: true}); err != nil {
+	if err := s.store.Execute(ctx, &node.Request{Key: key, Payload: &node.Execute{Step: node.Step{Operations: []record.Operation{record.GetType()}}, KeepsOwner: true}}); err != nil {
 		return 0, err
 	}
-	locate := node.Request{Action: clientapi.Locate, Key: key}
+	locate := node.Request{Key: key, Payload: &node.Locate{}}
 	if err := s.store.Execute(ctx, &locate); err != nil {
 		return 0, err
 	}
-	if token := cmp.Or(locate.Location.Token, locate.Location.LiveToken); token != 0 {
+	location := locate.AsLocate().Location
+	if token := cmp.Or(location.Token, location.LiveToken); token != 0 {
 		return token, nil
 	}
-	if locate.Location.Owner == 0 {
+	if location.Owner == 0 {
 		return 0, newError(CodeUnavailable, "the record of key %q has lost its owner meanwhile", key)
 	}
 	return 0, newError(CodeNotFound, "key %q has no current handle", key)

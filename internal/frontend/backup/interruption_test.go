@@ -69,9 +69,9 @@ func TestIdleTimeoutsStartAtEndOfRestore(t *testing.T) {
 	}
 	time.Sleep(20 * shortTimeout)
 	// A restore's own read is the only one that the cluster admits now.
-	request := &node.Request{Key: "short", Operations: []record.Operation{record.Read()}, IsRestore: true}
+	request := &node.Request{Key: "short", Payload: &node.Execute{Step: node.Step{Operations: []record.Operation{record.Read()}}, IsRestore: true}}
 	require.NoError(t, cluster.Internal(0).Execute(ctx, request))
-	require.True(t, request.Results[0].Record().Exists())
+	require.True(t, request.GetResults()[0].Record().Exists())
 
 	endedAfter := must(connection.Client.GetTerms(ctx))(t).ClusterTime
 	require.NoError(t, connection.Client.EndRestore(ctx, admin.Destination{BackupID: backupID}))

@@ -64,7 +64,11 @@ func WriteBatch(target Target, batch *Batch, mode Mode) Outcome {
 			continue
 		}
 		operations := buildOperations(entry.getRestorableRecord(), mode)
-		requests[index] = &node.Request{Key: entry.Key, Operations: operations, Unordered: true, IsRestore: mode == Restore, Done: onDone}
+		requests[index] = &node.Request{
+			Key:       entry.Key,
+			Payload:   &node.Execute{Step: node.Step{Operations: operations}, IsRestore: mode == Restore},
+			Unordered: true, Done: onDone,
+		}
 		keys = append(keys, entry.Key)
 		pending.Add(1)
 		target.Submit(requests[index])
@@ -98,7 +102,7 @@ func buildOperations(source record.Record, mode Mode) []record.Operation {
 func (o *Outcome) addRequest(index int, source record.Record, request *node.Request) {
 	isApplied, err := false, request.Err
 	if err == nil {
-		result := &request.Results[len(request.Results)-1]
+		result := &request.GetResults()[len(request.GetResults())-1]
 		isApplied, err = result.Applied, result.Err()
 	}
 	switch {
@@ -107,7 +111,7 @@ func (o *Outcome) addRequest(index int, source record.Record, request *node.Requ
 	case errors.Is(err, record.ErrRevisionMismatch):
 		o.ExistingCount++
 	case err == nil:
-		if o.ExistingCount++; !hasSameContents(record.Record(request.Results[0].Value), source) {
+		if o.ExistingCount++; !hasSameContents(record.Record(request.GetResults()[0].Value), source) {
 			o.Different = append(o.Different, index)
 		}
 	case errors.Is(err, record.ErrTooLarge), errors.Is(err, clientapi.ErrTooLarge):

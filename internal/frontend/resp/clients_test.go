@@ -90,7 +90,7 @@ type blockedDeviceStore struct {
 }
 
 func (s *blockedDeviceStore) Submit(request *node.Request) {
-	isContinuation := request.Condition.Token != 0
+	isContinuation := request.AsAcquire() != nil && request.AsAcquire().Condition.Token != 0
 	if isContinuation && request.Key == s.lastKey {
 		s.isUnblocked.Store(true)
 	}

@@ -20,16 +20,14 @@ const MaxDuration = 10 * 365 * 24 * time.Hour
 // InvalidToken is never current. With it, a request only retrieves the first results of its id.
 const InvalidToken = math.MaxUint64
 
-// Action selects what a request does.
+// Action says how a request is routed.
 type Action uint8
 
 // The actions.
 const (
-	// Execute runs operations on a record, wherever it is.
+	// Execute runs on a record, wherever it is.
 	Execute Action = iota
-	// Acquire moves a record to this node, fences its earlier handle and
-	// returns a new one. Its operations, if any, commit together with its token. If one
-	// of them fails, nothing is applied and there is no handle, although the request has no error.
+	// Acquire moves a record to this node.
 	Acquire
 	// Release ends a token, on whichever node its record is.
 	Release

@@ -112,7 +112,7 @@ func (n *testNode) submit(request *ownership.Request) *atomic.Bool {
 }
 
 func newIncrement() *ownership.Request {
-	return &ownership.Request{Key: "key", Operations: []record.Operation{record.Increment(1)}}
+	return &ownership.Request{Key: "key", Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}}}
 }
 
 func TestRequestsWaitForMembership(t *testing.T) {
@@ -130,14 +130,14 @@ func TestRequestsWaitForMembership(t *testing.T) {
 	for _, request := range []*ownership.Request{cancelled, expired} {
 		require.ErrorIs(t, request.Err, clientapi.ErrUnavailable)
 	}
-	require.EqualValues(t, 1, first.Results[0].Number)
-	require.EqualValues(t, 2, second.Results[0].Number)
+	require.EqualValues(t, 1, first.GetResults()[0].Number)
+	require.EqualValues(t, 2, second.GetResults()[0].Number)
 }
 
 func TestTokenOutsideMembership(t *testing.T) {
 	n := newTestNode(t)
 	plain, retried := newIncrement(), newIncrement()
-	plain.Token, retried.Token, retried.RequestID = 7, 7, "id"
+	plain.AsExecute().Token, retried.AsExecute().Token, retried.GetStep().RequestID = 7, 7, "id"
 	require.True(t, n.submit(plain).Load())
 	require.ErrorIs(t, plain.Err, clientapi.ErrFenced)
 	require.False(t, n.submit(retried).Load(), "only the owner knows whether the first attempt ran")
@@ -145,10 +145,10 @@ func TestTokenOutsideMembership(t *testing.T) {
 
 func TestCloseEndsRequestsAndHandles(t *testing.T) {
 	n := newTestNode(t)
-	acquire := &ownership.Request{Action: clientapi.Acquire, Key: "key"}
+	acquire := &ownership.Request{Key: "key", Payload: &ownership.Acquire{}}
 	n.runUntil(t, n.submit(acquire).Load)
 	n.runUntil(t, n.IsReady)
-	_, isRead := n.ReadFenced("key", acquire.Handle.Token())
+	_, isRead := n.ReadFenced("key", acquire.GetHandle().Token())
 	require.True(t, isRead)
 	pending, late := newIncrement(), newIncrement()
 	n.submit(pending)
@@ -157,7 +157,7 @@ func TestCloseEndsRequestsAndHandles(t *testing.T) {
 	n.submit(late)
 	require.ErrorIs(t, pending.Err, clientapi.ErrOutcomeUnknown)
 	require.ErrorIs(t, late.Err, clientapi.ErrUnavailable)
-	<-acquire.Handle.Lost()
+	<-acquire.GetHandle().Lost()
 	_, isRead = n.ReadLocal("key")
 	require.False(t, isRead)
 	require.False(t, n.IsReady())

@@ -14,16 +14,16 @@ import (
 // startUnverifiedHandle returns a node whose owner has no incarnation, and its handle.
 func startUnverifiedHandle(t *testing.T) (*testNode, *ownership.Handle) {
 	n := newTestNode(t)
-	acquire := &ownership.Request{Action: clientapi.Acquire, Key: "key"}
+	acquire := &ownership.Request{Key: "key", Payload: &ownership.Acquire{}}
 	n.runUntil(t, n.submit(acquire).Load)
 	n.installInOwner(&view{announcement: &announcement{clusterMap: n.Map()}})
-	return n, acquire.Handle
+	return n, acquire.GetHandle()
 }
 
 func TestHandleWaitsBetweenIncarnations(t *testing.T) {
 	n, handle := startUnverifiedHandle(t)
 	write := newIncrement()
-	write.Token, write.Timeout = handle.Token(), time.Second
+	write.AsExecute().Token, write.Timeout = handle.Token(), time.Second
 	require.False(t, n.submit(write).Load())
 
 	n.tickOwner(n.Now().Monotonic + time.Second)
@@ -42,7 +42,7 @@ func TestHandleWaitsBetweenIncarnations(t *testing.T) {
 
 func TestFailedReleaseBetweenIncarnationsEndsHandle(t *testing.T) {
 	n, handle := startUnverifiedHandle(t)
-	release := &ownership.Request{Action: clientapi.Release, Key: handle.Key(), Token: handle.Token()}
+	release := &ownership.Request{Key: handle.Key(), Payload: &ownership.Release{Token: handle.Token()}}
 	n.submit(release)
 	n.Cancel(release)
 
@@ -67,16 +67,19 @@ func TestDrainBetweenIncarnationsEndsHandles(t *testing.T) {
 
 func TestRefusedReleaseOrDetachmentBetweenIncarnationsEndsHandle(t *testing.T) {
 	for _, isDraining := range []bool{false, true} {
-		for _, request := range []ownership.Request{{Action: clientapi.Release}, {DetachesHandle: true}} {
+		for _, isRelease := range []bool{false, true} {
 			n, handle := startUnverifiedHandle(t)
 			if isDraining {
 				n.Drain(time.Hour)
 			}
-			request.Key, request.Token = handle.Key(), handle.Token()
+			request := ownership.Request{Key: handle.Key(), Payload: &ownership.Detach{Token: handle.Token()}}
+			if isRelease {
+				request.Payload = &ownership.Release{Token: handle.Token()}
+			}
 			n.submit(&request)
 			n.Cancel(&request)
 
-			assert.ErrorIs(t, request.Err, clientapi.ErrOutcomeUnknown, "isDraining %v, action %v", isDraining, request.Action)
+			assert.ErrorIs(t, request.Err, clientapi.ErrOutcomeUnknown, "isDraining %v, action %v", isDraining, request.GetAction())
 			assert.Equal(t, clientapi.Released, handle.LossReason())
 		}
 	}

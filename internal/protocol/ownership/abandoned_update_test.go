@@ -13,7 +13,7 @@ import (
 
 func makeUpdateCommit(id string, guard record.Operation, value string) Request {
 	request := makeRequestWithID(id, guard)
-	request.Operations, request.KeepsOwner = append(request.Operations, record.Replace(record.Record("").WithValue(value))), true
+	request.GetStep().Operations, request.AsExecute().KeepsOwner = append(request.GetOperations(), record.Replace(record.Record("").WithValue(value))), true
 	return request
 }
 
@@ -23,7 +23,7 @@ func (c *testCluster) readRevisionGuard() record.Operation {
 }
 
 func (c *testCluster) hasCommittedUpdate(node clustermap.Incarnation, id string, guard record.Operation, value string) bool {
-	return !record.HasFailedGuard(c.requireSuccess(c.call(node, makeUpdateCommit(id, guard, value))).Results)
+	return !record.HasFailedGuard(c.requireSuccess(c.call(node, makeUpdateCommit(id, guard, value))).GetResults())
 }
 
 func TestFailedRepeatOfUpdateStopsDelayedFirstAttempt(t *testing.T) {

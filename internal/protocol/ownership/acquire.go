@@ -19,17 +19,17 @@ const MaxClientIDBytes = 128
 var ErrZeroToken = fmt.Errorf("%w: 0 is never a record's token", clientapi.ErrFenced)
 
 // makeRefusalError returns the error of an acquire that was refused.
-func makeRefusalError(r lookup.Refusal, request *Request) error {
+func makeRefusalError(r lookup.Refusal, acquire *Acquire) error {
 	if r.Cause == lookup.RefusedForLateness {
 		return errLateAcquire
 	}
 	if r.Cause == lookup.RefusedForRepeat {
-		return fmt.Errorf("%w: attempt %d has run already; repeat the acquire with a higher attempt number", clientapi.ErrOutcomeUnknown, request.Condition.Attempt)
+		return fmt.Errorf("%w: attempt %d has run already; repeat the acquire with a higher attempt number", clientapi.ErrOutcomeUnknown, acquire.Condition.Attempt)
 	}
 	if r.Cause == lookup.RefusedForToken {
-		return &fencedError{token: request.Condition.Token, reason: r.Reason}
+		return &fencedError{token: acquire.Condition.Token, reason: r.Reason}
 	}
-	return fmt.Errorf("%w: the record was acquired with a generation above %d", clientapi.ErrStaleGeneration, request.Generation)
+	return fmt.Errorf("%w: the record was acquired with a generation above %d", clientapi.ErrStaleGeneration, acquire.Generation)
 }
 
 // fencedError is ErrFenced with the reason for which the token has ended.
@@ -87,35 +87,35 @@ func (l *Layer) disproveToken(e *entry, token uint64) bool {
 // executeAcquire puts the token, the generation and the operations of an acquire
 // into one write, which after a load is also the write-back (H2, R4).
 func (l *Layer) executeAcquire(p *pipeline, t *task) error {
-	request := t.request
+	request, acquire := t.request, t.request.AsAcquire()
 	p.acquirer = nil
-	if refused := p.latest.getMetadata().CheckAcquire(request.Condition, request.Generation); refused.Cause != lookup.NotRefused {
-		return makeRefusalError(refused, request)
+	if refused := p.latest.getMetadata().CheckAcquire(acquire.Condition, acquire.Generation); refused.Cause != lookup.NotRefused {
+		return makeRefusalError(refused, acquire)
 	}
 	if l.isLateAcquire(p, t) {
 		return errLateAcquire
 	}
-	token := session.Token{Token: p.entry.sequence, Options: request.Options}
+	token := session.Token{Token: p.entry.sequence, Options: acquire.Options}
 	token.Options.GracePeriod = cmp.Or(token.Options.GracePeriod, l.config.GracePeriod)
 	if l.clusterMap.GetFormatVersion() >= finalFormatVersion {
 		token.ArrivedAt = l.convertToClusterTime(t.getArrivalTime())
 	}
-	if request.resumed != nil {
+	if acquire.resumed != nil {
 		token = *p.latest.getToken()
 		token.GraceDeadline, token.SuspendedIdleTimeout = 0, 0
-	} else if request.Condition.ClientID != "" {
-		token.Retried = request.Condition
+	} else if acquire.Condition.ClientID != "" {
+		token.Retried = acquire.Condition
 	}
 
-	if result := l.applyChangesOfAcquire(p, request); result != lookup.StatusApplied || hasFailure(request.Results) {
+	if result := l.applyChangesOfAcquire(p, acquire); result != lookup.StatusApplied || hasFailure(acquire.Results) {
 		return convertStatus(result, request, &l.config)
 	}
 	t.inDoubt = true
-	if request.resumed == nil {
-		t.newToken, token.Inherited = token.Token, p.latest.getToken().GetSuccessorEvents(request.Condition, p.isTokenUndelivered)
+	if acquire.resumed == nil {
+		t.newToken, token.Inherited = token.Token, p.latest.getToken().GetSuccessorEvents(acquire.Condition, p.isTokenUndelivered)
 	}
 	metadata := p.latest.getMetadata()
-	metadata.Generation = max(metadata.Generation, request.Generation)
+	metadata.Generation = max(metadata.Generation, acquire.Generation)
 	p.acquirer, p.isAttaching = t, true
 	l.sessions.attachToken(p, token)
 	l.sessions.applyExpiry(p)
@@ -123,20 +123,20 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 }
 
 // finishAcquire gives e the handle of an acquire whose token has committed.
-func (t *handleTable) finishAcquire(e *entry, request *Request) {
-	switch resumed := request.resumed; {
+func (t *handleTable) finishAcquire(e *entry, acquire *Acquire) {
+	switch resumed := acquire.resumed; {
 	case resumed == nil:
 		if replaced := t.unverified.byKey[e.key]; replaced != nil {
 			t.unverified.End(e.key, replaced.token, clientapi.TakenOver)
 		}
-		if request.Handle = request.HandleBuffer; request.Handle == nil {
-			request.Handle = new(Handle)
+		if acquire.Handle = acquire.HandleBuffer; acquire.Handle == nil {
+			acquire.Handle = new(Handle)
 		}
-		*request.Handle = Handle{key: e.key, token: e.sequence, connectionID: request.ConnectionID, onLost: request.OnLost, onChange: request.OnChange}
-		request.Handle.awaitsFirstWrite = record.AreReadOnly(request.Operations)
-		request.Handle.isUndelivered.Store(request.AwaitsDelivery)
-		request.Handle.hasArmedInheritance = e.inheritance == session.ArmedInheritance
-		t.attachHandle(e, request.Handle)
+		*acquire.Handle = Handle{key: e.key, token: e.sequence, connectionID: acquire.ConnectionID, onLost: acquire.OnLost, onChange: acquire.OnChange}
+		acquire.Handle.awaitsFirstWrite = record.AreReadOnly(acquire.Operations)
+		acquire.Handle.isUndelivered.Store(acquire.AwaitsDelivery)
+		acquire.Handle.hasArmedInheritance = e.inheritance == session.ArmedInheritance
+		t.attachHandle(e, acquire.Handle)
 	case t.unverified.isPending(resumed):
 		t.unverified.remove(resumed)
 		t.attachHandle(e, resumed.Handle)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 )
 
@@ -23,7 +22,7 @@ func (c *testCluster) runUntilDone(request *testRequest) {
 }
 
 func TestAcquireBacklogHasNoOriginsAndKeepsItsOrder(t *testing.T) {
-	c, acquires := startAcquireBacklog(t, Request{Unordered: true})
+	c, acquires := startAcquireBacklog(t, Request{Payload: &Acquire{}, Unordered: true})
 	require.Less(t, len(c.nodes[nodeA].origins.byKey), backlogLength/4)
 
 	for index, acquire := range acquires {
@@ -34,8 +33,8 @@ func TestAcquireBacklogHasNoOriginsAndKeepsItsOrder(t *testing.T) {
 }
 
 func TestOrderedAcquireIsNotOvertaken(t *testing.T) {
-	c, _ := startAcquireBacklog(t, Request{Unordered: true})
-	c.submit(nodeA, Request{Action: clientapi.Acquire, Operations: []record.Operation{record.Increment(1)}})
+	c, _ := startAcquireBacklog(t, Request{Payload: &Acquire{}, Unordered: true})
+	c.submit(nodeA, Request{Payload: &Acquire{Step: Step{Operations: []record.Operation{record.Increment(1)}}}})
 
 	require.EqualValues(t, 2, c.execute(nodeA, record.Increment(1)).Number)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func makeAcquire(generation uint64, operations ...record.Operation) Request {
-	return Request{Action: clientapi.Acquire, Generation: generation, Operations: operations}
+	return Request{Payload: &Acquire{Step: Step{Operations: operations}, Generation: generation}}
 }
 
 func TestAcquireCommitsGenerationAndOperationsOnce(t *testing.T) {
@@ -23,8 +23,8 @@ func TestAcquireCommitsGenerationAndOperationsOnce(t *testing.T) {
 				c.expel(nodeA)
 			}
 			acquired := c.requireSuccess(c.call(nodeB, makeAcquire(2, record.Get(), record.Increment(1))))
-			require.NotNil(t, acquired.Handle)
-			require.Equal(t, "1", acquired.Results[0].Value)
+			require.NotNil(t, acquired.GetHandle())
+			require.Equal(t, "1", acquired.GetResults()[0].Value)
 			require.EqualValues(t, 1, c.nodes[nodeB].stats.Commits)
 
 			c.expel(nodeB)
@@ -38,8 +38,8 @@ func TestAcquireWithFailedOperationAppliesNothing(t *testing.T) {
 	c := newTestCluster(t)
 	c.execute(nodeA, record.Set("text", 0))
 	failed := c.requireSuccess(c.call(nodeB, makeAcquire(1, record.Set("other", 0), record.Increment(1))))
-	require.ErrorIs(t, failed.Results[1].Err(), record.ErrNotInteger)
-	require.Nil(t, failed.Handle)
+	require.ErrorIs(t, failed.GetResults()[1].Err(), record.ErrNotInteger)
+	require.Nil(t, failed.GetHandle())
 	require.Equal(t, "text", c.execute(nodeB, record.Get()).Value)
 }
 

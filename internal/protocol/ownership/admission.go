@@ -53,7 +53,7 @@ type admitter struct {
 // deferAcquire reports whether t waits as a singleTask. Later requests for its key
 // overtake it there, so it must be unordered.
 func (a *admitter) deferAcquire(t *task) bool {
-	if t.request.Action != clientapi.Acquire || !t.request.Unordered || a.scheduler.CountFreeSlots(admission.Acquires) > 0 {
+	if t.request.GetAction() != clientapi.Acquire || !t.request.Unordered || a.scheduler.CountFreeSlots(admission.Acquires) > 0 {
 		return false
 	}
 	t.isSkipped = !a.scheduler.Admit(&singleTask{task: t}, admission.Acquires, admission.Peers{a.findPartition(t.request.Key).Home}, a.now.Monotonic)
@@ -73,7 +73,7 @@ func (a *admitter) admitLookup(o *origin, class admission.Class) bool {
 // needsLocalSlot reports whether t would run here and may cause a commit of its
 // own. Releases and the ends of turns finish work that others wait for.
 func (a *admitter) needsLocalSlot(t *task) bool {
-	if t.request.Action != clientapi.Execute || t.request.Turn == clientapi.EndTurn {
+	if t.request.GetAction() != clientapi.Execute || t.request.GetTurn() == clientapi.EndTurn {
 		return false
 	}
 	e := a.entries.findServing(t.request.Key)
@@ -119,7 +119,7 @@ func (a *admitter) admitLocalTasks(o *origin) bool {
 func (a *admitter) delaysTakeover(o *origin) bool {
 	h, newest := a.entries.find(o.key).handle, o.queue[len(o.queue)-1]
 	return a.scheduler.IsQueued(o, admission.FirstWrites) ||
-		!newest.isDone() && (newest.request.Action == clientapi.Acquire || h != nil && h.awaitsFirstWrite && h.token == newest.request.Token)
+		!newest.isDone() && (newest.request.GetAction() == clientapi.Acquire || h != nil && h.awaitsFirstWrite && h.token == newest.request.GetToken())
 }
 
 // getVoterGroup returns one voter that stands for all of those of partition.
@@ -187,7 +187,7 @@ func (a *admitter) holdSlot(p *pipeline, jobs []job) {
 
 func hasLocalOperation(jobs []job) bool {
 	return slices.ContainsFunc(jobs, func(j job) bool {
-		return j.task != nil && !j.task.isDone() && j.task.request.Action == clientapi.Execute
+		return j.task != nil && !j.task.isDone() && j.task.request.GetAction() == clientapi.Execute
 	})
 }
 
@@ -209,6 +209,6 @@ func (a *admitter) holdUntilDone(t *task, class admission.Class) *task {
 // It then still waits for its deadline, because its caller would only retry sooner.
 func (a *admitter) skipLateTask(t *task, class admission.Class) bool {
 	t.isSkipped = t.isDone() ||
-		t.request.Action != clientapi.Release && !a.scheduler.CheckDeadline(class, t.deadline-a.now.Monotonic, a.config.GetTimeout(t.request))
+		t.request.GetAction() != clientapi.Release && !a.scheduler.CheckDeadline(class, t.deadline-a.now.Monotonic, a.config.GetTimeout(t.request))
 	return t.isSkipped
 }

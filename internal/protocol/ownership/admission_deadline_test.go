@@ -29,7 +29,7 @@ func TestRaceExpulsionFollowsSkippedWrite(t *testing.T) {
 	c.acquire(nodeB)
 	c.raiseMedianLatency(func(int) { c.submitIncrement("0", 0) })
 	c.submitIncrement("0", 0)
-	skipped := c.submit(nodeB, Request{Timeout: slowLatency * 3 / 2, Operations: []record.Operation{record.Set("first", 0)}})
+	skipped := c.submit(nodeB, Request{Payload: &Execute{Step: Step{Operations: []record.Operation{record.Set("first", 0)}}}, Timeout: slowLatency * 3 / 2})
 	later := c.submit(nodeB, makeRequest(record.Set("second", 0)))
 	c.tick(slowLatency)
 	c.runUntilIdle()
@@ -45,9 +45,9 @@ func TestRaceExpulsionFollowsSkippedWrite(t *testing.T) {
 func TestAcquireNearItsDeadlineIsNotSent(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 1 })
 	c.raiseMedianLatency(func(index int) {
-		c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "earlier" + strconv.Itoa(index)})
+		c.submit(nodeA, Request{Key: "earlier" + strconv.Itoa(index), Payload: &Acquire{}})
 	})
-	acquires := c.submitAcquires(2, Request{Timeout: slowLatency * 5 / 4})
+	acquires := c.submitAcquires(2, Request{Payload: &Acquire{}, Timeout: slowLatency * 5 / 4})
 	c.tick(slowLatency)
 	c.runUntilIdle()
 	c.tick(slowLatency)
@@ -61,7 +61,7 @@ func TestLargeWriteFillsWindowAndCancelledWriteNeverRuns(t *testing.T) {
 	const slotCount, slotBytes = 4, 8 << 10
 	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = slotCount })
 	c.acquireKeys(2)
-	c.submit(nodeB, Request{Key: "0", Operations: []record.Operation{record.Set(strings.Repeat("x", slotCount*slotBytes), 0)}})
+	c.submit(nodeB, Request{Key: "0", Payload: &Execute{Step: Step{Operations: []record.Operation{record.Set(strings.Repeat("x", slotCount*slotBytes), 0)}}}})
 	cancelled, waiting := c.submitIncrement("1", 0), c.submitIncrement("1", 0)
 	require.Len(t, c.nodes[nodeB].quorumCalls, 1)
 
@@ -69,12 +69,12 @@ func TestLargeWriteFillsWindowAndCancelledWriteNeverRuns(t *testing.T) {
 	c.runUntilIdle()
 
 	require.ErrorIs(t, cancelled.Err, clientapi.ErrUnavailable)
-	require.EqualValues(t, 1, c.requireSuccess(waiting).Results[0].Number)
+	require.EqualValues(t, 1, c.requireSuccess(waiting).GetResults()[0].Number)
 }
 
 func TestFinishTimeoutExtendsOnlyWorkThatHasBegun(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 1 })
-	request := Request{Timeout: 50 * time.Millisecond, FinishTimeout: time.Second}
+	request := Request{Payload: &Acquire{}, Timeout: 50 * time.Millisecond, FinishTimeout: time.Second}
 	sent := c.submitAcquires(1, request)[0]
 	c.congested = homeNode
 	waiting := c.submitAcquires(2, request)[1]
@@ -88,7 +88,7 @@ func TestFinishTimeoutExtendsOnlyWorkThatHasBegun(t *testing.T) {
 
 func TestRequestFailsAtEndOfFinishTimeout(t *testing.T) {
 	c := newTestCluster(t)
-	sent := c.submitAcquires(1, Request{Timeout: 50 * time.Millisecond, FinishTimeout: time.Second})[0]
+	sent := c.submitAcquires(1, Request{Payload: &Acquire{}, Timeout: 50 * time.Millisecond, FinishTimeout: time.Second})[0]
 	c.tick(time.Second)
 	require.False(t, sent.isDone)
 

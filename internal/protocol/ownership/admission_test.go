@@ -18,7 +18,7 @@ import (
 // submitAcquires submits one acquire for each of the keys "0" to count-1.
 func (c *testCluster) submitAcquires(count int, request Request) (acquires []*testRequest) {
 	for index := range count {
-		request.Action, request.Key = clientapi.Acquire, strconv.Itoa(index)
+		request.Key = strconv.Itoa(index)
 		acquires = append(acquires, c.submit(nodeA, request))
 	}
 	return acquires
@@ -27,13 +27,13 @@ func (c *testCluster) submitAcquires(count int, request Request) (acquires []*te
 // acquireKeys makes nodeB the owner of the keys "0" to count-1.
 func (c *testCluster) acquireKeys(count int) {
 	for index := range count {
-		c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Acquire, Key: strconv.Itoa(index)}))
+		c.requireSuccess(c.call(nodeB, Request{Key: strconv.Itoa(index), Payload: &Acquire{}}))
 	}
 }
 
 // submitIncrement submits an increment of key at nodeB.
 func (c *testCluster) submitIncrement(key string, timeout time.Duration) *testRequest {
-	return c.submit(nodeB, Request{Key: key, Timeout: timeout, Operations: []record.Operation{record.Increment(1)}})
+	return c.submit(nodeB, Request{Key: key, Payload: &Execute{Step: Step{Operations: []record.Operation{record.Increment(1)}}}, Timeout: timeout})
 }
 
 func TestWaitingWritesOfOneKeyShareOneCommit(t *testing.T) {
@@ -49,7 +49,7 @@ func TestWaitingWritesOfOneKeyShareOneCommit(t *testing.T) {
 	c.runUntilIdle()
 
 	for index, write := range writes {
-		require.EqualValues(t, index/4+1, c.requireSuccess(write).Results[0].Number)
+		require.EqualValues(t, index/4+1, c.requireSuccess(write).GetResults()[0].Number)
 	}
 	require.EqualValues(t, 2+4, c.nodes[nodeB].Stats().Commits-commitCount)
 }
@@ -68,7 +68,7 @@ func TestWriteNearItsDeadlineNeverRuns(t *testing.T) {
 	c.tick(80 * time.Millisecond)
 	c.runUntilIdle()
 
-	require.EqualValues(t, 1, c.requireSuccess(long).Results[0].Number)
+	require.EqualValues(t, 1, c.requireSuccess(long).GetResults()[0].Number)
 	require.False(t, short.isDone, "an early refusal would only be retried sooner")
 	c.tick(20 * time.Millisecond)
 	require.ErrorIs(t, short.Err, clientapi.ErrUnavailable)
@@ -80,7 +80,7 @@ func TestFullWindowOfWritesDoesNotDelayAcquire(t *testing.T) {
 	c.submitIncrement("0", 0)
 	c.submitIncrement("1", 0)
 
-	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	acquire := c.submit(nodeB, Request{Payload: &Acquire{}})
 
 	require.Equal(t, 1, acquire.AttemptCount)
 }
@@ -101,7 +101,7 @@ func TestAcquirePassesBacklogWithEarlierWriteOfItsKey(t *testing.T) {
 	last := c.submitBacklog()
 	earlier := c.submitIncrement(testKey, 0)
 
-	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	acquire := c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.runUntilDone(acquire)
 
 	c.requireSuccess(earlier)
@@ -134,15 +134,15 @@ func TestLargeRecordRunsFewOperationsForEachCommit(t *testing.T) {
 	c.runUntilIdle()
 
 	for index, write := range writes {
-		require.EqualValues(t, index+1, c.requireSuccess(write).Results[0].Number)
+		require.EqualValues(t, index+1, c.requireSuccess(write).GetResults()[0].Number)
 	}
 }
 
 func TestLookupWaitsForCongestedHome(t *testing.T) {
 	c := newTestCluster(t)
-	sent := c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "sent"})
+	sent := c.submit(nodeA, Request{Key: "sent", Payload: &Acquire{}})
 	c.congested = homeNode
-	waiting := c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "waiting"})
+	waiting := c.submit(nodeA, Request{Key: "waiting", Payload: &Acquire{}})
 	for range 3 {
 		c.tick(time.Second)
 	}
@@ -159,7 +159,7 @@ func TestLookupWaitsForCongestedHome(t *testing.T) {
 // acquireRepeatedly moves the median latency of nodeA's acquires to latency.
 func (c *testCluster) acquireRepeatedly(latency time.Duration) {
 	for range 200 {
-		c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "other"})
+		c.submit(nodeA, Request{Key: "other", Payload: &Acquire{}})
 		c.tick(latency)
 		c.runUntilIdle()
 	}
@@ -171,7 +171,7 @@ func (c *testCluster) loseLookupInOverload() *testRequest {
 	for _, latency := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond} {
 		c.acquireRepeatedly(latency)
 	}
-	lost := c.submit(nodeA, Request{Action: clientapi.Acquire})
+	lost := c.submit(nodeA, Request{Payload: &Acquire{}})
 	c.packets = nil
 	return lost
 }
@@ -223,7 +223,7 @@ func TestMaximumTimeoutDoesNotOverflow(t *testing.T) {
 func TestEveryRequestOfLargeBacklogTimesOut(t *testing.T) {
 	c := newTestCluster(t)
 	c.nodes[nodeA].isQuorumBlocked = true
-	acquires := c.submitAcquires(5000, Request{Timeout: 10 * time.Millisecond})
+	acquires := c.submitAcquires(5000, Request{Payload: &Acquire{}, Timeout: 10 * time.Millisecond})
 
 	for range 3 {
 		c.tick(10 * time.Millisecond)
@@ -237,7 +237,7 @@ func TestEveryRequestOfLargeBacklogTimesOut(t *testing.T) {
 func TestBlockedLoadsGiveUpTheirSlotsEverMoreSlowly(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
 	c.nodes[nodeA].isQuorumBlocked = true
-	c.submitAcquires(10, Request{})
+	c.submitAcquires(10, Request{Payload: &Acquire{}})
 	c.runUntilIdle()
 
 	for _, expectedCount := range []int{4, 4, 6, 6, 6, 6, 8} {
@@ -251,8 +251,8 @@ func TestStalledAcquiresExpireSteadilyWhileWritesAreFast(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
 	handle := c.acquire(nodeA)
 	c.acquireKeys(10)
-	c.submitAcquires(10, Request{})
-	unrelated := c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "unrelated"})
+	c.submitAcquires(10, Request{Payload: &Acquire{}})
+	unrelated := c.submit(nodeA, Request{Key: "unrelated", Payload: &Acquire{}})
 
 	for range 5 {
 		c.submit(nodeA, makeFencedRequest(handle, record.Increment(1)))
@@ -268,7 +268,7 @@ func TestStalledAcquiresExpireSteadilyWhileWritesAreFast(t *testing.T) {
 // expired, as after the crash of an owner.
 func (c *testCluster) submitLateAcquires(count int) []*testRequest {
 	c.nodes[nodeA].isQuorumBlocked = true
-	acquires := c.submitAcquires(count, Request{})
+	acquires := c.submitAcquires(count, Request{Payload: &Acquire{}})
 	c.tick(DefaultConfig().MinSlotTimeout)
 	c.runUntilIdle()
 	c.nodes[nodeA].isQuorumBlocked = false
@@ -291,7 +291,7 @@ func TestBacklogOfLoadsHoldsBackLookups(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
 	c.nodes[nodeA].isQuorumBlocked = true
 
-	c.submitAcquires(100, Request{})
+	c.submitAcquires(100, Request{Payload: &Acquire{}})
 	c.runUntilIdle()
 
 	require.Len(t, c.nodes[nodeA].quorumCalls, 2)
@@ -314,7 +314,7 @@ func TestTakeoverHoldsItsSlotUntilItsFirstCommit(t *testing.T) {
 	c.acquireKeys(5)
 	c.nodes[nodeA].isQuorumBlocked = true
 
-	acquires := c.submitAcquires(5, Request{Generation: 1})
+	acquires := c.submitAcquires(5, Request{Payload: &Acquire{Generation: 1}})
 	c.runUntilIdle()
 
 	require.Len(t, c.nodes[nodeA].quorumCalls, 2)
@@ -330,7 +330,7 @@ func TestAcquiresBehindDeadOwnerNeitherBlockOthersNorRetry(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
 	c.acquireKeys(2)
 	c.execute(nodeC, record.Set("value", 0))
-	displaced := c.submitAcquires(2, Request{})
+	displaced := c.submitAcquires(2, Request{Payload: &Acquire{}})
 	c.intercept(lookup.KindTransfer)
 	c.intercept(lookup.KindTransfer)
 
@@ -348,17 +348,17 @@ func TestAcquiresBehindDeadOwnerNeitherBlockOthersNorRetry(t *testing.T) {
 func TestNewestGenerationIsServedFirst(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(homeNode)
-	c.submit(nodeA, Request{Action: clientapi.Acquire, Generation: 1})
+	c.submit(nodeA, Request{Payload: &Acquire{Generation: 1}})
 	slowTransfer := c.intercept(lookup.KindTransfer)
-	older := c.submit(nodeB, Request{Action: clientapi.Acquire, Generation: 2})
-	newer := c.submit(nodeC, Request{Action: clientapi.Acquire, Generation: 3})
+	older := c.submit(nodeB, Request{Payload: &Acquire{Generation: 2}})
+	newer := c.submit(nodeC, Request{Payload: &Acquire{Generation: 3}})
 	c.runUntilIdle()
 
 	c.deliver(slowTransfer)
 	c.runUntilIdle()
 
 	require.ErrorIs(t, older.Err, clientapi.ErrStaleGeneration)
-	require.False(t, isLost(c.requireSuccess(newer).Handle))
+	require.False(t, isLost(c.requireSuccess(newer).GetHandle()))
 }
 
 func TestNewestGenerationOvertakesOnlyUnorderedAcquiresOfItsNode(t *testing.T) {
@@ -366,13 +366,13 @@ func TestNewestGenerationOvertakesOnlyUnorderedAcquiresOfItsNode(t *testing.T) {
 		c := newTestCluster(t)
 		var acquires []*testRequest
 		for generation := range uint64(3) {
-			acquires = append(acquires, c.submit(nodeA, Request{Action: clientapi.Acquire, Generation: generation + 1, Unordered: isUnordered}))
+			acquires = append(acquires, c.submit(nodeA, Request{Payload: &Acquire{Generation: generation + 1}, Unordered: isUnordered}))
 		}
 
 		c.runUntilDone(acquires[2])
 
 		c.requireSuccess(acquires[2])
-		require.Equal(t, isUnordered, acquires[1].Handle == nil)
+		require.Equal(t, isUnordered, acquires[1].GetHandle() == nil)
 	}
 }
 
@@ -413,7 +413,7 @@ func TestErrorOfBlockedRequestNamesPeers(t *testing.T) {
 	c := newTestCluster(t)
 	c.congested = homeNode
 
-	blocked := c.submit(nodeA, Request{Action: clientapi.Acquire})
+	blocked := c.submit(nodeA, Request{Payload: &Acquire{}})
 	c.runFor(time.Minute)
 
 	require.ErrorIs(t, blocked.Err, clientapi.ErrUnavailable)
@@ -432,13 +432,13 @@ func TestWriteDoesNotRunWhileItsQuorumIsCongested(t *testing.T) {
 	c.runFor(10 * time.Millisecond)
 
 	require.ErrorIs(t, short.Err, clientapi.ErrUnavailable)
-	require.EqualValues(t, 1, c.requireSuccess(long).Results[0].Number)
+	require.EqualValues(t, 1, c.requireSuccess(long).GetResults()[0].Number)
 }
 
 func TestWaitingAcquiresSlowHints(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 1 })
 	for _, key := range []string{"first", "second"} {
-		c.submit(nodeB, Request{Action: clientapi.Acquire, Key: key})
+		c.submit(nodeB, Request{Key: key, Payload: &Acquire{}})
 	}
 	require.Equal(t, 1, c.nodes[nodeB].CountFreeHintSlots())
 

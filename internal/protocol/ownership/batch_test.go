@@ -37,7 +37,7 @@ func TestRetryOfBatchWithDiscardedResultsRunsNothing(t *testing.T) {
 
 	c.runFor(3 * time.Second)
 
-	require.EqualValues(t, 1, c.requireSuccess(small).Results[0].Number)
+	require.EqualValues(t, 1, c.requireSuccess(small).GetResults()[0].Number)
 	require.ErrorIs(t, large.Err, clientapi.ErrOutcomeUnknown)
 	require.Equal(t, "2", c.execute(nodeC, record.GetField("count")).Value)
 }
@@ -48,7 +48,7 @@ func TestRaceTimedOutBatchArrivesAfterRecordHasReturned(t *testing.T) {
 	first := c.submit(nodeA, makeRequest(record.Set("first", 0)))
 	delayed := c.intercept(lookup.KindForwardedBatch)
 	c.nodes[nodeA].Cancel(&first.Request)
-	acquire := c.submit(nodeA, Request{Action: clientapi.Acquire})
+	acquire := c.submit(nodeA, Request{Payload: &Acquire{}})
 	c.runFor(3 * time.Second)
 	c.requireSuccess(acquire)
 	c.execute(nodeA, record.Set("second", 0))

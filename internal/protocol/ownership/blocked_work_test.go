@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
@@ -23,7 +22,11 @@ func TestAbandonedLoadsAreReleased(t *testing.T) {
 			for index := range keyCount {
 				c.submitIncrement(strconv.Itoa(index), time.Second)
 				if c.runUntilIdle(); isForwarded {
-					c.submit(nodeA, Request{Key: strconv.Itoa(index), KeepsOwner: true, Timeout: time.Second, Operations: []record.Operation{record.Get()}})
+					c.submit(nodeA, Request{
+						Key:     strconv.Itoa(index),
+						Payload: &Execute{Step: Step{Operations: []record.Operation{record.Get()}}, KeepsOwner: true},
+						Timeout: time.Second,
+					})
 				}
 			}
 			c.runUntilIdle()
@@ -48,7 +51,7 @@ func TestAwaitedLoadIsKept(t *testing.T) {
 			if c.runUntilIdle(); isForwarded {
 				caller = nodeA
 			}
-			read := c.submit(caller, Request{KeepsOwner: true, Timeout: time.Minute, Operations: []record.Operation{record.Get()}})
+			read := c.submit(caller, Request{Payload: &Execute{Step: Step{Operations: []record.Operation{record.Get()}}, KeepsOwner: true}, Timeout: time.Minute})
 
 			c.runFor(8 * time.Second)
 			node.isQuorumBlocked = false
@@ -73,14 +76,16 @@ func TestWorkOfBlockedPartitionHoldsNoSlot(t *testing.T) {
 	increment := makeRequest(record.Increment(1))
 	for name, submit := range map[string]func(c *testCluster, key string){
 		"loads": func(c *testCluster, key string) {
-			c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "new" + key, Unordered: true})
+			c.submit(nodeA, Request{Key: "new" + key, Payload: &Acquire{}, Unordered: true})
 		},
-		"takeovers": func(c *testCluster, key string) { c.submit(nodeA, Request{Action: clientapi.Acquire, Key: key}) },
+		"takeovers": func(c *testCluster, key string) { c.submit(nodeA, Request{Key: key, Payload: &Acquire{}}) },
 		"writes":    func(c *testCluster, key string) { c.submitIncrement(key, 0) },
 		"reads": func(c *testCluster, key string) {
-			c.submit(nodeB, Request{Key: key, ConfirmRead: true, Operations: []record.Operation{record.Get()}})
+			c.submit(nodeB, Request{Key: key, Payload: &Execute{Step: Step{Operations: []record.Operation{record.Get()}}}, ConfirmRead: true})
 		},
-		"forwards": func(c *testCluster, key string) { c.submit(nodeA, Request{Key: key, Operations: increment.Operations}) },
+		"forwards": func(c *testCluster, key string) {
+			c.submit(nodeA, Request{Key: key, Payload: &Execute{Step: Step{Operations: increment.GetOperations()}}})
+		},
 		"resumes": func(c *testCluster, key string) {
 			if key == "0" {
 				c.rejoin(nodeB)
@@ -123,7 +128,7 @@ func TestBlockedLogCausesNoBackOff(t *testing.T) {
 	blocked.Logs = []clustermap.Log{{ID: clustermap.LogID{Owner: nodeC + 1}, Holders: []clustermap.Replica{{Name: "absent"}}}}
 	c.timeline = c.timeline.WithMap(blocked)
 	require.True(t, c.timeline.HasBlockedLog())
-	acquires := c.submitAcquires(keyCount, Request{})
+	acquires := c.submitAcquires(keyCount, Request{Payload: &Acquire{}})
 
 	for range 3 * keyCount {
 		c.packets = nil // A home answers no lookup that awaits a tail.

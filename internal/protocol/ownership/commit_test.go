@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
@@ -27,7 +26,7 @@ func TestReleaseCancelsQuorumRequests(t *testing.T) {
 	c.acquire(nodeA)
 	c.nodes[nodeA].isQuorumBlocked = true
 	c.submit(nodeA, makeRequest(record.Increment(1)))
-	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.submit(nodeB, Request{Payload: &Acquire{}})
 
 	c.runFor(2 * DefaultConfig().HandoverTimeout)
 
@@ -65,11 +64,11 @@ func TestRaceReadFollowsRequestThatQuorumAccepted(t *testing.T) {
 func TestRaceFailedCompareAndSwapIsRetried(t *testing.T) {
 	c := newTestCluster(t)
 	c.execute(nodeA, record.Set("other", 0))
-	swap := Request{RequestID: "once", Operations: []record.Operation{record.CompareAndSwap("expected", "swapped")}}
-	require.False(t, c.requireSuccess(c.call(nodeA, swap)).Results[0].Applied)
+	swap := Request{Payload: &Execute{Step: Step{RequestID: "once", Operations: []record.Operation{record.CompareAndSwap("expected", "swapped")}}}}
+	require.False(t, c.requireSuccess(c.call(nodeA, swap)).GetResults()[0].Applied)
 	c.execute(nodeA, record.Set("expected", 0))
 
-	require.False(t, c.requireSuccess(c.call(nodeA, swap)).Results[0].Applied)
+	require.False(t, c.requireSuccess(c.call(nodeA, swap)).GetResults()[0].Applied)
 
 	require.Equal(t, "expected", c.execute(nodeA, record.Get()).Value)
 }

@@ -13,20 +13,20 @@ import (
 )
 
 func makeAttempt(h *Handle, clientID string, number uint64) Request {
-	return Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: h.Token(), ClientID: clientID, Attempt: number}}
+	return Request{Payload: &Acquire{Condition: clientapi.Condition{Token: h.Token(), ClientID: clientID, Attempt: number}}}
 }
 
 func TestAcquireReturnsAfterItsTokenCommits(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
 	c.nodes[nodeB].isQuorumBlocked = true
-	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	acquire := c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.runUntilIdle()
 	require.False(t, acquire.isDone)
 
 	c.nodes[nodeB].isQuorumBlocked = false
 	c.runUntilIdle()
-	require.Equal(t, c.requireSuccess(acquire).Handle.Token(), c.getStoredToken().Token)
+	require.Equal(t, c.requireSuccess(acquire).GetHandle().Token(), c.getStoredToken().Token)
 }
 
 func TestConditionalAcquireLeavesLaterHolderUndisturbed(t *testing.T) {
@@ -34,25 +34,25 @@ func TestConditionalAcquireLeavesLaterHolderUndisturbed(t *testing.T) {
 	replaced, current := c.acquire(nodeA), c.acquire(nodeB)
 
 	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(replaced)).Err, clientapi.ErrFenced)
-	require.ErrorIs(t, c.call(nodeC, Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: current.Token() + 100}}).Err, clientapi.ErrFenced)
+	require.ErrorIs(t, c.call(nodeC, Request{Payload: &Acquire{Condition: clientapi.Condition{Token: current.Token() + 100}}}).Err, clientapi.ErrFenced)
 	require.False(t, isLost(current))
 	require.Zero(t, c.nodes[nodeB].Stats().MovesOut)
 
-	require.Greater(t, c.requireSuccess(c.call(nodeC, makeConditionalAcquire(current))).Handle.Token(), current.Token())
+	require.Greater(t, c.requireSuccess(c.call(nodeC, makeConditionalAcquire(current))).GetHandle().Token(), current.Token())
 	require.Equal(t, clientapi.TakenOver, current.LossReason())
 }
 
 func TestRefusedConditionRaisesNoGeneration(t *testing.T) {
 	c := newTestCluster(t)
-	require.ErrorIs(t, c.call(nodeA, Request{Action: clientapi.Acquire, Generation: 9, Condition: clientapi.Condition{Token: 1}}).Err, clientapi.ErrFenced)
-	c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Acquire, Generation: 1}))
+	require.ErrorIs(t, c.call(nodeA, Request{Payload: &Acquire{Generation: 9, Condition: clientapi.Condition{Token: 1}}}).Err, clientapi.ErrFenced)
+	c.requireSuccess(c.call(nodeB, Request{Payload: &Acquire{Generation: 1}}))
 }
 
 func TestRaceLoadSeesUncommittedTokenAndIsAbandoned(t *testing.T) {
 	for _, action := range []clientapi.Action{clientapi.Acquire, clientapi.Release} {
 		c := newTestCluster(t)
 		handle := c.acquire(nodeA)
-		committed, request := c.stored[testKey], Request{Action: clientapi.Acquire}
+		committed, request := c.stored[testKey], Request{Payload: &Acquire{}}
 		if action == clientapi.Release {
 			request = makeRelease(handle)
 		}
@@ -120,10 +120,10 @@ func TestRaceConditionalAcquireFollowsRelease(t *testing.T) {
 func TestRaceConditionalAcquireLosesItsReply(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
-	orphan := c.requireSuccess(c.call(nodeB, makeAttempt(handle, "client", 1))).Handle
+	orphan := c.requireSuccess(c.call(nodeB, makeAttempt(handle, "client", 1))).GetHandle()
 
 	require.ErrorIs(t, c.call(nodeC, makeAttempt(handle, "other", 2)).Err, clientapi.ErrFenced)
-	retried := c.requireSuccess(c.call(nodeC, makeAttempt(handle, "client", 2))).Handle
+	retried := c.requireSuccess(c.call(nodeC, makeAttempt(handle, "client", 2))).GetHandle()
 	require.Greater(t, retried.Token(), orphan.Token())
 	require.True(t, isLost(orphan))
 
@@ -136,7 +136,7 @@ func TestRaceFirstAttemptArrivesAfterRetry(t *testing.T) {
 	handle := c.acquire(nodeA)
 	first := c.submit(nodeB, makeAttempt(handle, "client", 1))
 	delayed := c.intercept(lookup.KindRequest)
-	retried := c.requireSuccess(c.call(nodeC, makeAttempt(handle, "client", 2))).Handle
+	retried := c.requireSuccess(c.call(nodeC, makeAttempt(handle, "client", 2))).GetHandle()
 
 	c.deliver(delayed)
 	c.runUntilIdle()
@@ -158,8 +158,8 @@ func TestRaceChangeOfAcquireFails(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.startSession(time.Hour)
 	c.expel(nodeA)
-	failed := c.call(nodeB, Request{Action: clientapi.Acquire, Operations: []record.Operation{record.SetField("wrong", "type")}})
-	require.Nil(t, failed.Handle)
+	failed := c.call(nodeB, Request{Payload: &Acquire{Step: Step{Operations: []record.Operation{record.SetField("wrong", "type")}}}})
+	require.Nil(t, failed.GetHandle())
 
 	c.requireSuccess(c.call(c.rejoin(nodeA), makeFencedRequest(handle, record.Get())))
 }
@@ -169,7 +169,7 @@ func TestRaceOwnerWithoutLeaseSeesNewerToken(t *testing.T) {
 	handle := c.acquire(homeNode)
 	c.nodes[homeNode].hasLease = false
 
-	acquire := c.submit(homeNode, Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: c.clusterMap.Settings.MakeSequence(2, 1)}})
+	acquire := c.submit(homeNode, Request{Payload: &Acquire{Condition: clientapi.Condition{Token: c.clusterMap.Settings.MakeSequence(2, 1)}}})
 	c.runFor(DefaultConfig().RequestTimeout)
 
 	require.ErrorIs(t, acquire.Err, clientapi.ErrUnavailable)
@@ -200,7 +200,7 @@ func TestResentAttemptHasUnknownOutcome(t *testing.T) {
 	for _, receiver := range []clustermap.Incarnation{nodeB, nodeC} {
 		c := newEventCluster(t)
 		c.expel(nodeA)
-		first := c.requireSuccess(c.call(nodeB, makeAttempt(c.handle, "client", 1))).Handle
+		first := c.requireSuccess(c.call(nodeB, makeAttempt(c.handle, "client", 1))).GetHandle()
 
 		require.ErrorIs(t, c.call(receiver, makeAttempt(c.handle, "client", 1)).Err, clientapi.ErrOutcomeUnknown)
 
@@ -220,7 +220,7 @@ func TestStaleAcquireIsFencedAfterAbortedAcquireHasMovedRecord(t *testing.T) {
 	aborted := c.submit(nodeC, makeAcquire(0, failing))
 	c.runUntilIdleExcept(KindTokenReport)
 	require.True(t, aborted.isDone)
-	require.Nil(t, aborted.Handle)
+	require.Nil(t, aborted.GetHandle())
 
 	stale := c.submit(nodeA, makeConditionalAcquire(replaced))
 	c.runUntilIdleExcept(KindTokenReport)

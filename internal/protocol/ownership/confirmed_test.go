@@ -18,7 +18,7 @@ func TestOwnerConfirmsReadOfNodeThatTrustsLeases(t *testing.T) {
 	c.acquire(nodeA)
 	c.nodes[nodeA].isQuorumBlocked = true
 
-	read := c.submit(nodeB, Request{Operations: []record.Operation{record.Get()}})
+	read := c.submit(nodeB, Request{Payload: &Execute{Step: Step{Operations: []record.Operation{record.Get()}}}})
 	c.runFor(time.Second)
 	require.False(t, read.isDone)
 	c.nodes[nodeA].isQuorumBlocked = false
@@ -30,7 +30,7 @@ func TestOwnerConfirmsReadOfNodeThatTrustsLeases(t *testing.T) {
 func TestNewerTokenIsFencedOnlyAfterConfirmation(t *testing.T) {
 	c := newTestCluster(t, enableConfirmReads)
 	handle := c.acquire(homeNode)
-	request := Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: c.clusterMap.Settings.MakeSequence(2, 1)}}
+	request := Request{Payload: &Acquire{Condition: clientapi.Condition{Token: c.clusterMap.Settings.MakeSequence(2, 1)}}}
 	for _, isQuorumBlocked := range []bool{true, false, true} {
 		c.nodes[homeNode].isQuorumBlocked = isQuorumBlocked
 		acquire := c.submit(homeNode, request)
@@ -42,6 +42,6 @@ func TestNewerTokenIsFencedOnlyAfterConfirmation(t *testing.T) {
 			require.ErrorIs(t, acquire.Err, clientapi.ErrFenced)
 		}
 		require.False(t, isLost(handle))
-		request.Condition.Token++
+		request.AsAcquire().Condition.Token++
 	}
 }

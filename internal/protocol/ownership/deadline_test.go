@@ -16,7 +16,11 @@ func TestRequestEndsAtEarlierOfDeadlineAndTimeout(t *testing.T) {
 		c.runFor(2 * time.Second)
 		c.blockPartition()
 		startedAt := c.now.Monotonic
-		request := c.submit(nodeA, Request{Key: testKey, Operations: []record.Operation{record.Increment(1)}, Timeout: timeout, Deadline: startedAt + untilDeadline})
+		request := c.submit(nodeA, Request{
+			Key:     testKey,
+			Payload: &Execute{Step: Step{Operations: []record.Operation{record.Increment(1)}}},
+			Timeout: timeout, Deadline: startedAt + untilDeadline,
+		})
 
 		for !request.isDone && c.now.Monotonic < startedAt+time.Minute {
 			c.runFor(10 * time.Millisecond)

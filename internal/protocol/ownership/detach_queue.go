@@ -91,7 +91,7 @@ func (l *Layer) startDeferredDetachment(deferred *deferredDetachments) {
 
 // addDetachmentTask returns the task of next, which queues next again unless it takes effect.
 func (l *Layer) addDetachmentTask(next queuedDetachment, done func(isAnswered bool)) *task {
-	return l.tasks.addInternal(&Request{Key: next.key, detached: next.Detachment}, func(err error) {
+	return l.tasks.addInternal(&Request{Key: next.key, Payload: &detachToken{detachment: next.Detachment}}, func(err error) {
 		if err != nil {
 			l.process.deferDetachment(l.clusterMap.HashKey(next.key), next)
 		}

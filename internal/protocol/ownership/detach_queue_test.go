@@ -16,7 +16,7 @@ import (
 func TestDetachmentIsRepeatedUntilAnswered(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
-	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.loseWrite(nodeB)
 	c.expel(nodeB)
 	require.True(t, c.nodes[nodeA].Detach(testKey, handle.Token()))
@@ -37,7 +37,7 @@ func TestRaceTokenLosesItsHandleAroundExpulsion(t *testing.T) {
 			c.loseWrite(nodeA)
 		},
 		"acquire in flight": func(c *testCluster) {
-			c.submit(nodeA, Request{Action: clientapi.Acquire})
+			c.submit(nodeA, Request{Payload: &Acquire{}})
 			c.stored[testKey] = c.loseWrite(nodeA)
 		},
 		"local expiry": func(c *testCluster) {
@@ -62,7 +62,7 @@ func TestRaceTokenLosesItsHandleAroundExpulsion(t *testing.T) {
 func TestRaceDetachmentOfFailedAcquireMeetsOlderToken(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = 0 })
 	handle := c.acquire(nodeA)
-	c.submit(nodeA, Request{Action: clientapi.Acquire})
+	c.submit(nodeA, Request{Payload: &Acquire{}})
 	c.loseWrite(nodeA)
 	returned := c.rejoin(nodeA)
 
@@ -78,7 +78,7 @@ func TestFailedDetachmentsLeaveWindowToHints(t *testing.T) {
 	node, tokens := c.nodes[nodeA], map[string]uint64{}
 	for index := range 4 * DefaultConfig().MaxHints {
 		key := strconv.Itoa(index)
-		tokens[key] = c.requireSuccess(c.call(nodeA, Request{Key: key, Action: clientapi.Acquire})).Handle.Token()
+		tokens[key] = c.requireSuccess(c.call(nodeA, Request{Key: key, Payload: &Acquire{}})).GetHandle().Token()
 	}
 	node.isQuorumBlocked = true
 	for key, token := range tokens {
@@ -121,7 +121,7 @@ func TestDetachingRequestSucceedsOnlyForCurrentHandle(t *testing.T) {
 			handle := c.acquire(nodeA)
 			holder := prepare(c)
 
-			detach := c.submit(holder, Request{Token: handle.Token(), DetachesHandle: true})
+			detach := c.submit(holder, Request{Payload: &Detach{Token: handle.Token()}})
 			later := c.call(holder, makeFencedRequest(handle, record.Increment(1)))
 
 			c.requireSuccess(detach)
@@ -142,7 +142,7 @@ func TestRaceDetachingRequestFollowsTakeover(t *testing.T) {
 			holder = c.rejoin(nodeA)
 		}
 
-		detach := c.submit(holder, Request{Token: handle.Token(), DetachesHandle: true})
+		detach := c.submit(holder, Request{Payload: &Detach{Token: handle.Token()}})
 		if !hasRejoined {
 			c.rejoin(nodeA)
 		}

@@ -41,9 +41,9 @@ func (drainedError) Unwrap() []error { return []error{clientapi.ErrDrained, clie
 
 // MarkIfDrained returns err, the result of request. It adds ErrDrained to an ErrFenced that the drain has caused.
 func (p *Process) MarkIfDrained(request *Request, err error) error {
-	if p.drain != nil && request.Action == clientapi.Execute && errors.Is(err, clientapi.ErrFenced) &&
-		request.Token != 0 && p.drain.endedTokens[request.Key] == request.Token {
-		return drainedError(request.Token)
+	if p.drain != nil && request.GetAction() == clientapi.Execute && errors.Is(err, clientapi.ErrFenced) &&
+		request.GetToken() != 0 && p.drain.endedTokens[request.Key] == request.GetToken() {
+		return drainedError(request.GetToken())
 	}
 	return err
 }

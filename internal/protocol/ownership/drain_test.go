@@ -27,7 +27,7 @@ func TestAbruptDrainDropsRecordsWithoutCommits(t *testing.T) {
 	require.Empty(t, c.nodes[nodeB].quorumCalls)
 	require.Len(t, c.packets, 1)
 	c.runUntilIdle()
-	c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: handle.Token()}}))
+	c.requireSuccess(c.call(nodeA, Request{Payload: &Acquire{Condition: clientapi.Condition{Token: handle.Token()}}}))
 }
 
 // While the node is a member, no voter hints at its tokens.

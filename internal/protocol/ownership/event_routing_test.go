@@ -23,8 +23,8 @@ func (c *eventCluster) moveSubscriber(id clustermap.Incarnation) {
 
 // abandonKey commits an event at nodeA.
 func (c *eventCluster) abandonKey(key string) clientapi.Event {
-	token := c.call(nodeA, Request{Action: clientapi.Acquire, Key: key, Options: clientapi.TokenOptions{ReportsLoss: true, LossData: "will"}}).Handle.Token()
-	c.requireSuccess(c.call(nodeC, Request{Action: clientapi.Release, Key: key, Token: token, IsAbandoned: true}))
+	token := c.call(nodeA, Request{Key: key, Payload: &Acquire{Options: clientapi.TokenOptions{ReportsLoss: true, LossData: "will"}}}).GetHandle().Token()
+	c.requireSuccess(c.call(nodeC, Request{Key: key, Payload: &Release{Token: token, IsAbandoned: true}}))
 	return clientapi.Event{Key: key, ID: clientapi.EventID{Kind: clientapi.HolderLost, Token: token}, Data: "will"}
 }
 
@@ -107,7 +107,7 @@ func (c *eventCluster) acknowledgeEvents(sink *testSink, maxCount int) []clienta
 	events := sink.events[:min(maxCount, len(sink.events))]
 	sink.events = sink.events[len(events):]
 	for _, event := range events {
-		c.requireSuccess(c.call(nodeA, Request{Key: event.Key, Acknowledged: event.ID}))
+		c.requireSuccess(c.call(nodeA, Request{Key: event.Key, Payload: &Acknowledge{ID: event.ID}}))
 	}
 	return events
 }

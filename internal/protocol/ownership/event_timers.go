@@ -117,7 +117,7 @@ func (l *Layer) startEventHints() {
 			l.sessions.queueEventHint(hint.key, hint.deliveries)
 			continue
 		}
-		l.startHint(&Request{Key: hint.key}, func(err error) {
+		l.startHint(&Request{Key: hint.key, Payload: &Execute{}}, func(err error) {
 			if err != nil {
 				l.sessions.queueEventHint(hint.key, hint.deliveries)
 			}

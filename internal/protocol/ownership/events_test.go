@@ -50,7 +50,7 @@ func (c *eventCluster) acquireWithEvent() {
 }
 
 func (c *eventCluster) acquireWithOptions(options clientapi.TokenOptions, operations ...record.Operation) {
-	c.handle = c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Options: options, Operations: operations})).Handle
+	c.handle = c.requireSuccess(c.call(nodeA, Request{Payload: &Acquire{Step: Step{Operations: operations}, Options: options}})).GetHandle()
 }
 
 func (c *eventCluster) detachForGracePeriod() {
@@ -85,7 +85,7 @@ func TestEventIsRepeatedUntilAcknowledged(t *testing.T) {
 		c.runFor(eventRetryInterval)
 	}
 
-	c.requireSuccess(c.call(nodeC, Request{Acknowledged: clientapi.EventID{Kind: clientapi.HolderLost, Token: token}}))
+	c.requireSuccess(c.call(nodeC, Request{Payload: &Acknowledge{ID: clientapi.EventID{Kind: clientapi.HolderLost, Token: token}}}))
 	c.takeDelivered()
 	c.runFor(time.Minute)
 	c.hint(nodeB)
@@ -190,7 +190,7 @@ func TestEventsOfOneTokenAreAcknowledgedSeparately(t *testing.T) {
 	c.nodes[nodeA].Detach(testKey, c.handle.Token())
 	c.requireImmediateEvents(clientapi.Event{Key: testKey, ID: lost}, clientapi.Event{Key: testKey, ID: expired})
 
-	c.requireSuccess(c.call(nodeC, Request{Acknowledged: expired}))
+	c.requireSuccess(c.call(nodeC, Request{Payload: &Acknowledge{ID: expired}}))
 	require.Equal(t, lost, decodeMetadata(c.stored[testKey].Metadata).Events.List[0].ID)
 	c.runFor(eventRetryInterval)
 	c.requireImmediateEvents(clientapi.Event{Key: testKey, ID: lost})
@@ -198,8 +198,8 @@ func TestEventsOfOneTokenAreAcknowledgedSeparately(t *testing.T) {
 
 func (c *eventCluster) abandonSession(id clustermap.Incarnation) (token uint64) {
 	c.t.Helper()
-	token = c.requireSuccess(c.call(id, Request{Action: clientapi.Acquire, Options: clientapi.TokenOptions{ReportsLoss: true}})).Handle.Token()
-	c.requireSuccess(c.call(id, Request{Action: clientapi.Release, Token: token, IsAbandoned: true}))
+	token = c.requireSuccess(c.call(id, Request{Payload: &Acquire{Options: clientapi.TokenOptions{ReportsLoss: true}}})).GetHandle().Token()
+	c.requireSuccess(c.call(id, Request{Payload: &Release{Token: token, IsAbandoned: true}}))
 	return token
 }
 
@@ -227,7 +227,7 @@ func TestHeaderOfAttachedTokenShowsPendingEvents(t *testing.T) {
 	c.requireSuccess(c.call(nodeB, makeFencedRequest(handle, record.Set("value", 0), record.SetIdleTimeout(5000))))
 	require.NotZero(t, c.stored[testKey].Holder&versioned.HolderEventsBit)
 
-	c.requireSuccess(c.call(nodeC, Request{Acknowledged: clientapi.EventID{Kind: clientapi.HolderLost, Token: token}}))
+	c.requireSuccess(c.call(nodeC, Request{Payload: &Acknowledge{ID: clientapi.EventID{Kind: clientapi.HolderLost, Token: token}}}))
 	require.Zero(t, c.stored[testKey].Holder&versioned.HolderEventsBit)
 }
 
@@ -238,7 +238,7 @@ func TestHandleWithPendingEventResumesAtOnce(t *testing.T) {
 	c.runFor(eventRetryInterval)
 	c.takeDelivered()
 	for index := range 300 {
-		c.requireSuccess(c.call(nodeA, Request{Key: strconv.Itoa(index), Action: clientapi.Acquire}))
+		c.requireSuccess(c.call(nodeA, Request{Key: strconv.Itoa(index), Payload: &Acquire{}}))
 	}
 
 	c.rejoin(nodeA)

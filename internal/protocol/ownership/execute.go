@@ -9,7 +9,7 @@ import (
 // This file runs jobs on the latest state of a record.
 
 func (l *Layer) executeJob(e *entry, j job) {
-	if j.isAcquire() && j.task.request.IsCancelled != nil && j.task.request.IsCancelled() {
+	if j.isAcquire() && j.task.request.AsAcquire().isCancelled() {
 		l.failTask(j.task, "the request was cancelled")
 	}
 	if j.isAbandoned() {
@@ -27,43 +27,43 @@ func (l *Layer) executeJob(e *entry, j job) {
 		j.err = l.executeTask(p, j.task)
 	}
 	l.awaitCommit(e, j)
-	if j.isAcquire() && j.task == p.acquirer && j.task.request.resumed != nil {
-		l.shareResumeCommit(p, j.task.request.resumed)
+	if j.isAcquire() && j.task == p.acquirer && j.task.request.getResumed() != nil {
+		l.shareResumeCommit(p, j.task.request.getResumed())
 	}
 }
 
 // executeTask runs a local request, and returns its error.
 func (l *Layer) executeTask(p *pipeline, t *task) error {
 	request := t.request
-	switch {
-	case request.Action == clientapi.Acquire:
+	switch payload := request.Payload.(type) {
+	case *Acquire:
 		l.stats.Operations++
 		return l.executeAcquire(p, t)
-	case request.detached.Token != 0:
-		l.sessions.detachToken(p, request.detached)
+	case *detachToken:
+		l.sessions.detachToken(p, payload.detachment)
 		return nil
-	case request.Acknowledged.Token != 0:
+	case *Acknowledge:
 		t.inDoubt = true
-		l.sessions.acknowledgeEvent(p, request.Acknowledged)
+		l.sessions.acknowledgeEvent(p, payload.ID)
 		return nil
-	case request.Action == clientapi.Release && l.sessions.releaseToken(p, request.Token, request.IsAbandoned):
-		t.inDoubt = true
+	case *Release:
+		if t.inDoubt = l.sessions.releaseToken(p, payload.Token, payload.IsAbandoned); !t.inDoubt {
+			return newFencedError(request)
+		}
 		return nil
-	case request.Action == clientapi.Release:
-		return newFencedError(request)
 	}
 	p.entry.useCount.Add(1)
 	l.stats.LocalOperations++
-	if p.entry.hasHandle(request.Token) && p.entry.handle.awaitsFirstWrite && !record.AreReadOnly(request.Operations) {
+	if p.entry.hasHandle(request.GetToken()) && p.entry.handle.awaitsFirstWrite && !record.AreReadOnly(request.GetOperations()) {
 		p.entry.handle.awaitsFirstWrite = false
 	}
-	s := step{operations: request.Operations, results: request.Results, usesHandle: request.Token != 0}
-	s.isFenced = isFenced(request, p.entry) && !l.handles.isResuming(p.entry, request.Token)
-	s.token = request.Token
-	result, isWritten := l.steps.applyOnce(p, request.RequestID, s)
+	s := step{operations: request.GetOperations(), results: request.GetResults(), usesHandle: request.GetToken() != 0}
+	s.isFenced = isFenced(request, p.entry) && !l.handles.isResuming(p.entry, request.GetToken())
+	s.token = request.GetToken()
+	result, isWritten := l.steps.applyOnce(p, request.GetRequestID(), s)
 	t.inDoubt = isWritten
-	if request.DetachesHandle && !s.isFenced {
-		t.hasEndedHandle = l.handles.endLocalHandle(request.Key, request.Token, clientapi.Released)
+	if request.EndsHandle() && !s.isFenced {
+		t.hasEndedHandle = l.handles.endLocalHandle(request.Key, request.GetToken(), clientapi.Released)
 	}
 	return convertStatus(result, request, &l.config)
 }

@@ -72,7 +72,7 @@ func (l *Layer) holdWriteWithoutLease(p *pipeline, t *task) {
 	if l.isProbablyMember() || t == nil || t.isDone() || p.isLoading || p.awaitsConfirmation || p.turn.holder != 0 {
 		return
 	}
-	if t.request.Action == clientapi.Release || t.request.Action == clientapi.Execute && !record.AreReadOnly(t.request.Operations) {
+	if t.request.GetAction() == clientapi.Release || t.request.GetAction() == clientapi.Execute && !record.AreReadOnly(t.request.GetOperations()) {
 		p.awaitsConfirmation, p.unconfirmed = true, append(p.unconfirmed, job{})
 	}
 }

@@ -23,12 +23,12 @@ func (l *Layer) finalizeToken(e *entry) {
 
 // mayBeLateInFormat5 stands in for session.Token.ArrivedAt, which format 5 cannot store. An unconditional
 // acquire from old input then fences no handle of a member, however old that is (H24).
-func (n *nodeState) mayBeLateInFormat5(p *pipeline, request *Request) bool {
-	if n.clusterMap.GetFormatVersion() >= finalFormatVersion || request.MaxInputAge <= n.config.MaxAcquireWait {
+func (n *nodeState) mayBeLateInFormat5(p *pipeline, acquire *Acquire) bool {
+	if n.clusterMap.GetFormatVersion() >= finalFormatVersion || acquire.MaxInputAge <= n.config.MaxAcquireWait {
 		return false
 	}
 	process, _ := session.DecodeAttachment(p.latest.holder)
-	isOrdered := request.Condition.Token != 0 || request.Generation > p.latest.getMetadata().Generation
+	isOrdered := acquire.Condition.Token != 0 || acquire.Generation > p.latest.getMetadata().Generation
 	return !isOrdered && process != 0 && !n.host.GetTimeline().IsAbsent(process)
 }
 

@@ -22,7 +22,7 @@ func makeRevocable(t *testing.T, metadata string) string {
 func TestRevocableTokenBecomesFinalBeforeAnyAnswer(t *testing.T) {
 	c := newEventCluster(t)
 	c.useFormat5()
-	c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Acquire, AwaitsDelivery: true}))
+	c.requireSuccess(c.call(nodeB, Request{Payload: &Acquire{AwaitsDelivery: true}}))
 	owned, stored := c.nodes[nodeB].entries.find(testKey), c.stored[testKey]
 	stored.Metadata = makeRevocable(t, stored.Metadata)
 	c.stored[testKey] = stored

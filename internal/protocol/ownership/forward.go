@@ -26,7 +26,7 @@ func (origins *originTable) startForward(o *origin) {
 	f := &forward{batch: lookup.Batch{
 		ID:        origins.lastID + 1,
 		CreatedAt: max(origins.now.UnixMilli(), o.floor+1),
-		Turn:      o.queue[0].request.Turn,
+		Turn:      o.queue[0].request.GetTurn(),
 	}}
 	if origins.isTurnRead(o, o.queue[0]) {
 		f.batch.Turn = duringTurn
@@ -38,13 +38,7 @@ func (origins *originTable) startForward(o *origin) {
 			continue
 		}
 		request := t.request
-		next := lookup.Call{Operations: request.Operations, RequestID: request.RequestID, Fenced: request.Token != 0, Acknowledged: request.Acknowledged, Detached: request.detached}
-		if request.Action == clientapi.Release {
-			next = lookup.Call{ReleasedToken: request.Token, IsAbandoned: request.IsAbandoned}
-		}
-		if next.RequestID != "" {
-			next.Token = request.Token
-		}
+		next := makeCall(request)
 		isRepeatable := next.IsRepeatable()
 		size += record.MeasureOperations(next.Operations)
 		// A retried batch runs its reads again. They would then see the writes
@@ -54,7 +48,7 @@ func (origins *originTable) startForward(o *origin) {
 			break
 		}
 		hasOrderedRead = hasOrderedRead || isRepeatable && !request.Unordered
-		justifiesMove = justifiesMove || len(next.Operations) > 0 && !next.Fenced && !request.KeepsOwner
+		justifiesMove = justifiesMove || len(next.Operations) > 0 && !next.Fenced && !request.AsExecute().KeepsOwner
 		next.Operations = slices.Clone(next.Operations)
 		f.batch.Calls = append(f.batch.Calls, next)
 		f.batch.ConfirmRead = f.batch.ConfirmRead || request.ConfirmRead
@@ -65,13 +59,30 @@ func (origins *originTable) startForward(o *origin) {
 	origins.sendForward(o)
 }
 
+// makeCall returns the form in which request is forwarded. Its token is not current here, or it would run here.
+func makeCall(request *Request) lookup.Call {
+	switch payload := request.Payload.(type) {
+	case *Release:
+		return lookup.Call{ReleasedToken: payload.Token, IsAbandoned: payload.IsAbandoned}
+	case *Acknowledge:
+		return lookup.Call{Acknowledged: payload.ID}
+	case *detachToken:
+		return lookup.Call{Detached: payload.detachment}
+	}
+	call := lookup.Call{Operations: request.GetOperations(), RequestID: request.GetRequestID(), Fenced: request.GetToken() != 0}
+	if call.RequestID != "" {
+		call.Token = request.GetToken()
+	}
+	return call
+}
+
 // canInclude reports whether t may follow the first call of the batch.
 func (f *forward) canInclude(t *task) bool {
 	request := t.request
 	if f.batch.Turn == duringTurn {
-		return t.mayRunDuringTurn() && request.Token == 0
+		return t.mayRunDuringTurn() && request.GetToken() == 0
 	}
-	return request.Action == clientapi.Execute && request.Token == 0 && request.Turn == clientapi.NoTurn &&
+	return request.GetAction() == clientapi.Execute && request.GetToken() == 0 && request.GetTurn() == clientapi.NoTurn &&
 		f.batch.Turn == clientapi.NoTurn && f.batch.Calls[0].ReleasedToken == 0
 }
 
@@ -105,7 +116,7 @@ func (o *origin) requeue(tasks []*task) {
 	}
 	index := 0
 	// The owner would hold the reads back, in front of the turn's end.
-	if o.forward.batch.Turn == duringTurn && o.dropCompletedTasks() && o.queue[0].request.Turn == clientapi.EndTurn {
+	if o.forward.batch.Turn == duringTurn && o.dropCompletedTasks() && o.queue[0].request.GetTurn() == clientapi.EndTurn {
 		index = 1
 	}
 	o.forward, o.queue = nil, slices.Insert(o.queue, index, tasks...)

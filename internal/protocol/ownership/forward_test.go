@@ -34,7 +34,7 @@ func TestForwardedBatchCommitsOnce(t *testing.T) {
 	c.runUntilIdle()
 
 	for index, increment := range increments {
-		require.Equal(t, int64(index+1), c.requireSuccess(increment).Results[0].Number)
+		require.Equal(t, int64(index+1), c.requireSuccess(increment).GetResults()[0].Number)
 	}
 	require.Equal(t, commitsBefore+2, c.nodes[nodeA].Stats().Commits, "the first increment, then the rest")
 }
@@ -48,7 +48,7 @@ func TestForwardIsResolvedAfterOwnersCrash(t *testing.T) {
 	c.expel(nodeA)
 	c.runUntilIdle()
 
-	require.Equal(t, int64(1), c.requireSuccess(increment).Results[0].Number)
+	require.Equal(t, int64(1), c.requireSuccess(increment).GetResults()[0].Number)
 	require.Equal(t, "1", c.execute(nodeC, record.Get()).Value)
 }
 
@@ -63,7 +63,7 @@ func TestRetriedReadDoesNotSeeLaterWrite(t *testing.T) {
 
 	c.runFor(time.Second)
 
-	require.Equal(t, "1", c.requireSuccess(read).Results[0].Value)
+	require.Equal(t, "1", c.requireSuccess(read).GetResults()[0].Value)
 }
 
 func TestLargeResultsAreSplitAcrossBatches(t *testing.T) {
@@ -77,7 +77,7 @@ func TestLargeResultsAreSplitAcrossBatches(t *testing.T) {
 	c.runUntilIdle()
 
 	for _, read := range reads {
-		require.Len(t, c.requireSuccess(read).Results[0].Value, 300)
+		require.Len(t, c.requireSuccess(read).GetResults()[0].Value, 300)
 	}
 	require.Equal(t, uint64(6), c.nodes[nodeB].Stats().Forwards)
 }
@@ -111,22 +111,24 @@ func TestAcquireTakesContendedRecordAtOnce(t *testing.T) {
 	c := newTestCluster(t)
 	c.runTraffic(time.Second, nodeA, nodeB, nodeC)
 
-	require.Equal(t, 1, c.requireSuccess(c.call(homeNode, Request{Action: clientapi.Acquire})).AttemptCount)
+	require.Equal(t, 1, c.requireSuccess(c.call(homeNode, Request{Payload: &Acquire{}})).AttemptCount)
 }
 
 func TestTurnHoldsBackOtherWritesUntilItEndsOrExpires(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
-	begin := Request{Turn: clientapi.BeginTurn, Operations: []record.Operation{record.Read()}}
-	revision := c.requireSuccess(c.call(nodeB, begin)).Results[0].Record().Revision()
+	begin := Request{Payload: &Execute{Step: Step{Operations: []record.Operation{record.Read()}}, Turn: clientapi.BeginTurn}}
+	revision := c.requireSuccess(c.call(nodeB, begin)).GetResults()[0].Record().Revision()
 	c.submit(nodeA, makeRequest(record.Increment(1)))
 	lastCompetitor := c.submit(nodeB, makeRequest(record.Increment(1)))
 	c.runUntilIdle()
 
-	end := c.call(nodeB, Request{Turn: clientapi.EndTurn, Operations: []record.Operation{record.RequireRevision(revision), record.Set("10", 0)}})
+	end := c.call(nodeB, Request{
+		Payload: &Execute{Step: Step{Operations: []record.Operation{record.RequireRevision(revision), record.Set("10", 0)}}, Turn: clientapi.EndTurn},
+	})
 
-	require.True(t, c.requireSuccess(end).Results[1].Applied)
-	require.Equal(t, int64(12), c.requireSuccess(lastCompetitor).Results[0].Number)
+	require.True(t, c.requireSuccess(end).GetResults()[1].Applied)
+	require.Equal(t, int64(12), c.requireSuccess(lastCompetitor).GetResults()[0].Number)
 
 	c.call(nodeC, begin)
 	blocked := c.submit(nodeA, makeRequest(record.Increment(1)))

@@ -61,7 +61,7 @@ func TestRaceRecordIsLoadedLongBeforeResume(t *testing.T) {
 		c.runWithHints(2 * gracePeriod)
 
 		require.Zero(t, c.stored[testKey].Deadline)
-		require.True(t, c.requireSuccess(c.call(returned, makeFencedRequest(handle, record.Get()))).Results[0].Found)
+		require.True(t, c.requireSuccess(c.call(returned, makeFencedRequest(handle, record.Get()))).GetResults()[0].Found)
 	}
 }
 
@@ -174,7 +174,7 @@ func TestRaceOwnerHasNoGrantWhenLimitPasses(t *testing.T) {
 
 func TestTokenOfEmptyRecordWithIdleTimeoutEndsAtFirstHint(t *testing.T) {
 	c := newTestCluster(t)
-	handle := c.call(nodeA, makeAcquire(0, record.SetIdleTimeout(1000))).Handle
+	handle := c.call(nodeA, makeAcquire(0, record.SetIdleTimeout(1000))).GetHandle()
 	c.nodes[nodeA].Detach(testKey, handle.Token())
 	c.runFor(2 * time.Second)
 

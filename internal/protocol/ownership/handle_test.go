@@ -38,22 +38,22 @@ func TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState(t *testing.T) {
 	read := c.submit(nodeA, makeFencedRequest(handle, record.Get()))
 	value, _ := handle.Read()
 	require.False(t, value.Exists())
-	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	acquire := c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.runUntilIdle()
 	require.False(t, write.isDone || read.isDone || acquire.isDone)
 
 	c.nodes[nodeA].isQuorumBlocked = false
 	c.runUntilIdle()
 
-	require.Equal(t, "1", c.requireSuccess(read).Results[0].Value)
-	value, _ = c.requireSuccess(acquire).Handle.Read()
+	require.Equal(t, "1", c.requireSuccess(read).GetResults()[0].Value)
+	value, _ = c.requireSuccess(acquire).GetHandle().Read()
 	require.Equal(t, "1", value.Value())
 }
 
 func TestReadWithoutLeaseIsConfirmed(t *testing.T) {
 	c := newTestCluster(t)
 	c.execute(nodeA, record.Set("value", 0))
-	c.call(nodeA, Request{ConfirmRead: true, Operations: []record.Operation{record.Get()}})
+	c.call(nodeA, Request{Payload: &Execute{Step: Step{Operations: []record.Operation{record.Get()}}}, ConfirmRead: true})
 	c.nodes[nodeA].hasLease = false
 
 	require.Equal(t, "value", c.execute(nodeA, record.Get()).Value)
@@ -64,7 +64,7 @@ func TestLossOfHomeLeavesHandleUndisturbed(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxKeysPerMessage = 2 })
 	handle := c.acquire(nodeA)
 	for _, key := range strings.Fields("a b c d") {
-		c.call(nodeA, Request{Action: clientapi.Acquire, Key: key})
+		c.call(nodeA, Request{Key: key, Payload: &Acquire{}})
 	}
 	delta := c.makeHomeChange(nodeC)
 	delta.Removed = append(delta.Removed, homeNode)
@@ -77,26 +77,26 @@ func TestLossOfHomeLeavesHandleUndisturbed(t *testing.T) {
 
 func TestOlderGenerationIsRefused(t *testing.T) {
 	c := newTestCluster(t)
-	handle := c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Generation: 2})).Handle
+	handle := c.requireSuccess(c.call(nodeA, Request{Payload: &Acquire{Generation: 2}})).GetHandle()
 
-	require.ErrorIs(t, c.call(nodeB, Request{Action: clientapi.Acquire, Generation: 1}).Err, clientapi.ErrStaleGeneration)
+	require.ErrorIs(t, c.call(nodeB, Request{Payload: &Acquire{Generation: 1}}).Err, clientapi.ErrStaleGeneration)
 	require.False(t, isLost(handle))
 	require.Zero(t, c.nodes[nodeA].Stats().MovesOut)
 
 	c.expel(nodeA)
-	require.ErrorIs(t, c.call(nodeB, Request{Action: clientapi.Acquire, Generation: 1}).Err, clientapi.ErrStaleGeneration)
-	c.requireSuccess(c.call(nodeC, Request{Action: clientapi.Acquire, Generation: 2}))
+	require.ErrorIs(t, c.call(nodeB, Request{Payload: &Acquire{Generation: 1}}).Err, clientapi.ErrStaleGeneration)
+	c.requireSuccess(c.call(nodeC, Request{Payload: &Acquire{Generation: 2}}))
 }
 
 func TestFencedRequestWithIDReturnsFirstResult(t *testing.T) {
 	c := newTestCluster(t)
 	request := makeFencedRequest(c.acquire(nodeA), record.Increment(1))
-	request.RequestID = "first"
+	request.GetStep().RequestID = "first"
 	c.call(nodeA, request)
 	c.acquire(nodeB)
 
-	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeC, request)).Results[0].Number)
-	request.RequestID = "second"
+	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeC, request)).GetResults()[0].Number)
+	request.GetStep().RequestID = "second"
 	require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrFenced)
 	require.Equal(t, "1", c.execute(nodeB, record.Get()).Value)
 }
@@ -109,7 +109,7 @@ func TestIdleExpiryStartsAtReleaseOrOwnersDeath(t *testing.T) {
 		c.runFor(2 * time.Second)
 		require.True(t, session.IsAttached(c.stored[testKey].Holder))
 		if isReleased {
-			c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Release, Token: handle.Token()}))
+			c.requireSuccess(c.call(nodeA, Request{Payload: &Release{Token: handle.Token()}}))
 		} else {
 			c.expel(nodeA)
 			c.nodes[nodeB].ExpireRecord(testKey)

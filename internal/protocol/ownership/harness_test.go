@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -347,10 +348,16 @@ type testRequest struct {
 
 func (c *testCluster) submit(id clustermap.Incarnation, request Request) *testRequest {
 	r := &testRequest{Request: request}
+	// A test may submit one request several times.
+	payload := reflect.New(reflect.TypeOf(request.Payload).Elem())
+	payload.Elem().Set(reflect.ValueOf(request.Payload).Elem())
+	r.Payload = payload.Interface().(Payload)
 	if r.Key == "" {
 		r.Key = testKey
 	}
-	r.RequestID = c.resolveRequestID(r.RequestID)
+	if step := r.GetStep(); step != nil {
+		step.RequestID = c.resolveRequestID(step.RequestID)
+	}
 	r.Done = func(*Request) {
 		require.False(c.t, r.isDone, "the request completed twice")
 		r.isDone = true
@@ -389,12 +396,12 @@ func (c *testCluster) requireSuccess(r *testRequest) *testRequest {
 
 func (c *testCluster) acquire(id clustermap.Incarnation) *Handle {
 	c.t.Helper()
-	return c.requireSuccess(c.call(id, Request{Action: clientapi.Acquire})).Handle
+	return c.requireSuccess(c.call(id, Request{Payload: &Acquire{}})).GetHandle()
 }
 
 func (c *testCluster) execute(id clustermap.Incarnation, operation record.Operation) record.Result {
 	c.t.Helper()
-	return c.requireSuccess(c.call(id, makeRequest(operation))).Results[0]
+	return c.requireSuccess(c.call(id, makeRequest(operation))).GetResults()[0]
 }
 
 // requireNoMove requires that no node hands over a record during steps, or before the cluster is idle
@@ -415,13 +422,15 @@ func (c *testCluster) requireNoMove(steps func()) {
 
 func (c *testCluster) locate() clientapi.Location {
 	c.t.Helper()
-	return c.requireSuccess(c.call(nodeC, Request{Action: clientapi.Locate})).Location
+	return c.requireSuccess(c.call(nodeC, Request{Payload: &Locate{}})).AsLocate().Location
 }
 
-func makeRequest(operations ...record.Operation) Request { return Request{Operations: operations} }
+func makeRequest(operations ...record.Operation) Request {
+	return Request{Payload: &Execute{Step: Step{Operations: operations}}}
+}
 
 func makeFencedRequest(h *Handle, operations ...record.Operation) Request {
-	return Request{Token: h.Token(), Operations: operations}
+	return Request{Payload: &Execute{Step: Step{Operations: operations}, Token: h.Token()}}
 }
 
 func isLost(h *Handle) bool {

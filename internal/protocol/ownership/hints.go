@@ -9,7 +9,7 @@ import "github.com/roamkv/roamkv/internal/protocol/admission"
 // hold its slot during an outage of the partition. The voter that calls it does so again in its next round.
 func (l *Layer) ExpireRecord(key string) {
 	if l.beginCall() && l.scheduler.CountFreeSlots(admission.Hints) > 0 && l.origins.byKey[key] == nil && l.isPartitionAvailable(key) {
-		l.startHint(&Request{Key: key, KeepsOwner: true}, func(error) {})
+		l.startHint(&Request{Key: key, Payload: &Execute{KeepsOwner: true}}, func(error) {})
 	}
 }
 
@@ -30,6 +30,6 @@ func (l *Layer) CountFreeHintSlots() int {
 // Hint gives key an owner that has committed it (L12), and then calls done.
 func (l *Layer) Hint(key string, done func(error)) {
 	if l.beginCall() {
-		l.startHint(&Request{Key: key}, done)
+		l.startHint(&Request{Key: key, Payload: &Execute{}}, done)
 	}
 }

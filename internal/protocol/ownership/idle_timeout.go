@@ -29,15 +29,15 @@ func (p *pipeline) getIdleSuspension() *record.IdleSuspension {
 
 // applyChangesOfAcquire is applyOnce for an acquire. A repeat
 // continues the session of its first run, whose changes it does not apply again.
-func (l *Layer) applyChangesOfAcquire(p *pipeline, request *Request) lookup.Status {
+func (l *Layer) applyChangesOfAcquire(p *pipeline, acquire *Acquire) lookup.Status {
 	previous, suspendedTimeout := p.latest.record, p.latest.getToken().SuspendedIdleTimeout
-	prepared := p.latest.getToken().PrepareForAcquire(previous, request.Condition.Token == 0 && !l.steps.hasLoggedRequest(p, request.RequestID))
+	prepared := p.latest.getToken().PrepareForAcquire(previous, acquire.Condition.Token == 0 && !l.steps.hasLoggedRequest(p, acquire.RequestID))
 	hasChanged := len(prepared) != len(previous)
 	if hasChanged {
 		l.setRecord(p, prepared)
 	}
-	s := step{operations: request.Operations, results: request.Results, isAcquire: true}
-	result, _ := l.steps.applyOnce(p, request.RequestID, s)
+	s := step{operations: acquire.Operations, results: acquire.Results, isAcquire: true}
+	result, _ := l.steps.applyOnce(p, acquire.RequestID, s)
 	if hasChanged && (result != lookup.StatusApplied || hasFailure(s.results)) {
 		l.setRecord(p, previous)
 		p.latest.getToken().SuspendedIdleTimeout = suspendedTimeout

@@ -30,12 +30,12 @@ type idleCluster struct {
 
 func newIdleCluster(t *testing.T) *idleCluster {
 	c := &idleCluster{testCluster: newTestCluster(t, func(config *Config) { config.MaxSweepResumes = 0 }), holder: nodeA}
-	c.handle = c.requireSuccess(c.call(nodeA, makeAcquire(0, record.SetField("a", "old"), record.SetIdleTimeout(testIdleTimeout.Milliseconds())))).Handle
+	c.handle = c.requireSuccess(c.call(nodeA, makeAcquire(0, record.SetField("a", "old"), record.SetIdleTimeout(testIdleTimeout.Milliseconds())))).GetHandle()
 	return c
 }
 
 func (c *idleCluster) executeByKey(operations ...record.Operation) {
-	c.requireSuccess(c.call(nodeC, Request{Operations: operations}))
+	c.requireSuccess(c.call(nodeC, Request{Payload: &Execute{Step: Step{Operations: operations}}}))
 	c.runFor(10 * time.Millisecond)
 }
 
@@ -53,7 +53,7 @@ func (c *idleCluster) resumeHandle() {
 }
 
 func (c *idleCluster) acquireAgain(request Request) {
-	c.holder, c.handle = nodeB, c.requireSuccess(c.call(nodeB, request)).Handle
+	c.holder, c.handle = nodeB, c.requireSuccess(c.call(nodeB, request)).GetHandle()
 }
 
 func (c *idleCluster) getIdleTimeout() time.Duration {
@@ -108,8 +108,8 @@ func (c *idleCluster) failContinuation() {
 
 func (c *idleCluster) failChangeOfContinuation() {
 	request := makeConditionalAcquire(c.handle)
-	request.Operations = []record.Operation{record.IncrementField("a", 1)}
-	require.Nil(c.t, c.call(nodeB, request).Handle)
+	request.GetStep().Operations = []record.Operation{record.IncrementField("a", 1)}
+	require.Nil(c.t, c.call(nodeB, request).GetHandle())
 }
 
 func TestSuspendedIdleTimeoutCanBeRemovedOrReplaced(t *testing.T) {
@@ -178,7 +178,7 @@ func TestRepeatedAcquireKeepsIdleTimeoutOfFirstRun(t *testing.T) {
 	} {
 		c := newIdleCluster(t)
 		request := makeAcquire(0, record.Delete(), record.SetIdleTimeout(time.Minute.Milliseconds()))
-		request.RequestID = "id"
+		request.GetStep().RequestID = "id"
 		c.acquireAgain(request)
 		interrupt(c)
 		c.acquireAgain(request)

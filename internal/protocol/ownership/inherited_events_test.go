@@ -18,7 +18,7 @@ import (
 func (c *testCluster) failAcquire(id clustermap.Incarnation, request Request) {
 	c.t.Helper()
 	node := c.nodes[id]
-	node.isQuorumBlocked, request.Options.ReportsLoss = true, true
+	node.isQuorumBlocked, request.AsAcquire().Options.ReportsLoss = true, true
 	failed := c.submit(id, request)
 	c.runUntilIdle()
 	if node.entries.find(testKey).pipeline.isLoading {
@@ -61,10 +61,10 @@ func TestFailedAcquireOfNewKeyCausesNoEvent(t *testing.T) {
 	c.failAcquire(nodeB, makeAcquire(0))
 	// The next acquire takes the record before the detach queue of the first has run.
 	c.nodes[nodeB].config.MaxHints = 0
-	next := c.submit(nodeC, Request{Action: clientapi.Acquire, AwaitsDelivery: true})
+	next := c.submit(nodeC, Request{Payload: &Acquire{AwaitsDelivery: true}})
 	c.runUntilIdle()
 	c.nodes[nodeB].unblockQuorum()
-	c.nodes[nodeC].DiscardHandle(testKey, c.requireSuccess(next).Handle.Token())
+	c.nodes[nodeC].DiscardHandle(testKey, c.requireSuccess(next).GetHandle().Token())
 
 	c.runWithHints(2 * gracePeriod)
 
@@ -75,7 +75,7 @@ func TestFailedAcquireOfNewKeyCausesNoEvent(t *testing.T) {
 func TestFailedAcquireWhoseChangesCommittedFencesAndCanBeRetried(t *testing.T) {
 	c := newEventCluster(t)
 	first := makeAttempt(c.handle, "client", 1)
-	first.Operations = []record.Operation{record.Increment(1)}
+	first.GetStep().Operations = []record.Operation{record.Increment(1)}
 	c.failAcquire(nodeB, first)
 	c.nodes[nodeB].unblockQuorum()
 
@@ -132,8 +132,8 @@ func TestRaceFailedAcquiresAreDiscardedInEitherOrder(t *testing.T) {
 func TestCrashBeforeDeliveryCausesOneEvent(t *testing.T) {
 	for _, reportsLoss := range []bool{false, true} {
 		c := newEventCluster(t)
-		request := Request{Action: clientapi.Acquire, AwaitsDelivery: true, Options: clientapi.TokenOptions{ReportsLoss: reportsLoss}}
-		if handle := c.requireSuccess(c.call(nodeB, request)).Handle; reportsLoss {
+		request := Request{Payload: &Acquire{AwaitsDelivery: true, Options: clientapi.TokenOptions{ReportsLoss: reportsLoss}}}
+		if handle := c.requireSuccess(c.call(nodeB, request)).GetHandle(); reportsLoss {
 			c.handle = handle
 		}
 
@@ -146,7 +146,7 @@ func TestCrashBeforeDeliveryCausesOneEvent(t *testing.T) {
 func TestCrashAfterDeliveryCausesNoEventOfPredecessor(t *testing.T) {
 	for _, awaitsDelivery := range []bool{false, true} {
 		c := newEventCluster(t)
-		handle := c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Acquire, AwaitsDelivery: awaitsDelivery})).Handle
+		handle := c.requireSuccess(c.call(nodeB, Request{Payload: &Acquire{AwaitsDelivery: awaitsDelivery}})).GetHandle()
 		if awaitsDelivery {
 			require.True(t, handle.MarkDelivered())
 			c.requireSuccess(c.call(nodeB, makeFencedRequest(handle)))
@@ -163,8 +163,8 @@ func TestCrashAfterDeliveryCausesNoEventOfPredecessor(t *testing.T) {
 
 func TestTakeoverCommitsOnceAndItsFirstWriteDropsInheritedEvent(t *testing.T) {
 	c := newEventCluster(t)
-	request := Request{Action: clientapi.Acquire, AwaitsDelivery: true, Options: clientapi.TokenOptions{ReportsLoss: true}}
-	handle := c.requireSuccess(c.call(nodeB, request)).Handle
+	request := Request{Payload: &Acquire{AwaitsDelivery: true, Options: clientapi.TokenOptions{ReportsLoss: true}}}
+	handle := c.requireSuccess(c.call(nodeB, request)).GetHandle()
 	require.False(t, handle.MarkDelivered())
 	c.runFor(time.Second)
 	require.EqualValues(t, 1, c.nodes[nodeB].stats.Commits)
@@ -202,7 +202,7 @@ func TestRaceRecordExpiresBeforeDiscard(t *testing.T) {
 	for _, reportsExpiry := range []bool{false, true} {
 		c := newEventCluster(t)
 		c.acquireWithOptions(clientapi.TokenOptions{ReportsExpiry: true}, record.Set("value", 500))
-		c.failAcquire(nodeB, Request{Action: clientapi.Acquire, Options: clientapi.TokenOptions{ReportsExpiry: reportsExpiry}})
+		c.failAcquire(nodeB, Request{Payload: &Acquire{Options: clientapi.TokenOptions{ReportsExpiry: reportsExpiry}}})
 		c.expel(nodeB)
 		c.runWithHints(2 * time.Second)
 
@@ -234,7 +234,7 @@ func TestExpiryAfterDiscardNamesTokenOfHolder(t *testing.T) {
 
 func (c *testCluster) acquireUndeliveredAtNodeB() *Handle {
 	c.t.Helper()
-	return c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Acquire, AwaitsDelivery: true})).Handle
+	return c.requireSuccess(c.call(nodeB, Request{Payload: &Acquire{AwaitsDelivery: true}})).GetHandle()
 }
 
 func TestUndeliveredTokenIsDiscardedAfterResume(t *testing.T) {
@@ -315,7 +315,7 @@ func TestRaceHandoverOvertakesDiscard(t *testing.T) {
 	layer := c.nodes[nodeB]
 	// The handle ends, and the record leaves before the detach queue runs.
 	layer.handles.revokeHandle(layer.entries.find(testKey), clientapi.Released)
-	second := c.requireSuccess(c.call(nodeC, Request{Action: clientapi.Acquire, AwaitsDelivery: true})).Handle
+	second := c.requireSuccess(c.call(nodeC, Request{Payload: &Acquire{AwaitsDelivery: true}})).GetHandle()
 
 	c.nodes[nodeC].DiscardHandle(testKey, second.Token())
 
@@ -329,10 +329,10 @@ func TestLongChainOfUndeliveredTokensKeepsEventOfHolder(t *testing.T) {
 			for _, isReversed := range []bool{false, true} {
 				t.Run(fmt.Sprint(chainLength, reportsLoss, isReversed), func(t *testing.T) {
 					c := newEventCluster(t)
-					request := Request{Action: clientapi.Acquire, AwaitsDelivery: true, Options: clientapi.TokenOptions{ReportsLoss: reportsLoss}}
+					request := Request{Payload: &Acquire{AwaitsDelivery: true, Options: clientapi.TokenOptions{ReportsLoss: reportsLoss}}}
 					var tokens []uint64
 					for index := range chainLength {
-						tokens = append(tokens, c.requireSuccess(c.call(nodes[index%len(nodes)], request)).Handle.Token())
+						tokens = append(tokens, c.requireSuccess(c.call(nodes[index%len(nodes)], request)).GetHandle().Token())
 					}
 
 					for index := range chainLength {
@@ -353,7 +353,7 @@ func TestLongChainOfUndeliveredTokensKeepsEventOfHolder(t *testing.T) {
 func TestAcquireThatIsCancelledBeforeItRunsLeavesHolder(t *testing.T) {
 	c := newEventCluster(t)
 
-	require.ErrorIs(t, c.call(nodeB, Request{Action: clientapi.Acquire, IsCancelled: func() bool { return true }}).Err, clientapi.ErrUnavailable)
+	require.ErrorIs(t, c.call(nodeB, Request{Payload: &Acquire{IsCancelled: func() bool { return true }}}).Err, clientapi.ErrUnavailable)
 
 	c.requireSuccess(c.callWithTicks(nodeA, makeFencedRequest(c.handle, record.Increment(1))))
 }

@@ -51,8 +51,8 @@ func findFailure(request *Request, err error) error {
 		}
 		return err
 	}
-	for index := range request.Results {
-		switch result := &request.Results[index]; result.Failure {
+	for index := range request.GetResults() {
+		switch result := &request.GetResults()[index]; result.Failure {
 		case record.NoFailure, record.FailureMismatch, record.FailureRevisionMismatch, record.FailureLocked, record.FailureLockNotHeld:
 		default:
 			return result.Err()

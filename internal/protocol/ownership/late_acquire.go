@@ -15,17 +15,17 @@ var errLateAcquire = fmt.Errorf("%w: the acquire has waited in this node, and th
 // getArrivalCutoff returns the cluster time, in Unix milliseconds, after which an acquire that
 // arrived anywhere may be the retry of t. It is 0 if t need not yield to any.
 func (n *nodeState) getArrivalCutoff(t *task) int64 {
-	request, maxWait := t.request, n.config.MaxAcquireWait
+	acquire, maxWait := t.request.AsAcquire(), n.config.MaxAcquireWait
 	cutoff := t.getArrivalTime()
-	if request.MaxInputAge > maxWait {
-		cutoff -= request.MaxInputAge
+	if acquire.MaxInputAge > maxWait {
+		cutoff -= acquire.MaxInputAge
 	}
-	if request.Condition.Token != 0 || n.now.Monotonic-cutoff <= maxWait || !n.now.IsSynchronized() {
+	if acquire.Condition.Token != 0 || n.now.Monotonic-cutoff <= maxWait || !n.now.IsSynchronized() {
 		return 0
 	}
-	if isStalled := t.submittedAt-cutoff > maxWait || request.AttemptCount > 1; !isStalled {
+	if isStalled := t.submittedAt-cutoff > maxWait || t.request.AttemptCount > 1; !isStalled {
 		// It has only waited for its turn, which contenders get roughly in the order of their arrival.
-		if !request.AwaitsDelivery {
+		if !acquire.AwaitsDelivery {
 			return 0
 		}
 		cutoff += maxWait
@@ -35,8 +35,8 @@ func (n *nodeState) getArrivalCutoff(t *task) int64 {
 
 // getArrivalTime returns the latest monotonic time at which the request of t can have reached the node.
 func (t *task) getArrivalTime() time.Duration {
-	if t.request.SubmittedAt != 0 {
-		return t.request.SubmittedAt
+	if submittedAt := t.request.AsAcquire().SubmittedAt; submittedAt != 0 {
+		return submittedAt
 	}
 	return t.submittedAt
 }
@@ -49,12 +49,14 @@ func (t *handleTable) followsOwnAcquire(request *Request, token uint64) bool {
 	} else if e := t.entries.find(request.Key); e != nil && e.hasHandle(token) {
 		h = e.handle
 	}
-	return h != nil && request.ConnectionID != 0 && h.connectionID == request.ConnectionID
+	connectionID := request.AsAcquire().ConnectionID
+	return h != nil && connectionID != 0 && h.connectionID == connectionID
 }
 
 // isLateAcquire is the check of the new owner.
 func (l *Layer) isLateAcquire(p *pipeline, t *task) bool {
-	isLate := p.latest.getMetadata().IsAcquiredAfter(l.getArrivalCutoff(t), t.request.Generation, l.now.UnixMilli()) || l.mayBeLateInFormat5(p, t.request)
+	acquire := t.request.AsAcquire()
+	isLate := p.latest.getMetadata().IsAcquiredAfter(l.getArrivalCutoff(t), acquire.Generation, l.now.UnixMilli()) || l.mayBeLateInFormat5(p, acquire)
 	return isLate && !l.handles.followsOwnAcquire(t.request, p.latest.getToken().Token)
 }
 

@@ -13,14 +13,14 @@ import (
 )
 
 func makeRemoteAcquire(inputAge time.Duration) Request {
-	return Request{Action: clientapi.Acquire, AwaitsDelivery: true, MaxInputAge: inputAge}
+	return Request{Payload: &Acquire{AwaitsDelivery: true, MaxInputAge: inputAge}}
 }
 
 func TestAcquireFromOldInputDoesNotFenceItsRetry(t *testing.T) {
 	for name, makeAbandoned := range map[string]func(*testCluster) Request{
 		"in the socket": func(*testCluster) Request { return makeRemoteAcquire(time.Second + time.Millisecond) },
 		"in the submission queue": func(c *testCluster) Request {
-			return Request{Action: clientapi.Acquire, SubmittedAt: c.now.Monotonic - time.Second - time.Millisecond}
+			return Request{Payload: &Acquire{SubmittedAt: c.now.Monotonic - time.Second - time.Millisecond}}
 		},
 	} {
 		for _, node := range []clustermap.Incarnation{nodeA, nodeB} {
@@ -65,7 +65,7 @@ func TestAcquireWhoseLookupIsDelayedDoesNotFenceItsRetry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t)
 			request := makeRemoteAcquire(0)
-			request.SubmittedAt = c.now.Monotonic
+			request.AsAcquire().SubmittedAt = c.now.Monotonic
 			abandoned, delayed := c.submit(nodeB, request), c.intercept(lookup.KindRequest)
 			c.tick(test.retryDelay)
 			retry := c.acquire(nodeA)
@@ -91,10 +91,10 @@ func TestAcquireThatHasWaitedSucceedsUnlessItMayPrecedeHolder(t *testing.T) {
 			return makeRemoteAcquire(time.Second)
 		}},
 		"higher generation": {0, func(*testCluster, *Handle) Request {
-			return Request{Action: clientapi.Acquire, MaxInputAge: time.Second, Generation: 1}
+			return Request{Payload: &Acquire{MaxInputAge: time.Second, Generation: 1}}
 		}},
 		"condition": {0, func(_ *testCluster, h *Handle) Request {
-			return Request{Action: clientapi.Acquire, MaxInputAge: time.Second, Condition: clientapi.Condition{Token: h.Token()}}
+			return Request{Payload: &Acquire{MaxInputAge: time.Second, Condition: clientapi.Condition{Token: h.Token()}}}
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -126,14 +126,14 @@ func TestTakeoverThatAwaitsExpulsionOfRecentHolderSucceeds(t *testing.T) {
 func TestPipelinedAcquiresOfOneKeyDoNotRefuseEachOther(t *testing.T) {
 	c := newTestCluster(t)
 	request := makeRemoteAcquire(time.Second)
-	request.ConnectionID = 1
+	request.AsAcquire().ConnectionID = 1
 	pipelined := []*testRequest{c.submit(nodeA, request), c.submit(nodeA, request), c.submit(nodeA, request)}
 	c.runUntilIdle()
 
 	for _, acquire := range pipelined {
 		c.requireSuccess(acquire)
 	}
-	request.ConnectionID = 2
+	request.AsAcquire().ConnectionID = 2
 	require.ErrorIs(t, c.call(nodeA, request).Err, errLateAcquire)
 }
 

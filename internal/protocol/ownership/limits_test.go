@@ -17,8 +17,8 @@ import (
 func TestOversizeRequestIsRefused(t *testing.T) {
 	c := newTestCluster(t)
 	for _, request := range []Request{
-		{Key: strings.Repeat("k", 1025)},
-		{RequestID: strings.Repeat("i", 129)},
+		{Key: strings.Repeat("k", 1025), Payload: &Execute{}},
+		{Payload: &Execute{Step: Step{RequestID: strings.Repeat("i", 129)}}},
 		makeRequest(record.Set(strings.Repeat("v", 3<<20), 0)),
 	} {
 		require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrTooLarge)
@@ -30,7 +30,7 @@ func TestExistingSessionsComeFirst(t *testing.T) {
 	handle := c.acquire(nodeA)
 	var acquires []*testRequest
 	for index := range 5 {
-		acquires = append(acquires, c.submit(nodeA, Request{Action: clientapi.Acquire, Key: strconv.Itoa(index)}))
+		acquires = append(acquires, c.submit(nodeA, Request{Key: strconv.Itoa(index), Payload: &Acquire{}}))
 	}
 	require.Len(t, c.packets, 2)
 
@@ -43,21 +43,21 @@ func TestExistingSessionsComeFirst(t *testing.T) {
 func TestRequestIDsAreBoundedAndForgotten(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxRequestLogBytes = 1 })
 	increment := func(id string) *testRequest {
-		return c.call(nodeA, Request{RequestID: id, Operations: []record.Operation{record.Increment(1)}})
+		return c.call(nodeA, Request{Payload: &Execute{Step: Step{RequestID: id, Operations: []record.Operation{record.Increment(1)}}}})
 	}
 	c.requireSuccess(increment("first"))
 	require.ErrorIs(t, increment("second").Err, clientapi.ErrUnavailable)
-	require.Equal(t, int64(1), c.requireSuccess(increment("first")).Results[0].Number)
+	require.Equal(t, int64(1), c.requireSuccess(increment("first")).GetResults()[0].Number)
 
 	c.runFor(DefaultConfig().RetryWindow)
 
-	require.Equal(t, int64(2), c.requireSuccess(increment("third")).Results[0].Number)
+	require.Equal(t, int64(2), c.requireSuccess(increment("third")).GetResults()[0].Number)
 }
 
 func TestIdleRecordIsReleasedButHeldRecordIsNot(t *testing.T) {
 	c := newTestCluster(t)
 	c.execute(nodeA, record.Set("value", 0))
-	held := c.call(nodeA, Request{Action: clientapi.Acquire, Key: "held"}).Handle
+	held := c.call(nodeA, Request{Key: "held", Payload: &Acquire{}}).GetHandle()
 
 	c.runFor(2 * DefaultConfig().IdleTimeout)
 
@@ -71,14 +71,14 @@ func TestMemoryLimitEvictsUnusedRecordsThenRefusesAcquires(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxMemoryBytes = limit })
 	value := record.Set(strings.Repeat("v", 1000), 0)
 	for index := range 100 {
-		c.requireSuccess(c.call(nodeA, Request{Key: strconv.Itoa(index), Operations: []record.Operation{value}}))
+		c.requireSuccess(c.call(nodeA, Request{Key: strconv.Itoa(index), Payload: &Execute{Step: Step{Operations: []record.Operation{value}}}}))
 		c.runFor(10 * time.Millisecond)
 		require.LessOrEqual(t, c.nodes[nodeA].Stats().OwnedBytes, int64(limit))
 	}
 
 	var err error
 	for index := 0; index < 100 && err == nil; index++ {
-		err = c.call(nodeA, Request{Action: clientapi.Acquire, Key: strconv.Itoa(index)}).Err
+		err = c.call(nodeA, Request{Key: strconv.Itoa(index), Payload: &Acquire{}}).Err
 		c.runFor(10 * time.Millisecond)
 	}
 	require.ErrorIs(t, err, clientapi.ErrUnavailable)
@@ -88,11 +88,11 @@ func TestMemoryLimitEvictsUnusedRecordsThenRefusesAcquires(t *testing.T) {
 func TestDrainEndsHandlesEvenlyThenReleases(t *testing.T) {
 	c := newTestCluster(t)
 	for index := range 100 {
-		c.call(nodeA, Request{Action: clientapi.Acquire, Key: strconv.Itoa(index)})
+		c.call(nodeA, Request{Key: strconv.Itoa(index), Payload: &Acquire{}})
 	}
 	c.nodes[nodeA].Drain(time.Second)
 
-	require.ErrorIs(t, c.call(nodeA, Request{Action: clientapi.Acquire}).Err, clientapi.ErrUnavailable)
+	require.ErrorIs(t, c.call(nodeA, Request{Payload: &Acquire{}}).Err, clientapi.ErrUnavailable)
 	c.runFor(500 * time.Millisecond)
 	require.Equal(t, 50, c.nodes[nodeA].Stats().Handles)
 	require.False(t, c.nodes[nodeA].IsDrained())
@@ -109,13 +109,13 @@ func TestHotKeysHaveTheRatesOfTheSampledInterval(t *testing.T) {
 		}
 	}
 	for _, key := range []string{"unused", "old", "formerly hot"} {
-		c.call(nodeA, Request{Action: clientapi.Acquire, Key: key})
+		c.call(nodeA, Request{Key: key, Payload: &Acquire{}})
 	}
 	c.runFor(20 * time.Second)
 	readKey("formerly hot", 10_000)
 
 	sample := c.nodes[nodeA].SampleUses()
-	c.call(nodeA, Request{Action: clientapi.Acquire, Key: "new"})
+	c.call(nodeA, Request{Key: "new", Payload: &Acquire{}})
 	readKey("old", 400)
 	readKey("new", 160)
 	c.runFor(2 * time.Second)

@@ -60,7 +60,7 @@ func (l *locator) handleLocated(message *lookup.Answer) {
 	if t == nil {
 		return
 	}
-	t.request.Location = clientapi.Location{
+	t.request.AsLocate().Location = clientapi.Location{
 		Partition: l.clusterMap.HashKey(message.Key),
 		Home:      l.findPartition(message.Key).Home,
 		Owner:     message.Owner,
@@ -112,7 +112,7 @@ func (l *locator) handleHolderAnswer(from clustermap.Incarnation, message *holde
 	if t == nil {
 		return
 	}
-	attempt, location := t.locate, &t.request.Location
+	attempt, location := t.locate, &t.request.AsLocate().Location
 	if from != location.Owner && message.Token != 0 {
 		l.sendLocate(t) // The handle has resumed since the home answered.
 		return

@@ -60,7 +60,7 @@ func (m *memoryAccount) countBytes(e *entry, sign int64) {
 // until the first lookup, because the acquires ahead of t may fill the memory. A resume
 // adds no handle, and neither does an acquire that replaces one of this node.
 func (l *Layer) refuseAcquireAtMemoryLimit(t *task) bool {
-	if !l.memory.staysAbove(admissionPercent) || t.request.AttemptCount > 0 || t.request.resumed != nil {
+	if !l.memory.staysAbove(admissionPercent) || t.request.AttemptCount > 0 || t.request.getResumed() != nil {
 		return false
 	}
 	if e := l.entries.find(t.request.Key); e != nil && e.handle != nil || l.handles.unverified.byKey[t.request.Key] != nil {

@@ -15,7 +15,7 @@ import (
 func TestBacklogOfAcquiresStaysWithinMemoryLimit(t *testing.T) {
 	const limit = 20000
 	c := newTestCluster(t, func(config *Config) { config.MaxMemoryBytes, config.MaxLookups = limit, 2 })
-	acquires := c.submitAcquires(500, Request{})
+	acquires := c.submitAcquires(500, Request{Payload: &Acquire{}})
 
 	c.runUntilIdle()
 
@@ -26,7 +26,7 @@ func TestBacklogOfAcquiresStaysWithinMemoryLimit(t *testing.T) {
 		require.ErrorIs(t, refused.Err, clientapi.ErrUnavailable)
 		require.Zero(t, refused.AttemptCount)
 	}
-	write := makeFencedRequest(acquires[0].Handle, record.Increment(1))
+	write := makeFencedRequest(acquires[0].GetHandle(), record.Increment(1))
 	write.Key = acquires[0].Key
 	c.requireSuccess(c.call(nodeA, write))
 }
@@ -52,16 +52,16 @@ func TestFullNodeReplacesItsOwnHandle(t *testing.T) {
 func TestFullNodeRefusesHandleForRecordThatItHasOnlyRead(t *testing.T) {
 	c, _ := newClusterWithFullNode(t)
 	for range 2 {
-		c.requireSuccess(c.call(nodeA, Request{Key: "other", Operations: []record.Operation{record.Get()}}))
+		c.requireSuccess(c.call(nodeA, Request{Key: "other", Payload: &Execute{Step: Step{Operations: []record.Operation{record.Get()}}}}))
 	}
 	require.Equal(t, 2, c.nodes[nodeA].Stats().OwnedRecords)
 
-	require.ErrorIs(t, c.call(nodeA, Request{Action: clientapi.Acquire, Key: "other"}).Err, clientapi.ErrUnavailable)
+	require.ErrorIs(t, c.call(nodeA, Request{Key: "other", Payload: &Acquire{}}).Err, clientapi.ErrUnavailable)
 }
 
 func TestReadsSinceLastSweepCauseNoRefusal(t *testing.T) {
 	for name, request := range map[string]Request{
-		"acquire": {Action: clientapi.Acquire},
+		"acquire": {Payload: &Acquire{}},
 		"growth":  makeRequest(record.Set("value", 0)),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -69,7 +69,7 @@ func TestReadsSinceLastSweepCauseNoRefusal(t *testing.T) {
 			c := newTestCluster(t, func(config *Config) { config.MaxMemoryBytes = limit })
 			// The second read of an absent key keeps it in memory (O17).
 			for index := range 20 {
-				c.requireSuccess(c.call(nodeA, Request{Key: strconv.Itoa(index / 2), Operations: []record.Operation{record.Get()}}))
+				c.requireSuccess(c.call(nodeA, Request{Key: strconv.Itoa(index / 2), Payload: &Execute{Step: Step{Operations: []record.Operation{record.Get()}}}}))
 			}
 			require.Greater(t, c.nodes[nodeA].Stats().OwnedBytes, int64(limit))
 
@@ -102,7 +102,7 @@ func TestExpiredRequestIDsOfHeldRecordAreFreed(t *testing.T) {
 
 	c.runFor(DefaultConfig().RetryWindow + time.Second)
 
-	c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Key: "other"}))
+	c.requireSuccess(c.call(nodeA, Request{Key: "other", Payload: &Acquire{}}))
 }
 
 func TestExpiredBatchResultsOfHeldRecordAreFreed(t *testing.T) {
@@ -112,5 +112,5 @@ func TestExpiredBatchResultsOfHeldRecordAreFreed(t *testing.T) {
 
 	c.runFor(DefaultConfig().BatchWindow + time.Second)
 
-	c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Key: "other"}))
+	c.requireSuccess(c.call(nodeA, Request{Key: "other", Payload: &Acquire{}}))
 }

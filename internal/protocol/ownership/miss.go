@@ -33,7 +33,7 @@ func (l *Layer) answerMiss(p *pipeline) bool {
 	}
 	for _, j := range p.queued {
 		request := j.task.request
-		record.Apply("", request.Operations, record.Context{Now: l.now.UnixMilli()}, request.Results)
+		record.Apply("", request.GetOperations(), record.Context{Now: l.now.UnixMilli()}, request.GetResults())
 		l.stats.Operations++
 		l.stats.LocalOperations++
 		l.tasks.complete(j.task, nil)
@@ -52,6 +52,6 @@ func needsWriteBack(j job) bool {
 		return true
 	}
 	request := j.task.request
-	isPlain := request.Action == clientapi.Execute && request.Token == 0 && request.RequestID == "" && request.Turn == clientapi.NoTurn
-	return !isPlain || request.ConfirmRead || len(request.Operations) == 0 || !record.AreReadOnly(request.Operations) || readsRevision(request.Operations)
+	isPlain := request.GetAction() == clientapi.Execute && request.GetToken() == 0 && request.GetRequestID() == "" && request.GetTurn() == clientapi.NoTurn
+	return !isPlain || request.ConfirmRead || len(request.GetOperations()) == 0 || !record.AreReadOnly(request.GetOperations()) || readsRevision(request.GetOperations())
 }

@@ -23,7 +23,7 @@ func TestOnlyRepeatedMissWritesTombstone(t *testing.T) {
 
 func TestMissWithoutLeaseNeedsWriteQuorum(t *testing.T) {
 	c := newTestCluster(t)
-	c.requireSuccess(c.call(nodeA, Request{Key: "confirmed", Operations: []record.Operation{record.Get()}, ConfirmRead: true}))
+	c.requireSuccess(c.call(nodeA, Request{Key: "confirmed", Payload: &Execute{Step: Step{Operations: []record.Operation{record.Get()}}}, ConfirmRead: true}))
 	c.nodes[nodeA].hasLease = false
 	c.execute(nodeA, record.Get())
 

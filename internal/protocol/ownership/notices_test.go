@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 )
 
@@ -19,15 +18,17 @@ type noticeCluster struct {
 
 func newNoticeCluster(t *testing.T) *noticeCluster {
 	c := &noticeCluster{testCluster: newTestCluster(t)}
-	c.handle = c.requireSuccess(c.call(nodeA, c.makeAcquire())).Handle
+	c.handle = c.requireSuccess(c.call(nodeA, c.makeAcquire())).GetHandle()
 	return c
 }
 
 func (c *noticeCluster) makeAcquire() Request {
-	return Request{Action: clientapi.Acquire, Operations: []record.Operation{record.Set("0", 0)}, OnChange: func(changed *Handle) {
-		current, _ := changed.Read()
-		c.values = append(c.values, current.Value())
-	}}
+	return Request{
+		Payload: &Acquire{Step: Step{Operations: []record.Operation{record.Set("0", 0)}}, OnChange: func(changed *Handle) {
+			current, _ := changed.Read()
+			c.values = append(c.values, current.Value())
+		}},
+	}
 }
 
 func TestNoticeFollowsOnlyChangesOfOthers(t *testing.T) {
@@ -80,10 +81,10 @@ func TestRaceOutsideWriteRunsDuringExpulsion(t *testing.T) {
 func TestLocateNamesTokenOfCurrentHandle(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
-	located := c.submit(nodeC, Request{Action: clientapi.Locate})
+	located := c.submit(nodeC, Request{Payload: &Locate{}})
 	c.intercept(kindHolderAnswer)
 	c.runFor(time.Second)
-	require.Equal(t, handle.Token(), c.requireSuccess(located).Location.Token)
+	require.Equal(t, handle.Token(), c.requireSuccess(located).AsLocate().Location.Token)
 
 	c.requireSuccess(c.call(nodeA, makeRelease(handle)))
 	require.Equal(t, nodeA, c.locate().Owner)

@@ -17,14 +17,14 @@ func decodeOutcome(encoded string, request *Request, config *Config) error {
 	if err := wire.Decode([]byte(encoded), &decoded); err != nil {
 		return fmt.Errorf("%w: decode the outcome: %w", clientapi.ErrOutcomeUnknown, err)
 	}
-	if encoded == discardedOutcome && len(request.Operations) > 0 {
+	if encoded == discardedOutcome && len(request.GetOperations()) > 0 {
 		return fmt.Errorf("%w: the request has run, but the record no longer has its results", clientapi.ErrOutcomeUnknown)
 	}
-	if decoded.Status == lookup.StatusApplied && len(decoded.Results) != len(request.Operations) {
+	if decoded.Status == lookup.StatusApplied && len(decoded.Results) != len(request.GetOperations()) {
 		return fmt.Errorf("%w: the request has %d operations, but its outcome has %d results",
-			clientapi.ErrOutcomeUnknown, len(request.Operations), len(decoded.Results))
+			clientapi.ErrOutcomeUnknown, len(request.GetOperations()), len(decoded.Results))
 	}
-	copy(request.Results, decoded.Results)
+	copy(request.GetResults(), decoded.Results)
 	return convertStatus(decoded.Status, request, config)
 }
 

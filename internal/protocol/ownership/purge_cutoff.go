@@ -32,5 +32,5 @@ func (l *Layer) getFloorDeadline(m *recordMetadata, partition clustermap.Partiti
 
 // lacksCreationTime reports whether request must wait for cluster time before it is forwarded (T3).
 func (origins *originTable) lacksCreationTime(request *Request) bool {
-	return request.Action != clientapi.Acquire && !origins.now.IsSynchronized()
+	return request.GetAction() != clientapi.Acquire && !origins.now.IsSynchronized()
 }

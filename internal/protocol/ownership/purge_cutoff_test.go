@@ -12,7 +12,7 @@ import (
 )
 
 func (c *testCluster) submitIncrementWithoutTimeout() *testRequest {
-	return c.submit(nodeB, Request{Timeout: clientapi.MaxDuration, Operations: []record.Operation{record.Increment(1)}})
+	return c.submit(nodeB, Request{Payload: &Execute{Step: Step{Operations: []record.Operation{record.Increment(1)}}}, Timeout: clientapi.MaxDuration})
 }
 
 // requireNoSecondRun makes the origin of increment retry it on a record that was deleted.
@@ -33,7 +33,7 @@ func TestRaceReconfigurationCommitsDuringFirstWrite(t *testing.T) {
 	c.changeMap(c.makeHomeChange(nodeC))
 	c.runUntilIdle()
 
-	require.Equal(t, int64(1), c.requireSuccess(increment).Results[0].Number)
+	require.Equal(t, int64(1), c.requireSuccess(increment).GetResults()[0].Number)
 }
 
 func TestRaceBatchOfFastClockFollowsPurge(t *testing.T) {

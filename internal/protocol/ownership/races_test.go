@@ -38,7 +38,7 @@ func TestRaceRefusedTransferIsDuplicated(t *testing.T) {
 func TestRaceOldTransferArrivesAfterReacquire(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
-	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.submit(nodeB, Request{Payload: &Acquire{}})
 	duplicate := c.intercept(lookup.KindTransfer)
 	c.deliver(duplicate)
 	c.runUntilIdle()
@@ -55,17 +55,17 @@ func TestRaceOldTransferArrivesAfterReacquire(t *testing.T) {
 func TestRaceOwnerIsExpelledAfterHandover(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
-	first := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	first := c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.intercept(lookup.KindTransferAnswer)
 	c.requireSuccess(first)
-	second := c.submit(nodeC, Request{Action: clientapi.Acquire})
+	second := c.submit(nodeC, Request{Payload: &Acquire{}})
 	c.runUntilIdle()
 
 	c.expel(nodeA)
 	c.runUntilIdle()
 
-	require.Greater(t, c.requireSuccess(second).Handle.Token(), first.Handle.Token())
-	require.True(t, isLost(first.Handle))
+	require.Greater(t, c.requireSuccess(second).GetHandle().Token(), first.GetHandle().Token())
+	require.True(t, isLost(first.GetHandle()))
 }
 
 func TestRaceReportIsRetransmittedAfterMove(t *testing.T) {
@@ -130,7 +130,7 @@ func TestRaceRefusedBatchIsDuplicated(t *testing.T) {
 
 func TestRaceLookupIsDuplicatedAfterLaterAcquire(t *testing.T) {
 	c := newTestCluster(t)
-	c.submit(nodeA, Request{Action: clientapi.Acquire})
+	c.submit(nodeA, Request{Payload: &Acquire{}})
 	duplicate := c.intercept(lookup.KindRequest)
 	c.deliver(duplicate)
 	handle := c.acquire(nodeB)
@@ -142,7 +142,7 @@ func TestRaceLookupIsDuplicatedAfterLaterAcquire(t *testing.T) {
 
 func TestRaceRequesterMissesGrantAndRetries(t *testing.T) {
 	c := newTestCluster(t)
-	acquire := c.submit(nodeA, Request{Action: clientapi.Acquire})
+	acquire := c.submit(nodeA, Request{Payload: &Acquire{}})
 	c.intercept(lookup.KindAnswer)
 
 	c.tick(DefaultConfig().MaxRetryInterval)
@@ -155,7 +155,7 @@ func TestRaceEachGrantIsFollowedByTransfer(t *testing.T) {
 	c := newTestCluster(t)
 	var acquires []*testRequest
 	for id := nodeA; id <= nodeC; id++ {
-		acquires = append(acquires, c.submit(id, Request{Action: clientapi.Acquire}))
+		acquires = append(acquires, c.submit(id, Request{Payload: &Acquire{}}))
 	}
 	// The next contender's transfer overtakes the grant.
 	c.deliver(c.intercept(lookup.KindAnswer))
@@ -170,12 +170,12 @@ func TestRaceEachGrantIsFollowedByTransfer(t *testing.T) {
 func TestRaceQueueWaitExceedsRetryInterval(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(homeNode)
-	c.submit(nodeA, Request{Action: clientapi.Acquire})
+	c.submit(nodeA, Request{Payload: &Acquire{}})
 	slowTransfer := c.intercept(lookup.KindTransfer)
-	early := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	early := c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.runUntilIdle()
 	c.tick(DefaultConfig().MaxRetryInterval / 2)
-	late := c.submit(nodeC, Request{Action: clientapi.Acquire})
+	late := c.submit(nodeC, Request{Payload: &Acquire{}})
 	c.runUntilIdleExcept(lookup.KindTransfer)
 	c.tick(DefaultConfig().MaxRetryInterval / 2)
 	c.runUntilIdleExcept(lookup.KindTransfer)
@@ -184,12 +184,12 @@ func TestRaceQueueWaitExceedsRetryInterval(t *testing.T) {
 	c.runUntilIdle()
 
 	require.Equal(t, 2, c.requireSuccess(early).AttemptCount)
-	require.Less(t, early.Handle.Token(), c.requireSuccess(late).Handle.Token(), "a retry must keep its position")
+	require.Less(t, early.GetHandle().Token(), c.requireSuccess(late).GetHandle().Token(), "a retry must keep its position")
 }
 
 // abandonGrant leaves the directory naming nodeA, which never accepted the record.
 func (c *testCluster) abandonGrant() {
-	acquire := c.submit(nodeA, Request{Action: clientapi.Acquire})
+	acquire := c.submit(nodeA, Request{Payload: &Acquire{}})
 	c.intercept(lookup.KindAnswer)
 	c.nodes[nodeA].Cancel(&acquire.Request)
 	c.tick(DefaultConfig().MaxRetryInterval)
@@ -213,7 +213,7 @@ func TestRaceDirectoryNamesNodeThatNeverAccepted(t *testing.T) {
 func TestRaceAuditCrossesGrant(t *testing.T) {
 	c := newTestCluster(t)
 	c.tick(DefaultConfig().AuditInterval - time.Millisecond)
-	acquire := c.submit(nodeA, Request{Action: clientapi.Acquire})
+	acquire := c.submit(nodeA, Request{Payload: &Acquire{}})
 	grant := c.intercept(lookup.KindAnswer)
 	c.tick(time.Millisecond)
 	c.runUntilIdle()
@@ -221,7 +221,7 @@ func TestRaceAuditCrossesGrant(t *testing.T) {
 	c.deliver(grant)
 	c.acquire(nodeB)
 
-	require.True(t, isLost(c.requireSuccess(acquire).Handle))
+	require.True(t, isLost(c.requireSuccess(acquire).GetHandle()))
 }
 
 func TestRaceAuditReleaseCrossesTransfer(t *testing.T) {
@@ -229,11 +229,11 @@ func TestRaceAuditReleaseCrossesTransfer(t *testing.T) {
 	c.acquire(nodeA)
 	c.tick(DefaultConfig().AuditInterval)
 	staleAudit := c.intercept(lookup.KindAudit)
-	first := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	first := c.submit(nodeB, Request{Payload: &Acquire{}})
 	released := c.intercept(lookup.KindTransferAnswer)
 	// A no longer holds the record, so it disowns it.
 	c.deliver(staleAudit)
-	second := c.submit(nodeC, Request{Action: clientapi.Acquire})
+	second := c.submit(nodeC, Request{Payload: &Acquire{}})
 	c.runUntilIdle()
 	require.Equal(t, 1, c.nodes[homeNode].Stats().DirectoryEntries)
 
@@ -241,12 +241,12 @@ func TestRaceAuditReleaseCrossesTransfer(t *testing.T) {
 	c.runUntilIdle()
 
 	c.requireSuccess(second)
-	require.True(t, isLost(first.Handle))
+	require.True(t, isLost(first.GetHandle()))
 }
 
 func TestRaceDuplicateGrantRestartsLoad(t *testing.T) {
 	c := newTestCluster(t)
-	c.submit(nodeA, Request{Action: clientapi.Acquire})
+	c.submit(nodeA, Request{Payload: &Acquire{}})
 	duplicate := c.intercept(lookup.KindAnswer)
 	c.deliver(duplicate)
 	c.execute(nodeA, record.Increment(1))
@@ -269,7 +269,7 @@ func TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight(t *testing.T) {
 	c.nodes[nodeA].isQuorumBlocked = true
 	write := c.submit(nodeA, makeRequest(record.Set("fenced", 0)))
 	// A cancelled acquire commits no token, so only a write-back supersedes that write.
-	c.nodes[nodeB].Cancel(&c.submit(nodeB, Request{Action: clientapi.Acquire}).Request)
+	c.nodes[nodeB].Cancel(&c.submit(nodeB, Request{Payload: &Acquire{}}).Request)
 	c.runFor(DefaultConfig().HandoverTimeout + 2*time.Second)
 	require.ErrorIs(t, write.Err, clientapi.ErrOutcomeUnknown)
 	for range 2 { // The first miss need not be written back (O17).
@@ -285,7 +285,7 @@ func TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight(t *testing.T) {
 
 func TestRaceHomeMovesWithoutExpulsion(t *testing.T) {
 	c := newTestCluster(t)
-	c.submit(nodeA, Request{Action: clientapi.Acquire})
+	c.submit(nodeA, Request{Payload: &Acquire{}})
 	oldGrant := c.intercept(lookup.KindAnswer)
 	c.changeMap(c.makeHomeChange(nodeC))
 	c.runUntilIdle()
@@ -315,7 +315,7 @@ func TestRaceLookupPrecedesOwnersReport(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
 	c.changeMap(c.makeHomeChange(nodeC))
-	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	acquire := c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.runUntilIdleExcept(lookup.KindReport)
 	require.False(t, acquire.isDone)
 
@@ -327,12 +327,12 @@ func TestRaceLookupPrecedesOwnersReport(t *testing.T) {
 
 func TestRaceIncrementIsRetriedAfterDelete(t *testing.T) {
 	c := newTestCluster(t)
-	increment := Request{RequestID: "once", Operations: []record.Operation{record.Increment(1)}}
+	increment := Request{Payload: &Execute{Step: Step{RequestID: "once", Operations: []record.Operation{record.Increment(1)}}}}
 	c.requireSuccess(c.call(nodeA, increment))
 	c.execute(nodeA, record.Delete())
 	c.expel(nodeA)
 
-	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, increment)).Results[0].Number)
+	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, increment)).GetResults()[0].Number)
 
 	require.False(t, c.execute(nodeB, record.Get()).Found)
 	require.Greater(t, c.stored[testKey].Deadline, c.now.Add(30*time.Second).UnixMilli(), "the tombstone must outlive the window")
@@ -342,7 +342,7 @@ func TestRaceForwardIsRetriedAfterItsResultsAreDropped(t *testing.T) {
 	for _, isPurged := range []bool{false, true} {
 		c := newTestCluster(t)
 		c.acquire(nodeA)
-		increment := c.submit(nodeB, Request{Timeout: time.Hour, Operations: []record.Operation{record.Increment(1)}})
+		increment := c.submit(nodeB, Request{Payload: &Execute{Step: Step{Operations: []record.Operation{record.Increment(1)}}}, Timeout: time.Hour})
 		c.intercept(lookup.KindAnswer)
 		c.now = c.now.Add(DefaultConfig().BatchWindow)
 		c.execute(nodeA, record.Delete())

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
@@ -29,18 +28,18 @@ func TestRaceReportOfEarlierTermArrivesLate(t *testing.T) {
 func TestRaceHomeChangesDuringLoad(t *testing.T) {
 	c := newTestCluster(t)
 	c.nodes[nodeA].isQuorumBlocked = true
-	first := c.submit(nodeA, Request{Action: clientapi.Acquire})
+	first := c.submit(nodeA, Request{Payload: &Acquire{}})
 	c.runUntilIdle()
 
 	c.changeMap(c.makeHomeChange(nodeC))
-	second := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	second := c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.runUntilIdle()
 	require.False(t, second.isDone)
 
 	c.nodes[nodeA].isQuorumBlocked = false
 	c.runUntilIdle()
 	c.requireSuccess(second)
-	require.True(t, isLost(c.requireSuccess(first).Handle))
+	require.True(t, isLost(c.requireSuccess(first).GetHandle()))
 }
 
 // The owner has reported the record to the new home, so it must keep it.
@@ -48,7 +47,7 @@ func TestRaceHomeChangesDuringTransfer(t *testing.T) {
 	t.Run("delayed", func(t *testing.T) {
 		c := newTestCluster(t)
 		handle := c.acquire(nodeA)
-		acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
+		acquire := c.submit(nodeB, Request{Payload: &Acquire{}})
 		oldTransfer := c.intercept(lookup.KindTransfer)
 		c.nodes[nodeB].Cancel(&acquire.Request)
 		c.changeMap(c.makeHomeChange(nodeC))
@@ -62,7 +61,7 @@ func TestRaceHomeChangesDuringTransfer(t *testing.T) {
 		c.acquire(nodeA)
 		c.nodes[nodeA].isQuorumBlocked = true
 		write := c.submit(nodeA, makeRequest(record.Increment(1)))
-		acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
+		acquire := c.submit(nodeB, Request{Payload: &Acquire{}})
 		c.runUntilIdle()
 		c.nodes[nodeB].Cancel(&acquire.Request)
 		c.changeMap(c.makeHomeChange(nodeC))

@@ -24,7 +24,7 @@ func TestRepeatedOutagesFillRequestLogUntilWindowAfterLast(t *testing.T) {
 	}
 	next := makeRequestWithID("next", record.Increment(1))
 	require.ErrorIs(t, c.call(nodeA, next).Err, clientapi.ErrUnavailable)
-	require.EqualValues(t, 1, c.requireSuccess(c.call(nodeA, makeRequestWithID("0", record.Increment(1)))).Results[0].Number)
+	require.EqualValues(t, 1, c.requireSuccess(c.call(nodeA, makeRequestWithID("0", record.Increment(1)))).GetResults()[0].Number)
 	c.execute(nodeA, record.Increment(1))
 
 	c.runFor(DefaultConfig().RetryWindow + time.Second)

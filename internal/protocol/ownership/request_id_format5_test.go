@@ -52,7 +52,7 @@ func TestForwardedPlainIDIsNotAppliedAgainAfterAnyWait(t *testing.T) {
 		c.execute(nodeA, record.Delete())
 
 		if repeat := c.forwardPlainID(firstSeenAt); wait <= 30*time.Second {
-			require.Equal(t, int64(1), c.requireSuccess(repeat).Results[0].Number)
+			require.Equal(t, int64(1), c.requireSuccess(repeat).GetResults()[0].Number)
 		} else if repeat.Err != nil {
 			require.ErrorIs(t, repeat.Err, clientapi.ErrRequestIDExpired)
 		}
@@ -84,7 +84,7 @@ func TestForwardedRefusalOfPlainNumberReturnsOnlyFirstResults(t *testing.T) {
 		})
 	}
 
-	require.Equal(t, int64(1), c.requireSuccess(forwardRefused("applied")).Results[0].Number)
+	require.Equal(t, int64(1), c.requireSuccess(forwardRefused("applied")).GetResults()[0].Number)
 	require.ErrorIs(t, forwardRefused("new").Err, clientapi.ErrOutcomeUnknown)
 	require.Equal(t, "1", c.execute(nodeA, record.Get()).Value)
 }

@@ -17,7 +17,7 @@ import (
 )
 
 func makeRequestWithID(id string, operations ...record.Operation) Request {
-	return Request{RequestID: id, Operations: operations}
+	return Request{Payload: &Execute{Step: Step{RequestID: id, Operations: operations}}}
 }
 
 // resolveRequestID returns the id for name, which has the time of its first use. An id, or no name, stays as it is.
@@ -35,16 +35,16 @@ func (c *testCluster) resolveRequestID(name string) string {
 func TestRefusalIsNotStoredUnderRequestID(t *testing.T) {
 	c := newTestCluster(t)
 	request := makeRequestWithID("id", record.AcceptAnyRevision(), record.Increment(1))
-	request.Token = clientapi.InvalidToken
+	request.AsExecute().Token = clientapi.InvalidToken
 	require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrFenced)
 	conflict := c.requireSuccess(c.call(nodeA, makeRequestWithID("id", record.RejectAnyRevision(), record.Increment(1))))
-	require.True(t, record.HasFailedGuard(conflict.Results))
+	require.True(t, record.HasFailedGuard(conflict.GetResults()))
 
 	// The retry window starts with the run that was applied.
-	request.Token = 0
+	request.AsExecute().Token = 0
 	for range 2 {
 		c.runFor(DefaultConfig().RetryWindow * 2 / 3)
-		require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, request)).Results[1].Number)
+		require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, request)).GetResults()[1].Number)
 	}
 }
 
@@ -69,27 +69,27 @@ func TestRequestIDOfFormat2NeitherSucceedsNorRunsAgain(t *testing.T) {
 	for _, id := range []string{"applied", "updated"} {
 		require.ErrorIs(t, c.call(nodeA, makeRequestWithID(id, record.Increment(1))).Err, clientapi.ErrRequestIDExpired)
 	}
-	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, makeRequestWithID("new", record.Increment(1)))).Results[0].Number)
+	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, makeRequestWithID("new", record.Increment(1)))).GetResults()[0].Number)
 }
 
 func TestRaceRepeatOnOtherNodePrecedesFirstAttempt(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
 	request := makeRequestWithID("id", record.Increment(1))
-	request.Token = handle.Token()
+	request.AsExecute().Token = handle.Token()
 	require.ErrorIs(t, c.call(nodeB, request).Err, clientapi.ErrFenced)
 
 	require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrFenced)
 
-	request.Token = c.acquire(nodeB).Token()
-	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, request)).Results[0].Number)
+	request.AsExecute().Token = c.acquire(nodeB).Token()
+	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, request)).GetResults()[0].Number)
 }
 
 func TestFencedRequestNeverRunsAfterItsRefusalIsDropped(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
 	request := c.makeTimedRequest(10 * time.Second)
-	request.Token = handle.Token()
+	request.AsExecute().Token = handle.Token()
 	require.ErrorIs(t, c.call(nodeB, request).Err, clientapi.ErrFenced)
 
 	for elapsed := time.Duration(0); elapsed < 3*time.Minute; elapsed += 5 * time.Second {
@@ -116,7 +116,7 @@ func TestRequestIDIsRetainedAgainAfterOutage(t *testing.T) {
 
 	c.runFor(window * 3 / 2)
 	c.execute(nodeA, record.Increment(1))
-	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, request)).Results[0].Number)
+	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, request)).GetResults()[0].Number)
 
 	c.runFor(window / 2)
 	c.execute(nodeA, record.Increment(1))
@@ -134,7 +134,7 @@ func TestRequestIDIsKeptUntilItCommits(t *testing.T) {
 	repeat := c.submit(nodeA, request)
 	c.nodes[nodeA].isQuorumBlocked = false
 	c.runUntilIdle()
-	require.Equal(t, int64(1), c.requireSuccess(repeat).Results[0].Number)
+	require.Equal(t, int64(1), c.requireSuccess(repeat).GetResults()[0].Number)
 }
 
 func TestRepeatOfForgottenRequestIDHasUnknownOutcome(t *testing.T) {
@@ -164,7 +164,7 @@ func TestLateRequestIDRunsIfRecordHasForgottenNoneAsRecent(t *testing.T) {
 	c.runFor(time.Hour)
 	c.execute(nodeA, record.Increment(1))
 
-	require.Equal(t, int64(3), c.requireSuccess(c.call(nodeB, request)).Results[0].Number)
+	require.Equal(t, int64(3), c.requireSuccess(c.call(nodeB, request)).GetResults()[0].Number)
 }
 
 func (c *testCluster) makeTimedRequest(offset time.Duration) Request {
@@ -178,7 +178,7 @@ func TestTimedRequestIDIsNotAppliedAgainAtAnyTime(t *testing.T) {
 			request := c.makeTimedRequest(clockError)
 			c.requireSuccess(c.call(nodeA, request))
 			c.runFor(30 * time.Second)
-			require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, request)).Results[0].Number)
+			require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, request)).GetResults()[0].Number)
 			c.runFor(2 * time.Minute)
 			c.execute(nodeA, record.Delete())
 			if c.expel(nodeA); isPurged {
@@ -198,5 +198,5 @@ func TestTimedRequestIDWaitsUntilItsTimeIsNear(t *testing.T) {
 	request := c.makeTimedRequest(time.Minute)
 	require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrUnavailable)
 	c.runFor(50 * time.Second)
-	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, request)).Results[0].Number)
+	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, request)).GetResults()[0].Number)
 }

@@ -35,7 +35,7 @@ func TestRecordThatMovesToRestartedNodeKeepsAcceptingIDs(t *testing.T) {
 		}
 		c.requireSuccess(c.incrementOnce(id))
 		earlier := max(0, id-30)
-		require.EqualValues(t, earlier+1, c.requireSuccess(c.incrementOnce(earlier)).Results[0].Number)
+		require.EqualValues(t, earlier+1, c.requireSuccess(c.incrementOnce(earlier)).GetResults()[0].Number)
 		c.runFor(time.Second)
 	}
 }
@@ -82,7 +82,7 @@ func TestAbsenceOfNodeRenewsIDsOfItsRecordsAndOfLogsWithRoom(t *testing.T) {
 			}
 			c.runFor(30 * time.Second)
 
-			require.EqualValues(t, 1, c.requireSuccess(c.incrementOnce(0)).Results[0].Number)
+			require.EqualValues(t, 1, c.requireSuccess(c.incrementOnce(0)).GetResults()[0].Number)
 		})
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 func (c *testCluster) incrementWithToken(node clustermap.Incarnation, id string, token uint64) error {
 	request := makeRequestWithID(id, record.Increment(1))
-	request.Token = token
+	request.AsExecute().Token = token
 	return c.call(node, request).Err
 }
 

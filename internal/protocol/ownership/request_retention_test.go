@@ -25,7 +25,7 @@ func TestOutageRenewsRequestIDsDespiteLackOfRoom(t *testing.T) {
 			t.Run(shortage+", "+outage, func(t *testing.T) {
 				c := newTestCluster(t, configure)
 				c.acquire(nodeA)
-				c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Key: "ballast", Operations: []record.Operation{record.SetRange(87_000, "x")}}))
+				c.requireSuccess(c.call(nodeA, Request{Key: "ballast", Payload: &Acquire{Step: Step{Operations: []record.Operation{record.SetRange(87_000, "x")}}}}))
 				for index := range 10 {
 					c.requireSuccess(c.call(nodeA, makeRequestWithID(strconv.Itoa(index), record.Increment(1))))
 				}
@@ -33,7 +33,7 @@ func TestOutageRenewsRequestIDsDespiteLackOfRoom(t *testing.T) {
 				c.runFor(30 * time.Second)
 				c.execute(nodeA, record.Increment(1))
 
-				require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, makeRequestWithID("0", record.Increment(1)))).Results[0].Number)
+				require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, makeRequestWithID("0", record.Increment(1)))).GetResults()[0].Number)
 			})
 		}
 	}
@@ -51,11 +51,11 @@ func TestFullLogRefusesNewIDsUntilWindowAfterOutage(t *testing.T) {
 	}
 	next := makeRequestWithID("next", record.Increment(1))
 	require.ErrorIs(t, c.call(nodeA, next).Err, clientapi.ErrUnavailable)
-	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, makeRequestWithID("0", record.Increment(1)))).Results[0].Number)
+	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, makeRequestWithID("0", record.Increment(1)))).GetResults()[0].Number)
 
 	c.isLeaderless = false
 	c.runFor(DefaultConfig().RetryWindow + time.Second)
-	require.EqualValues(t, acceptedCount+1, c.requireSuccess(c.call(nodeA, next)).Results[0].Number)
+	require.EqualValues(t, acceptedCount+1, c.requireSuccess(c.call(nodeA, next)).GetResults()[0].Number)
 }
 
 func TestTimedRequestIDIsNotAppliedAgainAfterTimeGoesBack(t *testing.T) {
@@ -97,7 +97,7 @@ func TestRequestLogEmptiesAfterStepBack(t *testing.T) {
 	c.now.Cluster -= step
 	c.runFor(30 * time.Second)
 	c.execute(nodeA, record.Increment(0))
-	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, request)).Results[0].Number, "a step counts as an outage")
+	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, request)).GetResults()[0].Number, "a step counts as an outage")
 
 	c.runFor(2 * time.Minute)
 	c.execute(nodeA, record.Increment(0))

@@ -27,18 +27,18 @@ func (t *handleTable) suspendHandle(e *entry) *unverifiedHandle {
 
 // findAwaitedHandle returns the unverified handle for which t must wait, or nil (H7).
 func (t *handleTable) findAwaitedHandle(waiting *task) *unverifiedHandle {
-	if waiting.request.Action != clientapi.Execute {
+	if waiting.request.GetAction() != clientapi.Execute {
 		return nil
 	}
-	return t.unverified.find(waiting.request.Key, waiting.request.Token)
+	return t.unverified.find(waiting.request.Key, waiting.request.GetToken())
 }
 
 // awaitsHandle reports whether the handle of t is unverified, or will be once its record has left (H20).
 func (t *handleTable) awaitsHandle(waiting *task) bool {
-	if waiting.request.Token == 0 {
+	if waiting.request.GetToken() == 0 {
 		return false
 	}
-	if e := t.entries.find(waiting.request.Key); e != nil && e.hasHandle(waiting.request.Token) {
+	if e := t.entries.find(waiting.request.Key); e != nil && e.hasHandle(waiting.request.GetToken()) {
 		return !e.isServing()
 	}
 	return t.findAwaitedHandle(waiting) != nil
@@ -74,7 +74,7 @@ func (l *Layer) queueResume(o *origin, h *unverifiedHandle) bool {
 		return false
 	}
 	// After a timeout, the resume would lose its position and its work (H17).
-	request := &Request{Action: clientapi.Acquire, Key: h.key, Condition: clientapi.Condition{Token: h.token}, Timeout: clientapi.MaxDuration, resumed: h}
+	request := &Request{Key: h.key, Payload: &Acquire{Condition: clientapi.Condition{Token: h.token}, resumed: h}, Timeout: clientapi.MaxDuration}
 	h.resume = l.tasks.addInternal(request, func(err error) {
 		h.resume = nil
 		if fenced, isFenced := errors.AsType[*fencedError](err); isFenced {

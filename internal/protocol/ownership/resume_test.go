@@ -55,7 +55,7 @@ func TestFirstWritesShareCommitOfResume(t *testing.T) {
 	c.submit(returned, makeFencedRequest(handle, record.Increment(1)))
 	second := c.call(returned, makeFencedRequest(handle, record.Increment(1)))
 
-	require.EqualValues(t, 2, c.requireSuccess(second).Results[0].Number)
+	require.EqualValues(t, 2, c.requireSuccess(second).GetResults()[0].Number)
 	require.EqualValues(t, 1, c.nodes[returned].Stats().Commits)
 }
 
@@ -106,7 +106,7 @@ func TestUnverifiedHandleEndsAfterGracePeriod(t *testing.T) {
 func TestResumeKeepsRetryFields(t *testing.T) {
 	c := newTestCluster(t)
 	first := c.acquire(nodeB)
-	orphan := c.call(nodeA, makeAttempt(first, "client", 1)).Handle
+	orphan := c.call(nodeA, makeAttempt(first, "client", 1)).GetHandle()
 	c.requireSuccess(c.call(c.rejoin(nodeA), makeFencedRequest(orphan, record.Get())))
 
 	c.requireSuccess(c.call(nodeC, makeAttempt(first, "client", 2)))
@@ -127,8 +127,8 @@ func TestCallsWaitInOrderAndFailedResumeIsRetried(t *testing.T) {
 	second := c.submit(returned, makeRequest(record.Increment(1)))
 	c.runFor(3 * time.Second)
 
-	require.Equal(t, int64(1), c.requireSuccess(first).Results[0].Number)
-	require.Equal(t, int64(2), c.requireSuccess(second).Results[0].Number)
+	require.Equal(t, int64(1), c.requireSuccess(first).GetResults()[0].Number)
+	require.Equal(t, int64(2), c.requireSuccess(second).GetResults()[0].Number)
 }
 
 func TestSweepAfterLongAbsenceFillsItsWindow(t *testing.T) {
@@ -152,13 +152,13 @@ func TestSweepAfterLongAbsenceFillsItsWindow(t *testing.T) {
 func TestRaceRequestIDWithUnverifiedToken(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = 0 })
 	request := makeFencedRequest(c.acquire(nodeA), record.Increment(1))
-	request.RequestID = "id"
+	request.GetStep().RequestID = "id"
 	c.expel(nodeA)
 	c.hint(nodeB)
 	returned := c.rejoin(nodeA)
 
 	for range 2 {
-		require.Equal(t, int64(1), c.requireSuccess(c.call(returned, request)).Results[0].Number)
+		require.Equal(t, int64(1), c.requireSuccess(c.call(returned, request)).GetResults()[0].Number)
 	}
 }
 
@@ -219,7 +219,7 @@ func TestRaceSecondExpulsionDuringResume(t *testing.T) {
 		c.rejoin(second)
 		c.runUntilIdle()
 
-		require.Equal(t, int64(1), c.requireSuccess(write).Results[0].Number)
+		require.Equal(t, int64(1), c.requireSuccess(write).GetResults()[0].Number)
 	}
 }
 
@@ -236,7 +236,7 @@ func TestRaceSecondExpulsionDuringResumeWithFirstWrite(t *testing.T) {
 		later := c.call(c.rejoin(second), makeFencedRequest(handle, record.Increment(10)))
 
 		require.ErrorIs(t, write.Err, clientapi.ErrOutcomeUnknown)
-		require.Equal(t, expectedSum, c.requireSuccess(later).Results[0].Number)
+		require.Equal(t, expectedSum, c.requireSuccess(later).GetResults()[0].Number)
 	}
 }
 
@@ -289,7 +289,7 @@ func TestAcquireThatHasNotRunWaitsForNextIncarnation(t *testing.T) {
 	c.rejoin(nodeA)
 	c.runUntilIdle()
 
-	require.False(t, isLost(c.requireSuccess(acquire).Handle))
+	require.False(t, isLost(c.requireSuccess(acquire).GetHandle()))
 }
 
 func TestWriteAfterPauseWaitsForNextIncarnation(t *testing.T) {
@@ -305,14 +305,14 @@ func TestWriteAfterPauseWaitsForNextIncarnation(t *testing.T) {
 	c.runUntilIdle()
 
 	c.requireSuccess(write)
-	require.Equal(t, "1", c.requireSuccess(read).Results[0].Value)
+	require.Equal(t, "1", c.requireSuccess(read).GetResults()[0].Value)
 }
 
 func TestOvertakenReadIsNotRepeated(t *testing.T) {
 	for _, later := range []record.Operation{record.Increment(1), record.Get()} {
 		c := newTestCluster(t)
 		c.acquire(nodeA)
-		read := c.submit(nodeA, Request{ConfirmRead: true, Operations: []record.Operation{record.Get()}})
+		read := c.submit(nodeA, Request{Payload: &Execute{Step: Step{Operations: []record.Operation{record.Get()}}}, ConfirmRead: true})
 		c.submit(nodeA, makeRequest(later))
 
 		require.Empty(t, c.nodes[nodeA].Close())
@@ -335,7 +335,7 @@ func TestRaceLockIsTakenDuringExpulsion(t *testing.T) {
 		}
 		later := c.requireSuccess(c.call(returned, makeFencedRequest(handle, record.AcquireLock("lock", "holder", 1000))))
 
-		require.Greater(t, later.Results[0].Lock().Token(), earlier.Lock().Token())
+		require.Greater(t, later.GetResults()[0].Lock().Token(), earlier.Lock().Token())
 		require.Positive(t, record.Record(c.stored[testKey].Value).Revision().Compare(earlierRevision))
 	}
 }
@@ -356,7 +356,7 @@ func TestDrainEndsUnverifiedHandles(t *testing.T) {
 func TestEndOfTurnDoesNotOvertakeItsResume(t *testing.T) {
 	c := newTestCluster(t)
 	request := makeFencedRequest(c.acquire(nodeA), record.Increment(1))
-	request.Turn = clientapi.EndTurn
+	request.AsExecute().Turn = clientapi.EndTurn
 	returned := c.rejoin(nodeA)
 	c.tick(time.Millisecond)
 	commit := c.submit(returned, request)

@@ -16,17 +16,21 @@ import (
 // checkSizes runs at the origin.
 func checkSizes(request *Request, clusterMap *clustermap.Map) error {
 	parameters := clusterMap.Settings.GetParameters()
-	if request.RequestID != "" {
+	if request.GetRequestID() != "" {
 		parameters.MaxRecordBytes = clustermap.RecordBytesLimit
 		if ownersCheckKeySize(clusterMap) {
 			parameters.MaxKeyBytes = clustermap.KeyBytesLimit
 		}
 	}
+	var clientID, lossData string
+	if acquire := request.AsAcquire(); acquire != nil {
+		clientID, lossData = acquire.Condition.ClientID, acquire.Options.LossData
+	}
 	if excess := cmp.Or(
-		describeExcess("request id", len(request.RequestID), clientapi.MaxRequestIDBytes),
-		describeExcess("client id", len(request.Condition.ClientID), MaxClientIDBytes),
-		describeExcess("event data", len(request.Options.LossData), MaxEventDataBytes),
-		describeExcessOverSettings(request.Key, request.Operations, parameters),
+		describeExcess("request id", len(request.GetRequestID()), clientapi.MaxRequestIDBytes),
+		describeExcess("client id", len(clientID), MaxClientIDBytes),
+		describeExcess("event data", len(lossData), MaxEventDataBytes),
+		describeExcessOverSettings(request.Key, request.GetOperations(), parameters),
 	); excess != "" {
 		return fmt.Errorf("%w: %s", clientapi.ErrTooLarge, excess)
 	}

@@ -17,8 +17,13 @@ var (
 	highLimits        = clustermap.Parameters{MaxKeyBytes: 2 << 10, MaxRecordBytes: 1 << 20}
 	lowLimits         = clustermap.Parameters{MaxKeyBytes: 1 << 10, MaxRecordBytes: 64 << 10}
 	oversizedRequests = map[string]Request{
-		"request": {RequestID: "id", Operations: []record.Operation{record.Append(strings.Repeat("x", 200_000)), record.Delete()}},
-		"key":     {RequestID: "id", Key: strings.Repeat("k", 1500), Operations: []record.Operation{record.Increment(1)}},
+		"request": {
+			Payload: &Execute{Step: Step{RequestID: "id", Operations: []record.Operation{record.Append(strings.Repeat("x", 200_000)), record.Delete()}}},
+		},
+		"key": {
+			Key:     strings.Repeat("k", 1500),
+			Payload: &Execute{Step: Step{RequestID: "id", Operations: []record.Operation{record.Increment(1)}}},
+		},
 	}
 )
 
@@ -28,12 +33,12 @@ func TestRepeatReturnsFirstResultsUnderLowerLimits(t *testing.T) {
 		c := newTestCluster(t)
 		c.clusterMap.Settings.Configured = highLimits
 		first := c.requireSuccess(c.call(nodeA, request))
-		require.True(t, first.Results[0].Applied, name)
+		require.True(t, first.GetResults()[0].Applied, name)
 
 		c.clusterMap.Settings.Configured = lowLimits
 
 		for _, node := range []clustermap.Incarnation{nodeA, nodeB} {
-			require.Equal(t, first.Results, c.requireSuccess(c.call(node, request)).Results, name)
+			require.Equal(t, first.GetResults(), c.requireSuccess(c.call(node, request)).GetResults(), name)
 		}
 	}
 }
@@ -43,7 +48,7 @@ func TestRefusalForSizeIsFinalForItsRequestID(t *testing.T) {
 		c := newTestCluster(t)
 		for _, limits := range []clustermap.Parameters{lowLimits, highLimits} {
 			c.clusterMap.Settings.Configured = limits
-			err := c.requireSuccess(c.call(nodeA, request)).Results[0].Err()
+			err := c.requireSuccess(c.call(nodeA, request)).GetResults()[0].Err()
 			require.ErrorIs(t, err, record.ErrTooLarge)
 			require.ErrorContains(t, err, "the "+name+" has")
 		}

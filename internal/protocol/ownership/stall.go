@@ -63,10 +63,13 @@ func (t *stallTable) recordStall(key stallKey, startedAt time.Duration) {
 	}
 }
 
-// recordFailedTask precedes the failure of t. It ignores all but hints and clients' conditional acquires.
+// recordFailedTask precedes the failure of a task. It ignores all but hints and clients' conditional acquires.
 func (t *stallTable) recordFailedTask(failed *task) {
-	if request := failed.request; request.resumed == nil && (request.isInternal || request.Condition.Token != 0) {
-		t.recordStall(stallKey{request.Key, request.Condition.Token}, failed.submittedAt)
+	switch request, acquire := failed.request, failed.request.AsAcquire(); {
+	case acquire == nil && request.isInternal:
+		t.recordStall(stallKey{key: request.Key}, failed.submittedAt)
+	case acquire != nil && acquire.resumed == nil && acquire.Condition.Token != 0:
+		t.recordStall(stallKey{request.Key, acquire.Condition.Token}, failed.submittedAt)
 	}
 }
 
@@ -84,8 +87,8 @@ func (t *stallTable) getEnd(p *pipeline) int64 {
 	// An overdue hint has met a backlog, or an outage that no map shows.
 	isOverdue := t.now.UnixMilli()-endTime > t.config.MaxHintDelay.Milliseconds()
 	if p.hasAcquirer() {
-		request := p.acquirer.request
-		isContinuation := request.Condition.Token != 0 && p.latest.getMetadata().CheckAcquire(request.Condition, request.Generation).Cause == lookup.NotRefused
+		acquire := p.acquirer.request.AsAcquire()
+		isContinuation := acquire.Condition.Token != 0 && p.latest.getMetadata().CheckAcquire(acquire.Condition, acquire.Generation).Cause == lookup.NotRefused
 		// If the hint is overdue too, earlier attempts may have failed at other nodes.
 		if isContinuation && (isOverdue || t.convertToClusterTime(p.acquirer.submittedAt) < endTime) {
 			return t.now.UnixMilli()

@@ -54,7 +54,7 @@ func TestFailedContinuationRestartsOnlyItsOwnGracePeriod(t *testing.T) {
 		c := newAbsenceCluster(t, time.Second)
 		request := makeConditionalAcquire(c.handle)
 		if request.Timeout = 2 * time.Second; isStale {
-			request.Condition.Token--
+			request.AsAcquire().Condition.Token--
 		}
 		c.nodes[nodeC].isQuorumBlocked = true
 		failed := c.submit(nodeC, request)

@@ -16,7 +16,7 @@ import (
 func (c *testCluster) storeBusyRecord() Request {
 	c.execute(nodeA, record.SetField("payload", strings.Repeat("v", 300)))
 	logged := makeRequestWithID("id", record.Read(), record.Enqueue("entry"), record.AcquireLock("lock", "holder", 60_000), record.SetExpiry(60_000))
-	c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Generation: 1, Options: clientapi.TokenOptions{ReportsLoss: true}}))
+	c.requireSuccess(c.call(nodeA, Request{Payload: &Acquire{Generation: 1, Options: clientapi.TokenOptions{ReportsLoss: true}}}))
 	c.requireSuccess(c.call(nodeB, logged))
 	c.execute(nodeB, record.SetField("later", "1"))
 	c.expel(nodeA)
@@ -32,13 +32,13 @@ func TestInvalidCopyFailsOnlyItsKey(t *testing.T) {
 		*damaged = (*damaged)[:3]
 		c.stored[testKey] = stored
 
-		for _, request := range []Request{makeRequest(record.Get()), {Action: clientapi.Acquire}} {
+		for _, request := range []Request{makeRequest(record.Get()), {Payload: &Acquire{}}} {
 			err := c.call(nodeB, request).Err
 			require.ErrorIs(t, err, clientapi.ErrUnavailable)
 			require.ErrorContains(t, err, "the stored record is invalid")
 		}
 		require.Equal(t, stored, c.stored[testKey])
-		c.requireSuccess(c.call(nodeB, Request{Key: "other", Operations: []record.Operation{record.Increment(1)}}))
+		c.requireSuccess(c.call(nodeB, Request{Key: "other", Payload: &Execute{Step: Step{Operations: []record.Operation{record.Increment(1)}}}}))
 	}
 }
 
@@ -55,11 +55,11 @@ func TestNoStoredBytesPanicOwner(t *testing.T) {
 		*part = string(damaged)
 		c.stored[testKey] = stored
 
-		for _, request := range []Request{logged, makeRequest(record.ReadQueue(record.Cursor{}, 9), record.TrimQueueThrough(record.EndCursor)), {Action: clientapi.Acquire}} {
+		for _, request := range []Request{logged, makeRequest(record.ReadQueue(record.Cursor{}, 9), record.TrimQueueThrough(record.EndCursor)), {Payload: &Acquire{}}} {
 			c.submit(nodeB, request)
 			c.runUntilIdle()
 			c.tick(time.Second)
 		}
-		c.requireSuccess(c.call(nodeB, Request{Key: "other", Operations: []record.Operation{record.Increment(1)}}))
+		c.requireSuccess(c.call(nodeB, Request{Key: "other", Payload: &Execute{Step: Step{Operations: []record.Operation{record.Increment(1)}}}}))
 	}
 }

@@ -34,7 +34,7 @@ func (t *task) isDone() bool { return t.request == nil }
 
 // getFailureTime returns the deadline, or a later time if work has been done for t (B3).
 func (t *task) getFailureTime() time.Duration {
-	if t.inDoubt || t.request.AttemptCount > 0 && t.request.Action == clientapi.Acquire {
+	if t.inDoubt || t.request.AttemptCount > 0 && t.request.GetAction() == clientapi.Acquire {
 		return t.deadline + t.request.FinishTimeout
 	}
 	return t.deadline
@@ -42,13 +42,19 @@ func (t *task) getFailureTime() time.Duration {
 
 // Submit starts a request. Requests for one key run in the order of submission.
 func (l *Layer) Submit(request *Request) {
-	request.Err, request.Handle, request.AttemptCount = nil, nil, 0
+	request.Err, request.AttemptCount = nil, 0
+	acquire := request.AsAcquire()
+	if acquire != nil {
+		acquire.Handle = nil
+	}
 	if err := l.validateRequest(request); err != nil {
 		request.Err = err
 		request.Done(request)
 		return
 	}
-	request.Trace.BeginStage(clientapi.StageAdmission, l.now.Monotonic)
+	if acquire != nil {
+		acquire.Trace.BeginStage(clientapi.StageAdmission, l.now.Monotonic)
+	}
 	if t := l.tasks.add(request); !l.admitter.deferAcquire(t) {
 		l.origins.dispatch(t)
 		l.admitWaitingWork()
@@ -68,7 +74,7 @@ func (l *Layer) FailAcquires(reason string) {
 		return
 	}
 	l.tasks.all.VisitAll(func(t *task) {
-		if t.request.Action == clientapi.Acquire && !t.request.isInternal {
+		if t.request.GetAction() == clientapi.Acquire && !t.request.isInternal {
 			l.failTask(t, reason)
 		}
 	})
@@ -83,9 +89,9 @@ func (l *Layer) validateRequest(request *Request) error {
 		return err
 	}
 	switch {
-	case request.Action == clientapi.Release && request.Token == 0:
+	case request.GetAction() == clientapi.Release && request.GetToken() == 0:
 		return newFencedError(request)
-	case request.Action == clientapi.Acquire && l.drain != nil:
+	case request.GetAction() == clientapi.Acquire && l.drain != nil:
 		return fmt.Errorf("%w: the node is draining", clientapi.ErrUnavailable)
 	}
 	return nil
@@ -94,7 +100,7 @@ func (l *Layer) validateRequest(request *Request) error {
 // runWithoutLookup reports whether t could start without an acquire or a forward.
 func (l *Layer) runWithoutLookup(t *task) bool {
 	request := t.request
-	switch request.Action {
+	switch request.GetAction() {
 	case clientapi.Acquire:
 		return l.refuseAcquireAtMemoryLimit(t)
 	case clientapi.Locate:
@@ -102,7 +108,7 @@ func (l *Layer) runWithoutLookup(t *task) bool {
 		return true
 	case clientapi.Release:
 		// Calls that share the commit of a resume need the handle until they have run.
-		if !l.handles.isResuming(l.entries.findServing(request.Key), request.Token) && l.process.EndUnverified(request.Key, request.Token, clientapi.Released) {
+		if !l.handles.isResuming(l.entries.findServing(request.Key), request.GetToken()) && l.process.EndUnverified(request.Key, request.GetToken(), clientapi.Released) {
 			t.hasEndedHandle = true
 		}
 	}
@@ -111,7 +117,7 @@ func (l *Layer) runWithoutLookup(t *task) bool {
 	}
 	e := l.entries.findServing(request.Key)
 	// A fenced request with an id must still get the result of its first run.
-	if isFenced(request, e) && request.RequestID == "" {
+	if isFenced(request, e) && request.GetRequestID() == "" {
 		l.tasks.complete(t, newFencedError(request))
 		return true
 	}
@@ -123,12 +129,12 @@ func (l *Layer) runWithoutLookup(t *task) bool {
 
 // isFenced reports whether request needs a handle that e, which may be nil, lacks.
 func isFenced(request *Request, e *entry) bool {
-	needsHandle := request.Token != 0 && request.Action == clientapi.Execute
-	return needsHandle && (e == nil || !e.hasHandle(request.Token))
+	needsHandle := request.GetToken() != 0 && request.GetAction() == clientapi.Execute
+	return needsHandle && (e == nil || !e.hasHandle(request.GetToken()))
 }
 
 func newFencedError(request *Request) error {
-	return fmt.Errorf("%w: token %d is not current on this node", clientapi.ErrFenced, request.Token)
+	return fmt.Errorf("%w: token %d is not current on this node", clientapi.ErrFenced, request.GetToken())
 }
 
 // failTask completes t with the error class that its progress allows (R3).
@@ -139,7 +145,7 @@ func (l *Layer) failTask(t *task, reason string) {
 	l.sessions.stalls.recordFailedTask(t)
 	class := clientapi.ErrUnavailable
 	// A release that fails must not leave its handle behind (H10).
-	if request := t.request; (request.Action == clientapi.Release || request.DetachesHandle) && l.handles.endLocalHandle(request.Key, request.Token, clientapi.Released) {
+	if request := t.request; request.EndsHandle() && l.handles.endLocalHandle(request.Key, request.GetToken(), clientapi.Released) {
 		t.hasEndedHandle = true
 	}
 	if t.newToken != 0 {

@@ -23,8 +23,9 @@ type taskTable struct {
 
 func (tasks *taskTable) add(request *Request) *task {
 	tasks.lastSerial++
-	count := len(request.Operations)
-	request.Results = slices.Grow(request.Results[:0], count)[:count]
+	if step := request.GetStep(); step != nil {
+		step.Results = slices.Grow(step.Results[:0], len(step.Operations))[:len(step.Operations)]
+	}
 	request.task = &task{
 		request: request, serial: tasks.lastSerial, submittedAt: tasks.now.Monotonic, deadline: tasks.config.GetDeadline(request, tasks.now.Monotonic),
 	}
@@ -71,9 +72,9 @@ func (tasks *taskTable) remove(t *task) *Request {
 func (tasks *taskTable) recordLatency(t *task) {
 	duration := tasks.now.Monotonic - t.submittedAt
 	switch request := t.request; {
-	case request.Action == clientapi.Acquire:
+	case request.GetAction() == clientapi.Acquire:
 		tasks.stats.AcquireLatency.AddDuration(duration)
-	case request.Action == clientapi.Execute && len(request.Operations) > 0:
+	case request.GetAction() == clientapi.Execute && len(request.GetOperations()) > 0:
 		tasks.stats.ExecuteLatency.AddDuration(duration)
 	}
 }

@@ -21,7 +21,7 @@ func requireCurrent(t *testing.T, h *Handle) {
 func TestReportEndsReplacedHandleWithoutResume(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
-	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.submit(nodeB, Request{Payload: &Acquire{}})
 	report := c.intercept(KindTokenReport)
 	write := c.submit(nodeA, makeFencedRequest(handle, record.Increment(1)))
 	c.runFor(DefaultConfig().RetryInterval / 2)
@@ -40,7 +40,7 @@ func TestReplacedHandleEndsWithoutReport(t *testing.T) {
 	for isUsed, delay := range map[bool]time.Duration{true: DefaultConfig().RetryInterval, false: reportTimeout} {
 		c := newTestCluster(t)
 		handle := c.acquire(nodeA)
-		c.submit(nodeB, Request{Action: clientapi.Acquire})
+		c.submit(nodeB, Request{Payload: &Acquire{}})
 		if c.intercept(KindTokenReport); isUsed {
 			c.submit(nodeA, makeFencedRequest(handle, record.Get()))
 		}
@@ -54,12 +54,12 @@ func TestReplacedHandleEndsWithoutReport(t *testing.T) {
 // The client repeats its acquire on another node, with the generation of the same connection.
 func TestRaceLookupOfFailedAcquireFollowsItsRetry(t *testing.T) {
 	c := newTestCluster(t)
-	request := Request{Action: clientapi.Acquire, Generation: 7, Timeout: 500 * time.Millisecond}
+	request := Request{Payload: &Acquire{Generation: 7}, Timeout: 500 * time.Millisecond}
 	first := c.submit(nodeA, request)
 	delayedLookup := c.intercept(lookup.KindRequest)
 	c.runFor(600 * time.Millisecond)
 	require.ErrorIs(t, first.Err, clientapi.ErrUnavailable)
-	handle := c.requireSuccess(c.call(nodeB, request)).Handle
+	handle := c.requireSuccess(c.call(nodeB, request)).GetHandle()
 
 	c.deliver(delayedLookup)
 	c.runUntilIdle()
@@ -69,7 +69,7 @@ func TestRaceLookupOfFailedAcquireFollowsItsRetry(t *testing.T) {
 
 func TestCancelledAcquireLeavesHandleAndCausesNoEvent(t *testing.T) {
 	c := newEventCluster(t)
-	cancelled := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	cancelled := c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.nodes[nodeB].Cancel(&cancelled.Request)
 	require.ErrorIs(t, cancelled.Err, clientapi.ErrUnavailable)
 
@@ -82,7 +82,7 @@ func TestCancelledAcquireLeavesHandleAndCausesNoEvent(t *testing.T) {
 func TestRaceAcquirerCrashesAfterHandover(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.startSession(time.Second)
-	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.loseWrite(nodeB)
 	c.expel(nodeB)
 
@@ -106,7 +106,7 @@ func TestRaceConditionalAcquireIsRefusedAfterItsTransfer(t *testing.T) {
 
 	require.ErrorIs(t, refused.Err, clientapi.ErrFenced)
 	require.Equal(t, clientapi.TakenOver, handle.LossReason())
-	requireCurrent(t, c.requireSuccess(successor).Handle)
+	requireCurrent(t, c.requireSuccess(successor).GetHandle())
 }
 
 func TestRaceTransferFindsQueuedCall(t *testing.T) {
@@ -117,7 +117,7 @@ func TestRaceTransferFindsQueuedCall(t *testing.T) {
 	for range 3 {
 		accepted = append(accepted, c.submit(nodeA, makeFencedRequest(handle, record.Increment(1))))
 	}
-	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.runUntilIdle()
 	later := c.submit(nodeA, makeFencedRequest(handle, record.Increment(1)))
 	require.False(t, later.isDone || isLost(handle))
@@ -134,7 +134,7 @@ func TestRaceTransferFindsQueuedCall(t *testing.T) {
 func TestRaceReportOfOlderTokenFollowsExpulsion(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
-	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.submit(nodeB, Request{Payload: &Acquire{}})
 	report := c.intercept(KindTokenReport)
 	handle := c.acquire(nodeA)
 	report.to = c.rejoin(nodeA)
@@ -148,7 +148,7 @@ func TestRaceReportOfOlderTokenFollowsExpulsion(t *testing.T) {
 // changeRecordDuringAbsence expels nodeA, whose record nodeB then acquires or writes by key.
 func changeRecordDuringAbsence(t *testing.T, isTakeover bool) (c *testCluster, handle *Handle, noticeCount *int) {
 	c, noticeCount = newTestCluster(t), new(int)
-	handle = c.call(nodeA, Request{Action: clientapi.Acquire, OnChange: func(*Handle) { *noticeCount++ }}).Handle
+	handle = c.call(nodeA, Request{Payload: &Acquire{OnChange: func(*Handle) { *noticeCount++ }}}).GetHandle()
 	c.tick(time.Millisecond)
 	if c.expel(nodeA); isTakeover {
 		c.acquire(nodeB)

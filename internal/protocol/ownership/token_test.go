@@ -24,13 +24,13 @@ var (
 func (c *testCluster) startSession(idleTimeout time.Duration) *Handle {
 	c.t.Helper()
 	operations := []record.Operation{record.Set("1", 0), record.SetIdleTimeout(idleTimeout.Milliseconds())}
-	return c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Generation: 5, Operations: operations})).Handle
+	return c.requireSuccess(c.call(nodeA, Request{Payload: &Acquire{Step: Step{Operations: operations}, Generation: 5}})).GetHandle()
 }
 
-func makeRelease(h *Handle) Request { return Request{Action: clientapi.Release, Token: h.Token()} }
+func makeRelease(h *Handle) Request { return Request{Payload: &Release{Token: h.Token()}} }
 
 func makeConditionalAcquire(h *Handle) Request {
-	return Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: h.Token()}}
+	return Request{Payload: &Acquire{Condition: clientapi.Condition{Token: h.Token()}}}
 }
 
 func (c *testCluster) getStoredToken() session.Token {
@@ -60,7 +60,7 @@ func TestRaceOwnerAbandonsUncommittedRelease(t *testing.T) {
 	c := newTestCluster(t)
 	release := c.submit(nodeA, makeRelease(c.startSession(time.Hour)))
 	c.loseWrite(nodeA)
-	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.runUntilIdle()
 	c.expel(nodeB)
 
@@ -74,7 +74,7 @@ func TestRaceOwnerAbandonsUncommittedRelease(t *testing.T) {
 }
 
 func TestRaceRefusedAcquireLoadsIdleRecord(t *testing.T) {
-	for _, refused := range []Request{{Action: clientapi.Acquire, Generation: 1}, {Action: clientapi.Acquire, Condition: clientapi.Condition{Token: 1}}} {
+	for _, refused := range []Request{{Payload: &Acquire{Generation: 1}}, {Payload: &Acquire{Condition: clientapi.Condition{Token: 1}}}} {
 		c := newTestCluster(t)
 		c.requireSuccess(c.call(nodeA, makeRelease(c.startSession(time.Minute))))
 		deadline := c.stored[testKey].Deadline
@@ -97,7 +97,7 @@ func TestCancelledReleaseHasUnknownOutcome(t *testing.T) {
 func TestReleaseThatFailsInQueueEndsHandle(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.startSession(time.Minute)
-	c.call(nodeA, Request{Turn: clientapi.BeginTurn, Operations: []record.Operation{record.Get()}})
+	c.call(nodeA, Request{Payload: &Execute{Step: Step{Operations: []record.Operation{record.Get()}}, Turn: clientapi.BeginTurn}})
 	release := c.submit(nodeA, makeRelease(handle))
 	c.nodes[nodeA].Cancel(&release.Request)
 
@@ -164,7 +164,7 @@ func TestDetachesArePacedAndComplete(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxHints = maxHints })
 	var handles []*Handle
 	for index := range handleCount {
-		handles = append(handles, c.call(nodeA, Request{Action: clientapi.Acquire, Key: fmt.Sprint(index)}).Handle)
+		handles = append(handles, c.call(nodeA, Request{Key: fmt.Sprint(index), Payload: &Acquire{}}).GetHandle())
 	}
 	for _, handle := range handles {
 		c.nodes[nodeA].Detach(handle.Key(), handle.Token())

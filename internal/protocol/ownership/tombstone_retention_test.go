@@ -165,7 +165,7 @@ func TestPurgeCausesNoConflictSoonAfterWatch(t *testing.T) {
 			c.requireSuccess(c.call(nodeA, makeRequest(record.Set("value", 0), record.Delete())))
 		}
 		watched := c.execute(nodeA, record.GetRevision())
-		c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire}))
+		c.requireSuccess(c.call(nodeA, Request{Payload: &Acquire{}}))
 		c.requireSuccess(c.call(nodeA, makeRelease(c.acquire(nodeA))))
 		c.purgeIfDue(59 * time.Second)
 

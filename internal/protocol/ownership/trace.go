@@ -9,11 +9,12 @@ import (
 
 // traceStage begins stage and returns the trace of t, or returns nil if there is none.
 func (tasks *taskTable) traceStage(t *task, stage clientapi.Stage) *clientapi.Trace {
-	if t == nil || t.isDone() {
+	if t == nil || t.isDone() || t.request.AsAcquire() == nil {
 		return nil
 	}
-	t.request.Trace.BeginStage(stage, tasks.now.Monotonic)
-	return t.request.Trace
+	trace := t.request.AsAcquire().Trace
+	trace.BeginStage(stage, tasks.now.Monotonic)
+	return trace
 }
 
 func (tasks *taskTable) traceLookup(t *task) {

@@ -15,7 +15,7 @@ func TestTraceDividesAcquireIntoStages(t *testing.T) {
 	trace.BeginCall(c.now.Monotonic)
 	c.tick(time.Millisecond)
 	c.congested = homeNode
-	acquire := c.submit(nodeA, Request{Action: clientapi.Acquire, Trace: trace})
+	acquire := c.submit(nodeA, Request{Payload: &Acquire{Trace: trace}})
 	c.congested = 0
 	c.tick(2 * time.Millisecond)
 	for !acquire.isDone {

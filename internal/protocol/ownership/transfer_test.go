@@ -14,10 +14,10 @@ import (
 func TestRaceOldTransferAnswerIsDuplicated(t *testing.T) {
 	c := newTestCluster(t)
 	c.abandonGrant()
-	first := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	first := c.submit(nodeB, Request{Payload: &Acquire{}})
 	released := c.intercept(lookup.KindTransferAnswer)
 	c.deliver(released)
-	second := c.submit(nodeC, Request{Action: clientapi.Acquire})
+	second := c.submit(nodeC, Request{Payload: &Acquire{}})
 	slowTransfer := c.intercept(lookup.KindTransfer)
 
 	c.deliver(released)
@@ -27,7 +27,7 @@ func TestRaceOldTransferAnswerIsDuplicated(t *testing.T) {
 	c.deliver(slowTransfer)
 	c.runUntilIdle()
 	c.requireSuccess(second)
-	require.True(t, isLost(c.requireSuccess(first).Handle))
+	require.True(t, isLost(c.requireSuccess(first).GetHandle()))
 }
 
 // A lock-free reader can pause between finding an entry and reading it.
@@ -45,7 +45,7 @@ func TestReadThatBeganBeforeHandoverFindsNothing(t *testing.T) {
 func TestLostTransferIsRetransmitted(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
-	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	acquire := c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.intercept(lookup.KindTransfer)
 
 	c.runFor(time.Second)
@@ -62,7 +62,7 @@ func TestRaceReleasedWriteHasReachedVoters(t *testing.T) {
 	c.nodes[nodeA].isQuorumBlocked = true
 	write := c.submit(nodeA, makeRequest(record.Set("new", 0)))
 	c.stored[testKey] = *c.nodes[nodeA].entries.find(testKey).pipeline.sent
-	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	acquire := c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.runFor(time.Second)
 	require.ErrorIs(t, write.Err, clientapi.ErrOutcomeUnknown)
 	c.requireSuccess(acquire)
@@ -76,26 +76,26 @@ func TestRaceReleasedWriteHasReachedVoters(t *testing.T) {
 
 func TestRaceTransferOvertakesGrant(t *testing.T) {
 	c := newTestCluster(t)
-	first := c.submit(nodeA, Request{Action: clientapi.Acquire})
+	first := c.submit(nodeA, Request{Payload: &Acquire{}})
 	grant := c.intercept(lookup.KindAnswer)
-	second := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	second := c.submit(nodeB, Request{Payload: &Acquire{}})
 	c.runUntilIdle()
 
 	c.deliver(grant)
 	c.runUntilIdle()
 
-	require.Less(t, c.requireSuccess(first).Handle.Token(), c.requireSuccess(second).Handle.Token())
+	require.Less(t, c.requireSuccess(first).GetHandle().Token(), c.requireSuccess(second).GetHandle().Token())
 }
 
 // The next owner would need as long for its own commit, and lose the record to a retry (O5).
 func TestTransferWaitsForSlowFirstCommit(t *testing.T) {
-	for name, request := range map[string]Request{"acquire": {Action: clientapi.Acquire}, "load": makeRequest(record.Get())} {
+	for name, request := range map[string]Request{"acquire": {Payload: &Acquire{}}, "load": makeRequest(record.Get())} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t)
 			c.nodes[nodeA].isQuorumBlocked = true
 			first := c.submit(nodeA, request)
 			c.runUntilIdle()
-			second := c.submit(nodeB, Request{Action: clientapi.Acquire})
+			second := c.submit(nodeB, Request{Payload: &Acquire{}})
 			c.runFor(DefaultConfig().HandoverTimeout + time.Second)
 
 			c.nodes[nodeA].isQuorumBlocked = false
@@ -110,9 +110,9 @@ func TestTransferWaitsForSlowFirstCommit(t *testing.T) {
 func TestDeferredTransferTimesOut(t *testing.T) {
 	c := newTestCluster(t)
 	c.nodes[nodeA].isQuorumBlocked = true
-	first := c.submit(nodeA, Request{Action: clientapi.Acquire, Timeout: time.Hour})
+	first := c.submit(nodeA, Request{Payload: &Acquire{}, Timeout: time.Hour})
 	c.runUntilIdle()
-	second := c.submit(nodeB, Request{Action: clientapi.Acquire, Timeout: time.Hour})
+	second := c.submit(nodeB, Request{Payload: &Acquire{}, Timeout: time.Hour})
 
 	c.runFor(DefaultConfig().DeferredTransferTimeout + time.Second)
 
@@ -123,17 +123,17 @@ func TestDeferredTransferTimesOut(t *testing.T) {
 // The owner must judge the transfer by the generation that it is still committing.
 func TestRaceTransferArrivesDuringAcquire(t *testing.T) {
 	c := newTestCluster(t)
-	c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Generation: 1}))
+	c.requireSuccess(c.call(nodeA, Request{Payload: &Acquire{Generation: 1}}))
 	c.nodes[nodeB].isQuorumBlocked = true
-	newer := c.submit(nodeB, Request{Action: clientapi.Acquire, Generation: 3})
-	older := c.submit(nodeC, Request{Action: clientapi.Acquire, Generation: 2})
+	newer := c.submit(nodeB, Request{Payload: &Acquire{Generation: 3}})
+	older := c.submit(nodeC, Request{Payload: &Acquire{Generation: 2}})
 	c.runUntilIdle()
 
 	c.nodes[nodeB].isQuorumBlocked = false
 	c.runUntilIdle()
 
 	require.ErrorIs(t, older.Err, clientapi.ErrStaleGeneration)
-	require.False(t, isLost(c.requireSuccess(newer).Handle))
+	require.False(t, isLost(c.requireSuccess(newer).GetHandle()))
 	require.Zero(t, c.nodes[nodeB].Stats().MovesOut)
 }
 
@@ -160,6 +160,6 @@ func TestRaceMoveFollowsAcquire(t *testing.T) {
 
 	c.requireNoMove(func() { c.deliver(offer) })
 
-	require.Equal(t, "value", c.requireSuccess(read).Results[0].Value)
+	require.Equal(t, "value", c.requireSuccess(read).GetResults()[0].Value)
 	require.False(t, isLost(handle))
 }

@@ -27,21 +27,24 @@ func (j *job) getTurn(self clustermap.Incarnation) (clientapi.Turn, clustermap.I
 	case j.forwarded != nil:
 		return j.forwarded.Batch.Turn, j.forwarded.Attempt.Origin
 	case j.task != nil && !j.task.isDone():
-		return j.task.request.Turn, self
+		return j.task.request.GetTurn(), self
 	}
 	return clientapi.NoTurn, self
 }
 
 // mayRunDuringTurn reports whether t is a read that the closure of an Update may be waiting for.
 func (t *task) mayRunDuringTurn() bool {
-	r := t.request
-	return r != nil && r.HasNoPredecessor && r.Turn == clientapi.NoTurn && r.Action == clientapi.Execute &&
-		r.RequestID == "" && len(r.Operations) > 0 && record.AreReadOnly(r.Operations)
+	if t.isDone() {
+		return false
+	}
+	execute := t.request.AsExecute()
+	return execute != nil && execute.HasNoPredecessor && execute.Turn == clientapi.NoTurn &&
+		execute.RequestID == "" && len(execute.Operations) > 0 && record.AreReadOnly(execute.Operations)
 }
 
 // isTurnRead reports whether this node has a turn at the remote owner of o, during which it forwards t.
 func (origins *originTable) isTurnRead(o *origin, t *task) bool {
-	return origins.now.Monotonic < o.turnEndsAt && t.mayRunDuringTurn() && t.request.Token == 0
+	return origins.now.Monotonic < o.turnEndsAt && t.mayRunDuringTurn() && t.request.GetToken() == 0
 }
 
 // awaitsEndOfTurn reports whether the next batch of o would wait at the owner, in front of the turn's end.

@@ -9,13 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 func makeAcquireWithID(id string, change record.Operation) Request {
-	return Request{Action: clientapi.Acquire, RequestID: id, Operations: []record.Operation{record.Read(), change}}
+	return Request{Payload: &Acquire{Step: Step{RequestID: id, Operations: []record.Operation{record.Read(), change}}}}
 }
 
 func TestReconnectsWithIDsDoNotFillRequestLog(t *testing.T) {
@@ -38,7 +37,7 @@ func TestRepeatedAcquireNotifiesOfEarlierWrite(t *testing.T) {
 	c.requireSuccess(c.call(nodeA, request))
 	c.execute(nodeC, record.Enqueue("message"))
 
-	request.OnChange = func(*Handle) { noticeCount++ }
+	request.AsAcquire().OnChange = func(*Handle) { noticeCount++ }
 	c.requireSuccess(c.call(nodeB, request))
 
 	require.Equal(t, 1, noticeCount)
@@ -69,11 +68,11 @@ func TestRepeatReturnsRecordThatFirstRunRead(t *testing.T) {
 			switch random.IntN(6) {
 			case 0:
 			case 1:
-				request.Action = clientapi.Execute
+				request.Payload = &Execute{Step: *request.GetStep()}
 			default:
-				request.Action, request.RequestID = clientapi.Execute, ""
+				request = makeRequest(request.GetOperations()...)
 			}
-			if first := c.call(drawNode(), request); first.Err == nil && first.RequestID != "" {
+			if first := c.call(drawNode(), request); first.Err == nil && first.GetRequestID() != "" {
 				firstRuns[index] = first
 			}
 			c.nodes[drawNode()].EvictRecords([]string{testKey})
@@ -81,8 +80,8 @@ func TestRepeatReturnsRecordThatFirstRunRead(t *testing.T) {
 			c.runUntilIdle()
 
 			if first := firstRuns[index-random.IntN(30)]; first != nil {
-				repeat := c.requireSuccess(c.call(drawNode(), makeRequestWithID(first.RequestID, first.Operations...)))
-				require.Equal(t, first.Results, repeat.Results, "seed %d", seed)
+				repeat := c.requireSuccess(c.call(drawNode(), makeRequestWithID(first.GetRequestID(), first.GetOperations()...)))
+				require.Equal(t, first.GetResults(), repeat.GetResults(), "seed %d", seed)
 			}
 			require.Less(t, len(c.stored[testKey].Log.Data), maxLogBytes*4/3, "seed %d", seed)
 		}

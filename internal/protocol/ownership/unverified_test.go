@@ -24,9 +24,9 @@ func TestUnverifiedHandleCountsOnceTowardsMemoryLimit(t *testing.T) {
 
 	require.True(t, c.nodes[returned].process.IsUnverified(testKey, held.Token()))
 	require.False(t, c.nodes[returned].shared.IsAtMemoryLimit())
-	c.requireSuccess(c.call(returned, Request{Action: clientapi.Acquire, Key: "other"}))
+	c.requireSuccess(c.call(returned, Request{Key: "other", Payload: &Acquire{}}))
 	c.requireSuccess(c.call(returned, makeFencedRequest(held, record.Read())))
-	c.requireSuccess(c.call(returned, Request{Action: clientapi.Acquire, Key: "third"}))
+	c.requireSuccess(c.call(returned, Request{Key: "third", Payload: &Acquire{}}))
 }
 
 func TestUnverifiedHandlesCountTowardsMemoryLimit(t *testing.T) {
@@ -34,21 +34,21 @@ func TestUnverifiedHandlesCountTowardsMemoryLimit(t *testing.T) {
 	c.tick(time.Millisecond)
 	returned := c.rejoin(nodeA)
 
-	require.ErrorContains(t, c.call(returned, Request{Action: clientapi.Acquire, Key: "other"}).Err, "memory limit")
+	require.ErrorContains(t, c.call(returned, Request{Key: "other", Payload: &Acquire{}}).Err, "memory limit")
 	require.True(t, c.nodes[returned].shared.IsAtMemoryLimit())
 	require.True(t, c.nodes[returned].process.IsUnverified(testKey, replaced.Token()))
 
 	c.acquire(returned)
 	c.execute(returned, record.Delete())
-	c.requireSuccess(c.call(returned, Request{Action: clientapi.Acquire, Key: "other"}))
+	c.requireSuccess(c.call(returned, Request{Key: "other", Payload: &Acquire{}}))
 }
 
 // locateWithoutSweep runs a Locate of testKey at nodeC for long enough to be repeated.
 func (c *testCluster) locateWithoutSweep() clientapi.Location {
-	located := c.submit(nodeC, Request{Action: clientapi.Locate})
+	located := c.submit(nodeC, Request{Payload: &Locate{}})
 	c.runUntilIdle()
 	c.runFor(2 * DefaultConfig().RetryInterval)
-	return c.requireSuccess(located).Location
+	return c.requireSuccess(located).AsLocate().Location
 }
 
 func TestLocateFindsUnverifiedHandle(t *testing.T) {
@@ -76,7 +76,7 @@ func TestLocateOmitsUnverifiedHandleOfEndedToken(t *testing.T) {
 	handle := c.acquire(nodeA)
 	c.tick(time.Millisecond)
 	c.expel(nodeA)
-	c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Release, Token: handle.Token()}))
+	c.requireSuccess(c.call(nodeB, Request{Payload: &Release{Token: handle.Token()}}))
 	c.nodes[nodeB].tokenReporter.backlogs = nil
 	c.rejoinWithoutSweep()
 
@@ -89,7 +89,7 @@ func TestLocateStopsAskingMemberWithoutUnverifiedHandles(t *testing.T) {
 	c.rejoin(nodeA)
 	c.locate()
 
-	located := c.submit(nodeC, Request{Action: clientapi.Locate})
+	located := c.submit(nodeC, Request{Payload: &Locate{}})
 	c.runUntilIdleExcept(kindHolderQuery)
 
 	c.requireSuccess(located)
@@ -141,9 +141,7 @@ func TestNoticesOutlastTheirReporter(t *testing.T) {
 			c := newTestCluster(t)
 			var notifiedKeys []string
 			for index := range handleCount {
-				c.requireSuccess(c.call(nodeA, Request{
-					Action: clientapi.Acquire, Key: strconv.Itoa(index), OnChange: func(h *Handle) { notifiedKeys = append(notifiedKeys, h.Key()) },
-				}))
+				c.requireSuccess(c.call(nodeA, Request{Key: strconv.Itoa(index), Payload: &Acquire{OnChange: func(h *Handle) { notifiedKeys = append(notifiedKeys, h.Key()) }}}))
 			}
 			c.tick(time.Millisecond)
 			c.expel(nodeA)
@@ -154,7 +152,7 @@ func TestNoticesOutlastTheirReporter(t *testing.T) {
 				c.startNode(reporter, DefaultConfig())
 			}
 			changedKey := strconv.Itoa(handleCount / 2)
-			c.requireSuccess(c.call(reporter, Request{Key: changedKey, Operations: []record.Operation{record.Increment(1)}}))
+			c.requireSuccess(c.call(reporter, Request{Key: changedKey, Payload: &Execute{Step: Step{Operations: []record.Operation{record.Increment(1)}}}}))
 			if departure == "after the rejoin" {
 				c.rejoin(nodeA)
 				c.expel(reporter)

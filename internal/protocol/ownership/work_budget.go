@@ -73,7 +73,7 @@ func (j *job) getFirstOperations() []record.Operation {
 	case j.forwarded != nil && len(j.forwarded.Batch.Calls) > 0:
 		return j.forwarded.Batch.Calls[0].Operations
 	case j.task != nil && !j.task.isDone():
-		return j.task.request.Operations
+		return j.task.request.GetOperations()
 	}
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 )
@@ -18,8 +17,11 @@ const largeValueBytes = 1_000_000
 
 // holdLargeRecord makes nodeA the holder of key, where each write costs about largeValueBytes.
 func (c *testCluster) holdLargeRecord(key string) {
-	c.requireSuccess(c.call(nodeA, Request{Key: key, Action: clientapi.Acquire}))
-	c.requireSuccess(c.call(nodeA, Request{Key: key, Operations: []record.Operation{record.SetField("padding", strings.Repeat("v", largeValueBytes))}}))
+	c.requireSuccess(c.call(nodeA, Request{Key: key, Payload: &Acquire{}}))
+	c.requireSuccess(c.call(nodeA, Request{
+		Key:     key,
+		Payload: &Execute{Step: Step{Operations: []record.Operation{record.SetField("padding", strings.Repeat("v", largeValueBytes))}}},
+	}))
 	c.tick(time.Millisecond)
 }
 
@@ -48,7 +50,7 @@ func TestWorkBudgetDefersOnlyExpensiveRequests(t *testing.T) {
 			}
 			var requests []*testRequest
 			for index := range requestCount {
-				requests = append(requests, c.submit(test.origin, Request{Key: fmt.Sprint(index % test.keyCount), Operations: []record.Operation{test.operation}}))
+				requests = append(requests, c.submit(test.origin, Request{Key: fmt.Sprint(index % test.keyCount), Payload: &Execute{Step: Step{Operations: []record.Operation{test.operation}}}}))
 			}
 
 			for tickCount := 1; tickCount <= requestCount/requestsPerTick; tickCount++ {
@@ -61,7 +63,7 @@ func TestWorkBudgetDefersOnlyExpensiveRequests(t *testing.T) {
 
 			for index, request := range requests {
 				if c.requireSuccess(request); test.operation.Kind == record.KindIncrementField {
-					require.EqualValues(t, 1+index/test.keyCount, request.Results[0].Number)
+					require.EqualValues(t, 1+index/test.keyCount, request.GetResults()[0].Number)
 				}
 			}
 		})
@@ -82,12 +84,12 @@ func TestWorkBudgetDefersSearchesOfSmallRecordsWithManyFields(t *testing.T) {
 			c := newTestCluster(t, func(config *Config) { config.MaxWorkPerTick = largeValueBytes })
 			c.acquire(nodeA)
 			for index := range keyCount {
-				c.requireSuccess(c.call(nodeA, Request{Key: fmt.Sprint(index), Action: clientapi.Acquire, Operations: []record.Operation{{Kind: record.KindSetFields, Fields: pairs}}}))
+				c.requireSuccess(c.call(nodeA, Request{Key: fmt.Sprint(index), Payload: &Acquire{Step: Step{Operations: []record.Operation{{Kind: record.KindSetFields, Fields: pairs}}}}}))
 				c.tick(time.Millisecond)
 			}
 			var requests []*testRequest
 			for index := range keyCount {
-				requests = append(requests, c.submit(nodeA, Request{Key: fmt.Sprint(index), Operations: []record.Operation{operation}}))
+				requests = append(requests, c.submit(nodeA, Request{Key: fmt.Sprint(index), Payload: &Execute{Step: Step{Operations: []record.Operation{operation}}}}))
 			}
 
 			c.execute(nodeA, record.Increment(1))
@@ -105,9 +107,9 @@ func TestDeferredRecordsTakeTurns(t *testing.T) {
 	c.holdLargeRecord("other")
 	read := []record.Operation{record.ReadFields([]string{"absent"})}
 	for range 20 {
-		c.submit(nodeA, Request{Key: "busy", Operations: read})
+		c.submit(nodeA, Request{Key: "busy", Payload: &Execute{Step: Step{Operations: read}}})
 	}
-	other := c.submit(nodeA, Request{Key: "other", Operations: read})
+	other := c.submit(nodeA, Request{Key: "other", Payload: &Execute{Step: Step{Operations: read}}})
 
 	c.runFor(20 * time.Millisecond)
 
@@ -133,10 +135,10 @@ func TestStepAboveWorkLimitIsRefusedOnEveryRoute(t *testing.T) {
 	c.holdLargeRecord(testKey)
 	increments := slices.Repeat([]record.Operation{record.IncrementField("count", 1)}, 1+record.MaxStepWork/largeValueBytes)
 	for _, origin := range []clustermap.Incarnation{nodeA, nodeB} {
-		for _, action := range []clientapi.Action{clientapi.Execute, clientapi.Acquire} {
-			refused := c.call(origin, Request{Action: action, Operations: increments})
-			require.ErrorIs(t, refused.Results[len(increments)-1].Err(), record.ErrTooLarge)
-			require.Nil(t, refused.Handle)
+		for _, request := range []Request{makeRequest(increments...), makeAcquire(0, increments...)} {
+			refused := c.call(origin, request)
+			require.ErrorIs(t, refused.GetResults()[len(increments)-1].Err(), record.ErrTooLarge)
+			require.Nil(t, refused.GetHandle())
 			c.tick(time.Millisecond)
 			require.False(t, c.execute(origin, record.GetField("count")).Found)
 		}

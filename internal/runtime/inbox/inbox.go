@@ -130,10 +130,14 @@ func (i *Inbox) submitAcknowledgements(pace *rate.Limiter) (isPaced bool) {
 			return true
 		}
 		event, startedAt := i.acknowledger.startFirst(), time.Now()
-		i.host.Submit(&ownership.Request{Key: event.key, Acknowledged: event.id, Unordered: true, Done: func(*ownership.Request) {
-			i.queue.forgetEvent(event)
-			i.acknowledger.recordEnd(time.Since(startedAt))
-		}})
+		i.host.Submit(&ownership.Request{
+			Key:       event.key,
+			Payload:   &ownership.Acknowledge{ID: event.id},
+			Unordered: true, Done: func(*ownership.Request) {
+				i.queue.forgetEvent(event)
+				i.acknowledger.recordEnd(time.Since(startedAt))
+			},
+		})
 	}
 	return false
 }

@@ -16,7 +16,7 @@ var ErrAlreadyApplied = errors.New("changes were already applied")
 
 // MayHaveAppliedChanges reports whether cause refuses an acquire that has a request id.
 func MayHaveAppliedChanges(failed *ownership.Request, cause error) bool {
-	return failed.Action == clientapi.Acquire && failed.RequestID != "" &&
+	return failed.GetAction() == clientapi.Acquire && failed.GetRequestID() != "" &&
 		(errors.Is(cause, clientapi.ErrFenced) || errors.Is(cause, clientapi.ErrStaleGeneration))
 }
 
@@ -26,14 +26,17 @@ func (n *Node) FindAppliedChanges(ctx context.Context, failed *ownership.Request
 	if !MayHaveAppliedChanges(failed, cause) {
 		return nil, cause
 	}
-	query := ownership.Request{Key: failed.Key, RequestID: failed.RequestID, Operations: slices.Clone(failed.Operations)}
-	query.Token = clientapi.InvalidToken
+	query := ownership.Request{
+		Key:     failed.Key,
+		Payload: &ownership.Execute{Step: ownership.Step{RequestID: failed.GetRequestID(), Operations: slices.Clone(failed.GetOperations())}},
+	}
+	query.AsExecute().Token = clientapi.InvalidToken
 	switch err := n.Execute(ctx, &query); {
-	case errors.Is(err, clientapi.ErrFenced), err == nil && query.Results[len(query.Results)-1].Err() != nil:
+	case errors.Is(err, clientapi.ErrFenced), err == nil && query.GetResults()[len(query.GetResults())-1].Err() != nil:
 		return nil, cause
 	case err != nil:
 		return nil, err
 	}
 	// cause is not wrapped, because its class means "not applied".
-	return query.Results, fmt.Errorf("%w, and the acquire was refused: %s", ErrAlreadyApplied, cause.Error())
+	return query.GetResults(), fmt.Errorf("%w, and the acquire was refused: %s", ErrAlreadyApplied, cause.Error())
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
@@ -154,7 +153,7 @@ func (c *faultyCluster) isFaultyNodeVoter() bool {
 }
 
 func (c *faultyCluster) acquireOnFaultyNode(key string) {
-	require.NoError(c.t, c.faultyNode.Execute(c.t.Context(), &ownership.Request{Action: clientapi.Acquire, Key: key, Timeout: testcluster.Timeout}))
+	require.NoError(c.t, c.faultyNode.Execute(c.t.Context(), &ownership.Request{Key: key, Payload: &ownership.Acquire{}, Timeout: testcluster.Timeout}))
 }
 
 func (c *faultyCluster) hasDiskError() bool { return c.faultyNode.Status().DiskError != nil }
@@ -222,7 +221,11 @@ func TestHungReadBlocksNothingElse(t *testing.T) {
 	defer c.faults.readMutex.Unlock()
 	c.scanUntil(func() bool { return c.faults.pendingReadCount.Load() > 0 })
 
-	write := &ownership.Request{Key: "owned", Operations: []record.Operation{record.Set("value", 0)}, Timeout: testcluster.Timeout}
+	write := &ownership.Request{
+		Key:     "owned",
+		Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Set("value", 0)}}},
+		Timeout: testcluster.Timeout,
+	}
 	require.NoError(t, c.faultyNode.Execute(t.Context(), write))
 	syncCount := c.faultyNode.Stats().Storage.Syncs
 	c.writeKeys("after")
@@ -235,7 +238,7 @@ func TestHungReadBlocksNothingElse(t *testing.T) {
 	require.NoError(t, err)
 
 	c.faultyNode.SetFilter(func(string, bool) bool { return true })
-	write = &ownership.Request{Key: "0", Operations: write.Operations}
+	write = &ownership.Request{Key: "0", Payload: &ownership.Execute{Step: ownership.Step{Operations: write.GetOperations()}}}
 	require.Error(t, c.faultyNode.Execute(context.Background(), write), "Config.Timeout must end the call")
 	require.ErrorContains(t, c.faultyNode.Close(), "did not respond")
 }
@@ -246,7 +249,8 @@ func (c *faultyCluster) blockDataPath() (resume func()) {
 	ctx, resume := context.WithCancel(c.t.Context())
 	blocked := make(chan struct{})
 	go c.faultyNode.Submit(&ownership.Request{
-		Key: "owned", Operations: []record.Operation{record.Set("value", 0)},
+		Key:     "owned",
+		Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Set("value", 0)}}},
 		Done: func(*ownership.Request) {
 			close(blocked)
 			<-ctx.Done()

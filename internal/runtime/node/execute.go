@@ -64,19 +64,19 @@ func (c *completion) finishStep() {
 // If ctx ends first, the error also matches ctx.Err().
 func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	// A release that fails still ends its handle, so it is always submitted.
-	if err := ctx.Err(); err != nil && request.Action != clientapi.Release {
+	if err := ctx.Err(); err != nil && request.GetAction() != clientapi.Release {
 		return WrapUnavailable(err)
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		// A Timeout of 0 would select the default.
 		request.Timeout, request.FinishTimeout = max(time.Until(deadline), time.Nanosecond), finishTimeout
 	}
-	if request.Action == clientapi.Acquire {
-		request.SubmittedAt = n.ReadMonotonicTime()
+	if acquire := request.AsAcquire(); acquire != nil {
+		acquire.SubmittedAt = n.ReadMonotonicTime()
 		n.submissions.acquireCount.Add(1)
 		defer n.submissions.acquireCount.Add(-1)
 		if trace := clientapi.FindTrace(ctx); trace != nil {
-			request.Trace = trace
+			acquire.Trace = trace
 			trace.BeginCall(n.clock.getElapsed())
 			defer func() { trace.EndCall(n.clock.getElapsed()) }()
 		}

@@ -17,6 +17,18 @@ import (
 type (
 	// Request is one call of a client.
 	Request = ownership.Request
+	// Step is the operations of an Execute or an Acquire.
+	Step = ownership.Step
+	// Execute is the payload that runs a step.
+	Execute = ownership.Execute
+	// Acquire is the payload that takes a record over.
+	Acquire = ownership.Acquire
+	// Release is the payload that ends a token.
+	Release = ownership.Release
+	// Detach is the payload that ends a handle.
+	Detach = ownership.Detach
+	// Locate is the payload that finds a record's owner.
+	Locate = ownership.Locate
 	// Handle is the result of an acquire.
 	Handle = ownership.Handle
 	// EventSubscriber is one client of ReceiveEvents.

@@ -25,11 +25,11 @@ type Location struct {
 
 // Locate asks the home of key for its owner, and that for its handle. It neither moves nor creates the record.
 func (n *Node) Locate(ctx context.Context, key string) (Location, error) {
-	request := ownership.Request{Action: clientapi.Locate, Key: key}
+	request := ownership.Request{Key: key, Payload: &ownership.Locate{}}
 	if err := n.Execute(ctx, &request); err != nil {
 		return Location{}, err
 	}
-	return n.ResolveLocation(request.Location), nil
+	return n.ResolveLocation(request.AsLocate().Location), nil
 }
 
 // ResolveLocation names the nodes in the result of a Locate request. A node

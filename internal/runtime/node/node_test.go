@@ -142,9 +142,9 @@ func TestSubmittedRequestsRunInOrder(t *testing.T) {
 	pending.Add(len(requests))
 	for index := range requests {
 		requests[index] = ownership.Request{
-			Key:        "key",
-			Operations: []record.Operation{record.Increment(1)},
-			Done:       func(*ownership.Request) { pending.Done() },
+			Key:     "key",
+			Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}},
+			Done:    func(*ownership.Request) { pending.Done() },
 		}
 		n.Submit(&requests[index])
 	}
@@ -152,7 +152,7 @@ func TestSubmittedRequestsRunInOrder(t *testing.T) {
 	pending.Wait()
 	for index, request := range requests {
 		require.NoError(t, request.Err)
-		require.EqualValues(t, index+1, request.Results[0].Number)
+		require.EqualValues(t, index+1, request.GetResults()[0].Number)
 	}
 }
 

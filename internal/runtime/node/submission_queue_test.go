@@ -18,10 +18,14 @@ func TestCallersDoNotWaitForBusyCore(t *testing.T) {
 	internal := testcluster.Start(t, testcluster.Options{}).Internal(0)
 	// A request that is too large completes inside Submit, under the core's mutex.
 	isBlocking, unblock := make(chan struct{}), make(chan struct{})
-	go internal.Submit(&ownership.Request{Key: string(make([]byte, 1<<20)), Done: func(*ownership.Request) {
-		close(isBlocking)
-		<-unblock
-	}})
+	go internal.Submit(&ownership.Request{
+		Key:     string(make([]byte, 1<<20)),
+		Payload: &ownership.Execute{},
+		Done: func(*ownership.Request) {
+			close(isBlocking)
+			<-unblock
+		},
+	})
 	<-isBlocking
 
 	requests := make([]ownership.Request, 100)
@@ -31,8 +35,9 @@ func TestCallersDoNotWaitForBusyCore(t *testing.T) {
 	go func() {
 		for index := range requests {
 			requests[index] = ownership.Request{
-				Key: "key", Operations: []record.Operation{record.Increment(1)}, Timeout: testcluster.Timeout,
-				Done: func(*ownership.Request) { completions.Done() },
+				Key:     "key",
+				Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}},
+				Timeout: testcluster.Timeout, Done: func(*ownership.Request) { completions.Done() },
 			}
 			internal.Submit(&requests[index])
 		}
@@ -44,7 +49,7 @@ func TestCallersDoNotWaitForBusyCore(t *testing.T) {
 	completions.Wait()
 	for index := range requests {
 		require.NoError(t, requests[index].Err)
-		require.EqualValues(t, index+1, requests[index].Results[0].Number)
+		require.EqualValues(t, index+1, requests[index].GetResults()[0].Number)
 	}
 }
 
@@ -52,8 +57,9 @@ func TestDeadlineCountsTimeBeforeSubmission(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	internal, done := cluster.Internal(0), make(chan struct{})
 	request := ownership.Request{
-		Key: "key", Operations: []record.Operation{record.Increment(1)}, Timeout: time.Hour, Deadline: internal.ReadMonotonicTime(),
-		Done: func(*ownership.Request) { close(done) },
+		Key:     "key",
+		Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}},
+		Timeout: time.Hour, Deadline: internal.ReadMonotonicTime(), Done: func(*ownership.Request) { close(done) },
 	}
 	cluster.Stop(1)
 	cluster.Stop(2)

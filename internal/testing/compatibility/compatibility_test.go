@@ -105,13 +105,16 @@ func requirePlainRequestIDs(t *testing.T, reader *roamkv.Node, format int) {
 		operation record.Operation
 		number    int64
 	}{"counter": {record.IncrementField("count", 7), 7}, "deleted": {record.Set("value", 0), 0}} {
-		repeat := ownership.Request{Key: key, RequestID: "request-1", Operations: []record.Operation{first.operation}}
+		repeat := ownership.Request{
+			Key:     key,
+			Payload: &ownership.Execute{Step: ownership.Step{RequestID: "request-1", Operations: []record.Operation{first.operation}}},
+		}
 		if err := node.From(reader).Execute(t.Context(), &repeat); format == 2 {
 			// Its ids have no fingerprint, so a repeat looks like another write.
 			require.ErrorIs(t, err, roamkv.ErrRequestIDExpired)
 		} else {
 			require.NoError(t, err)
-			require.Equal(t, first.number, repeat.Results[0].Number, "the request id must prevent a second write")
+			require.Equal(t, first.number, repeat.GetResults()[0].Number, "the request id must prevent a second write")
 		}
 	}
 }

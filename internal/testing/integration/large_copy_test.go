@@ -22,9 +22,9 @@ func TestLargestCopiesCanBeScannedAndMoved(t *testing.T) {
 	settings.MaxRecordBytes = clustermap.RecordBytesLimit
 	cluster, ctx := testcluster.Start(t, testcluster.Options{Nodes: 4, Partitions: 1, Settings: settings}), t.Context()
 	execute := func(nodeIndex int, key, requestID string, operations ...record.Operation) {
-		request := &ownership.Request{Key: key, RequestID: requestID, Operations: operations}
+		request := &ownership.Request{Key: key, Payload: &ownership.Execute{Step: ownership.Step{RequestID: requestID, Operations: operations}}}
 		require.NoError(t, cluster.Internal(nodeIndex).Execute(ctx, request))
-		require.NoError(t, request.Results[len(operations)-1].Err())
+		require.NoError(t, request.GetResults()[len(operations)-1].Err())
 	}
 	keys, small, large := []string{"first", "second"}, strings.Repeat("s", 1000), strings.Repeat("v", clustermap.RecordBytesLimit-2000)
 	for _, key := range keys {

@@ -24,7 +24,7 @@ var acquireMutations = []mutation{
 	},
 	{
 		"H22 an acquire inherits no event", "ownership.TestFailedAcquireFencesHolderAndCausesItsEvent",
-		replaceText("protocol/ownership", "p.latest.getToken().GetSuccessorEvents(request.Condition, p.isTokenUndelivered)", "session.RequestedEvents{}"),
+		replaceText("protocol/ownership", "p.latest.getToken().GetSuccessorEvents(acquire.Condition, p.isTokenUndelivered)", "session.RequestedEvents{}"),
 	},
 	{
 		"H22 a token with an unsent reply passes on its own event", "ownership.TestLongChainOfUndeliveredTokensKeepsEventOfHolder",
@@ -48,7 +48,7 @@ var acquireMutations = []mutation{
 	},
 	{
 		"H22 a write confirms an unsent token", "resp.TestCommandsBehindUnsentAcquireKeepEventOfHolder",
-		skipStatement("frontend/resp", "request.AwaitsDelivery = true"),
+		skipStatement("frontend/resp", "acquire.AwaitsDelivery = true"),
 	},
 	{
 		"H22 a detachment confirms an unsent token", "ownership.TestUndeliveredTokenIsDiscardedAfterItsHandleHasEnded",
@@ -60,7 +60,7 @@ var acquireMutations = []mutation{
 	},
 	{
 		"H23 an acquire overtakes its cancellation", "ownership.TestAcquireThatIsCancelledBeforeItRunsLeavesHolder resp.TestAcquireThatOvertakesItsCancellationLeavesRetry",
-		forceFalse("protocol/ownership", "j.task.request.IsCancelled()"),
+		forceFalse("protocol/ownership", "j.task.request.AsAcquire().isCancelled()"),
 	},
 	{
 		"H24 the new owner accepts a late acquire", "ownership.TestAcquireFromOldInputYieldsToLoadedToken",
@@ -80,15 +80,15 @@ var acquireMutations = []mutation{
 	},
 	{
 		"H24 the age of fresh input counts", "ownership.TestTakeoverThatAwaitsExpulsionOfRecentHolderSucceeds",
-		forceTrue("protocol/ownership", "request.MaxInputAge > maxWait"),
+		forceTrue("protocol/ownership", "acquire.MaxInputAge > maxWait"),
 	},
 	{
 		"H24 the acquires of a pipeline refuse each other", "ownership.TestPipelinedAcquiresOfOneKeyDoNotRefuseEachOther",
-		forceFalse("protocol/ownership", "h.connectionID == request.ConnectionID"),
+		forceFalse("protocol/ownership", "h.connectionID == connectionID"),
 	},
 	{
 		"H24 format 5 accepts a late acquire", "ownership.TestFormat5RefusesAcquireFromOldInputOnlyForHandleOfMember",
-		forceFalse("protocol/ownership", "l.mayBeLateInFormat5(p, t.request)"),
+		forceFalse("protocol/ownership", "l.mayBeLateInFormat5(p, acquire)"),
 	},
 	{
 		"H9 each owner applies its own grace period", "ownership.TestGracePeriodOfAcquirerAppliesAtEveryOwner",

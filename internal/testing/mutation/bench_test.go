@@ -23,7 +23,7 @@ var benchMutations = []struct {
 		"replaced handles still write",
 		[]Patch{
 			{"protocol/ownership", "return needsHandle &&", "return false && needsHandle &&"},
-			{"protocol/ownership", "Fenced: request.Token != 0", "Fenced: false"},
+			{"protocol/ownership", "Fenced: request.GetToken() != 0", "Fenced: false"},
 		},
 		history.AppliedThoughFenced,
 	},
@@ -34,12 +34,12 @@ var benchMutations = []struct {
 	},
 	{
 		"every takeover is refused as stale",
-		refuseRequests("request.Generation > 1", "ErrStaleGeneration"),
+		refuseRequests("request.AsAcquire() != nil && request.AsAcquire().Generation > 1", "ErrStaleGeneration"),
 		history.UnjustifiedRefusal,
 	},
 	{
 		"current handles are fenced",
-		refuseRequests(`request.Token != 0 && request.RequestID != ""`, "ErrFenced"),
+		refuseRequests(`request.GetToken() != 0 && request.GetRequestID() != ""`, "ErrFenced"),
 		history.UnjustifiedRefusal,
 	},
 	{
@@ -62,7 +62,7 @@ var benchMutations = []struct {
 	},
 	{
 		"request ids are ignored",
-		insertBeforeExecution(`request.RequestID = ""`),
+		insertBeforeExecution(`if step := request.GetStep(); step != nil { step.RequestID = "" }`),
 		history.RequestIDIgnored,
 	},
 }
@@ -124,7 +124,7 @@ func TestBenchRejectsBrokenBuilds(t *testing.T) {
 
 // A retryable error is no violation by itself, but a build must not pass by never succeeding.
 func TestBenchRejectsBuildThatNeverServesACall(t *testing.T) {
-	result := runBench(t, refuseRequests(`request.Generation > 1 || request.RequestID != ""`, "ErrUnavailable")...)
+	result := runBench(t, refuseRequests(`request.AsAcquire() != nil && request.AsAcquire().Generation > 1 || request.GetRequestID() != ""`, "ErrUnavailable")...)
 	require.Subset(t, result.Unserved, []string{"takeover/acquire", "write/increment with a request id"}, result.output)
 	require.Equal(t, 1, result.exitCode, result.output)
 }

@@ -20,7 +20,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H2 a failed change ends the previous token", "ownership.TestRaceChangeOfAcquireFails",
-		replaceText("protocol/ownership", "hasFailure(request.Results) {", "hasFailure(request.Results) { l.endToken(p, clientapi.TakenOver)"),
+		replaceText("protocol/ownership", "hasFailure(acquire.Results) {", "hasFailure(acquire.Results) { l.sessions.endToken(p, clientapi.TakenOver)"),
 	},
 	{
 		"H2 a refused acquire counts as holding the record", "ownership.TestRaceRefusedAcquireLoadsIdleRecord",
@@ -32,11 +32,11 @@ var handleMutations = []mutation{
 	},
 	{
 		"H3 the new owner does not check again", "ownership.TestRaceReleaseCommitsBetweenTransferAndHandover",
-		replaceText("protocol/ownership#executeAcquire", "CheckAcquire(request.Condition,", "CheckAcquire(clientapi.Condition{},"),
+		replaceText("protocol/ownership#executeAcquire", "CheckAcquire(acquire.Condition,", "CheckAcquire(clientapi.Condition{},"),
 	},
 	{
 		"H3 a written token is reported as not applied", "ownership.TestConditionalAcquireThatTimesOutAfterItsWriteIsUnknown",
-		replaceText("protocol/ownership#executeAcquire", "t.inDoubt = true", "t.inDoubt = len(request.Operations) > 0"),
+		replaceText("protocol/ownership#executeAcquire", "t.inDoubt = true", "t.inDoubt = len(request.GetOperations()) > 0"),
 	},
 	{
 		"H4 a refusal does not wait for the write-back", "ownership.TestRaceLoadSeesUncommittedTokenAndIsAbandoned",
@@ -52,7 +52,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H5 a retry is fenced by its first attempt", "ownership.TestRaceConditionalAcquireLosesItsReply",
-		skipStatement("protocol/ownership", "token.Retried = request.Condition"),
+		skipStatement("protocol/ownership", "token.Retried = acquire.Condition"),
 	},
 	{
 		"H5 another client counts as a retry", "ownership.TestRaceConditionalAcquireLosesItsReply",
@@ -88,7 +88,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H7 a call with a request id does not wait", "ownership.TestRaceRequestIDWithUnverifiedToken",
-		replaceText("protocol/ownership", "waiting.request.Action != clientapi.Execute {", `waiting.request.Action != clientapi.Execute || waiting.request.RequestID != "" {`),
+		replaceText("protocol/ownership", "waiting.request.GetAction() != clientapi.Execute {", `waiting.request.GetAction() != clientapi.Execute || waiting.request.GetRequestID() != "" {`),
 	},
 	{
 		"H7 a call between incarnations is fenced", "core.TestHandleWaitsBetweenIncarnations",
@@ -104,7 +104,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H8 an acquire in flight is replayed", "ownership.TestAcquireInFlightIsNotReplayed",
-		replaceText("protocol/ownership#executeAcquire", "t.inDoubt = true", "t.inDoubt = len(request.Operations) > 0 || request.Condition.Token != 0"),
+		replaceText("protocol/ownership#executeAcquire", "t.inDoubt = true", "t.inDoubt = len(request.GetOperations()) > 0 || acquire.Condition.Token != 0"),
 	},
 	{
 		"H8 a node without a lease sends a write at once", "ownership.TestWriteAfterPauseWaitsForNextIncarnation",
@@ -116,11 +116,11 @@ var handleMutations = []mutation{
 	},
 	{
 		"H10 a cancelled release is reported as not applied", "ownership.TestCancelledReleaseHasUnknownOutcome",
-		replaceText("protocol/ownership", "request.IsAbandoned):\n\t\tt.inDoubt = true", "request.IsAbandoned):"),
+		replaceText("protocol/ownership#executeTask", "return newFencedError(request)\n\t\t}", "return newFencedError(request)\n\t\t}\n\t\tt.inDoubt = false"),
 	},
 	{
 		"H10 a failed release leaves its handle", "ownership.TestReleaseThatFailsInQueueEndsHandle",
-		forceFalse("protocol/ownership#failTask", "l.handles.endLocalHandle(request.Key, request.Token, clientapi.Released)"),
+		forceFalse("protocol/ownership#failTask", "l.handles.endLocalHandle(request.Key, request.GetToken(), clientapi.Released)"),
 	},
 	{
 		"H10 a release only ends the handle", "ownership.TestRaceConditionalAcquireFollowsRelease",

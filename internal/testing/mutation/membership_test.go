@@ -284,6 +284,6 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M10 clients and a restore overlap", "backup.TestClientsAndRestoreExcludeEachOther",
-		forceTrue("protocol/core", "request.IsRestore == owner.awaitsRestore()"),
+		forceTrue("protocol/core", "isRestore == owner.awaitsRestore()"),
 	},
 }

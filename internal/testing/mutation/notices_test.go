@@ -16,7 +16,7 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N1 an acquire misses a write in its own commit", "ownership.TestRaceOutsideWriteSharesCommitWithAcquire",
-		replaceText("protocol/ownership", "t.attachHandle(e, request.Handle)", "t.attachHandle(e, request.Handle); e.pipeline.outsideChanges.inSent = false"),
+		replaceText("protocol/ownership", "t.attachHandle(e, acquire.Handle)", "t.attachHandle(e, acquire.Handle); e.pipeline.outsideChanges.inSent = false"),
 	},
 	{
 		"N2 a resume causes no notice", "ownership.TestRaceOutsideWriteRunsDuringExpulsion",

@@ -57,7 +57,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O2 an acquire applies some of its operations", "ownership.TestAcquireWithFailedOperationAppliesNothing",
-		forceFalse("protocol/ownership", "hasFailure(request.Results)"),
+		forceFalse("protocol/ownership", "hasFailure(acquire.Results)"),
 	},
 	{
 		"O3 a lookup is served during a transfer", "ownership.TestRaceOwnerIsExpelledAfterHandover",
@@ -262,7 +262,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O14 an origin applies the record limit to a repeat", "ownership.TestRepeatReturnsFirstResultsUnderLowerLimits",
-		forceFalse("protocol/ownership#checkSizes", `request.RequestID != ""`),
+		forceFalse("protocol/ownership#checkSizes", `request.GetRequestID() != ""`),
 	},
 	{
 		"O14 no node applies the limits to a request with an id", "ownership.TestRefusalForSizeIsFinalForItsRequestID",

@@ -24,7 +24,7 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q1 a repeated acquire begins a new session", "ownership.TestRepeatedAcquireKeepsIdleTimeoutOfFirstRun",
-		forceTrue("protocol/ownership", "!l.steps.hasLoggedRequest(p, request.RequestID)"),
+		forceTrue("protocol/ownership", "!l.steps.hasLoggedRequest(p, acquire.RequestID)"),
 	},
 	{
 		"Q2 a deletion restarts the numbering", "record.TestQueueNumberingContinuesWhileTokenIsLive",

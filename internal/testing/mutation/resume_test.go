@@ -4,7 +4,7 @@ package mutation
 var resumeMutations = []mutation{
 	{
 		"B2 a resume waits behind new acquires", "ownership.TestHandlesResumeWhileOtherWindowsAreFull",
-		forceFalse("protocol/ownership", "r.resumed != nil"),
+		forceFalse("protocol/ownership", "r.getResumed() != nil"),
 	},
 	{
 		"B2 a first write waits behind other writes", "ownership.TestOnlyFirstWriteAfterAcquirePassesBacklog",
@@ -12,11 +12,11 @@ var resumeMutations = []mutation{
 	},
 	{
 		"B2 a read takes the position of a first write", "ownership.TestOnlyFirstWriteAfterAcquirePassesBacklog",
-		replaceText("protocol/ownership", "p.entry.handle.awaitsFirstWrite && !record.AreReadOnly(request.Operations)", "p.entry.handle.awaitsFirstWrite"),
+		replaceText("protocol/ownership", "p.entry.handle.awaitsFirstWrite && !record.AreReadOnly(request.GetOperations())", "p.entry.handle.awaitsFirstWrite"),
 	},
 	{
 		"B2 an acquire waits with an earlier write of its key", "ownership.TestAcquirePassesBacklogWithEarlierWriteOfItsKey",
-		forceFalse("protocol/ownership", "newest.request.Action == clientapi.Acquire"),
+		forceFalse("protocol/ownership", "newest.request.GetAction() == clientapi.Acquire"),
 	},
 	{
 		"B5 a first write waits for congested voters", "ownership.TestFirstWriteRunsWhileItsQuorumIsCongested",
@@ -52,11 +52,11 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H17 a first write needs a second commit", "ownership.TestFirstWritesShareCommitOfResume",
-		skipStatement("protocol/ownership", "l.shareResumeCommit(p, j.task.request.resumed)"),
+		skipStatement("protocol/ownership", "l.shareResumeCommit(p, j.task.request.getResumed())"),
 	},
 	{
 		"H17 a release fences the calls that follow a resume", "ownership.TestReleaseDoesNotFenceCallsThatFollowResume",
-		forceTrue("protocol/ownership", "!l.handles.isResuming(l.entries.findServing(request.Key), request.Token)"),
+		forceTrue("protocol/ownership", "!l.handles.isResuming(l.entries.findServing(request.Key), request.GetToken())"),
 	},
 	{
 		"H18 the token of an unverified handle is not queued", "ownership.TestRaceTokenLosesItsHandleAroundExpulsion",
@@ -72,7 +72,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H18 a detachment ignores its token", "ownership.TestRaceDetachmentOfFailedAcquireMeetsOlderToken",
-		replaceText("protocol/ownership", "l.sessions.detachToken(p, request.detached)", "l.sessions.detachToken(p, lookup.Detachment{Token: p.latest.getToken().Token})"),
+		replaceText("protocol/ownership", "l.sessions.detachToken(p, payload.detachment)", "l.sessions.detachToken(p, lookup.Detachment{Token: p.latest.getToken().Token})"),
 	},
 	{
 		"H18 a detachment is sent once", "ownership.TestDetachmentIsRepeatedUntilAnswered",

@@ -60,7 +60,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H23 an acquire has no age", "resp.TestAcquiresCarryTheirAgeAfterPause",
-		skipStatement("frontend/resp", "request.MaxInputAge = c.socket.arrival.getAcquireAge()"),
+		skipStatement("frontend/resp", "acquire.MaxInputAge = c.socket.arrival.getAcquireAge()"),
 	},
 	{
 		"H23 a close stays behind a full receive buffer", "resp.TestLongPauseDropsCommandsOfClosedConnections",

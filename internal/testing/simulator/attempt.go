@@ -55,9 +55,10 @@ func (h *history) submit(p *process, o *operation, timeout time.Duration, then f
 	a.request = o.buildRequest()
 	a.request.Timeout, a.request.Done = timeout, a.handleDone
 	if o.action == actionAcquire {
-		a.request.OnLost, a.request.OnChange = a.checkLoss, a.receiveNotice
+		acquire := a.request.AsAcquire()
+		acquire.OnLost, acquire.OnChange = a.checkLoss, a.receiveNotice
 		o.attempts = append(o.attempts, a)
-		a.incarnation, a.request.AwaitsDelivery = p.core.Self(), o.isUndelivered
+		a.incarnation, acquire.AwaitsDelivery = p.core.Self(), o.isUndelivered
 	}
 	if o.process = nil; o.returnIndex == 0 && o.turn == clientapi.NoTurn {
 		o.process = p
@@ -100,13 +101,13 @@ func (a *attempt) handleDone(request *ownership.Request) {
 	}
 	p.attempts = slices.DeleteFunc(p.attempts, func(other *attempt) bool { return other == a })
 	p.step.completed = append(p.step.completed, a)
-	if errors.Is(request.Err, clientapi.ErrFenced) && request.Action == clientapi.Execute && !a.operation.hasOtherProcess && // O15
+	if errors.Is(request.Err, clientapi.ErrFenced) && request.GetAction() == clientapi.Execute && !a.operation.hasOtherProcess && // O15
 		slices.ContainsFunc(p.handles, func(h *ownership.Handle) bool {
-			return h.Key() == request.Key && h.Token() == request.Token && h.LossReason() == clientapi.NotLost
+			return h.Key() == request.Key && h.Token() == request.GetToken() && h.LossReason() == clientapi.NotLost
 		}) {
 		a.history.cluster.fail("H7: %v was fenced, but its handle has not ended", a.operation)
 	}
-	if errors.Is(request.Err, clientapi.ErrFenced) && request.Action == clientapi.Execute && request.Token == 0 {
+	if errors.Is(request.Err, clientapi.ErrFenced) && request.GetAction() == clientapi.Execute && request.GetToken() == 0 {
 		a.history.cluster.fail("O15: %v was fenced, but has no token", a.operation)
 	}
 	if request.Err != nil {
@@ -117,8 +118,8 @@ func (a *attempt) handleDone(request *ownership.Request) {
 		a.finish(result{}, errFailedWrite)
 		return
 	}
-	if request.Handle != nil {
-		p.handles = append(p.handles[max(0, len(p.handles)+1-maxRetainedHandles):], request.Handle)
+	if request.GetHandle() != nil {
+		p.handles = append(p.handles[max(0, len(p.handles)+1-maxRetainedHandles):], request.GetHandle())
 	}
 	a.finish(a.operation.parseResult(request), nil)
 }

@@ -98,7 +98,7 @@ func (w *workload) receiveEvent(event clientapi.Event) {
 	w.schedule(0, func() {
 		if p := w.drawProcess(); p != nil && (w.verifiedSince != 0 || w.drawChance(0.7)) {
 			h.acknowledged[clientapi.Event{Key: event.Key, ID: event.ID}] = true
-			request := &ownership.Request{Key: held.key, Acknowledged: event.ID, Done: func(*ownership.Request) {}}
+			request := &ownership.Request{Key: held.key, Payload: &ownership.Acknowledge{ID: event.ID}, Done: func(*ownership.Request) {}}
 			p.runStep(func() { p.core.Submit(request) })
 		}
 	})

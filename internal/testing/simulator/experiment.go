@@ -209,7 +209,10 @@ func (e *experiment) startTraffic() {
 	}
 	for _, p := range e.listProcesses() {
 		if p.paused.depth == 0 {
-			p.submitUnchecked(ownership.Request{Key: "traffic-" + p.node.name, Operations: []record.Operation{record.Increment(1)}}, func(error) {})
+			p.submitUnchecked(ownership.Request{
+				Key:     "traffic-" + p.node.name,
+				Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}},
+			}, func(error) {})
 		}
 	}
 	e.schedule(2*tickInterval, e.startTraffic)

@@ -31,7 +31,11 @@ func narrowWindows(s *settings, random *rand.Rand) {
 // submitBacklog submits an increment for each of keyCount keys, starting at firstIndex.
 func (e *experiment) submitBacklog(p *process, action clientapi.Action, firstIndex, keyCount int) (await func() []completion) {
 	return e.submitBurst(p, keyCount, func(index int) ownership.Request {
-		return ownership.Request{Action: action, Key: getBurstKey(firstIndex + index), Operations: []record.Operation{record.Increment(1)}, Timeout: verificationTimeout}
+		return ownership.Request{
+			Key:     getBurstKey(firstIndex + index),
+			Payload: newPayload(action, ownership.Step{Operations: []record.Operation{record.Increment(1)}}),
+			Timeout: verificationTimeout,
+		}
 	})
 }
 

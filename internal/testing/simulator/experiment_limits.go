@@ -18,8 +18,12 @@ const largestKey = "largest"
 // runLargestStep runs operations on largestKey at p, and requires a reply within the default timeout.
 func (e *experiment) runLargestStep(p *process, action clientapi.Action, operations ...record.Operation) *ownership.Request {
 	isDone := false
-	request := &ownership.Request{Action: action, Key: largestKey, Operations: operations, Done: func(*ownership.Request) { isDone = true }}
-	request.OnChange = func(*ownership.Handle) { p.step.notifiedKeys = append(p.step.notifiedKeys, largestKey) }
+	request := &ownership.Request{
+		Key:     largestKey,
+		Payload: newPayload(action, ownership.Step{Operations: operations}),
+		Done:    func(*ownership.Request) { isDone = true },
+	}
+	p.recordNotices(request)
 	p.runStep(func() { p.core.Submit(request) })
 	e.expectWithin(2*e.settings.config.Ownership.RequestTimeout, "the end of a step", func() bool { return isDone })
 	return request
@@ -32,7 +36,7 @@ func (e *experiment) shareLargestRecord() {
 	maxBytes, nodes := e.invariants.newest.Settings.GetParameters().MaxRecordBytes, e.shuffleNodes(func(*node) bool { return false })
 	owner, expected := nodes[0], ""
 	requireValue := func(request *ownership.Request, description string) {
-		if request.Err != nil || request.Results[len(request.Results)-1].Record().Value() != expected {
+		if request.Err != nil || request.GetResults()[len(request.GetResults())-1].Record().Value() != expected {
 			e.fail("O10: %s did not return the %d bytes of the last write; its error is %v", description, len(expected), request.Err)
 		}
 	}
@@ -42,7 +46,7 @@ func (e *experiment) shareLargestRecord() {
 		requireValue(e.runLargestStep(n.process, clientapi.Execute, record.Set(expected, 0), record.Read()), "a write at "+n.name)
 	}
 	refused := e.runLargestStep(nodes[1].process, clientapi.Execute, record.Set(strings.Repeat("z", maxBytes+1), 0))
-	if !errors.Is(refused.Err, clientapi.ErrTooLarge) && (refused.Err != nil || !errors.Is(refused.Results[0].Err(), record.ErrTooLarge)) {
+	if !errors.Is(refused.Err, clientapi.ErrTooLarge) && (refused.Err != nil || !errors.Is(refused.GetResults()[0].Err(), record.ErrTooLarge)) {
 		e.fail("a write of %d bytes was not refused as too large; its error is %v", maxBytes+1, refused.Err)
 	}
 	e.expellable, e.demotable = []*node{owner}, []*node{owner}

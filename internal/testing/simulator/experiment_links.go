@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
@@ -44,7 +43,7 @@ func (e *experiment) keepMoving(nodes []*node) {
 	if e.isRunning {
 		for _, n := range nodes {
 			e.sendToEveryHome(n.process)
-			n.process.submitUnchecked(ownership.Request{Action: clientapi.Acquire, Key: "moving"}, func(error) {})
+			n.process.submitUnchecked(ownership.Request{Key: "moving", Payload: &ownership.Acquire{}}, func(error) {})
 		}
 		e.schedule(e.lease/4, func() { e.keepMoving(nodes) })
 	}

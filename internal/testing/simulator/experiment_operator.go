@@ -126,7 +126,7 @@ func (e *experiment) decommissionNode() {
 		defer func() { e.settings.maxReadTime = time.Millisecond }()
 		keys := e.listKeysOf(0, keyCount)
 		e.submitBurst(n.process, keyCount, func(index int) ownership.Request {
-			return ownership.Request{Key: keys[index], Operations: []record.Operation{record.Increment(1)}}
+			return ownership.Request{Key: keys[index], Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}}}
 		})()
 	}
 	e.expellable = []*node{n}

@@ -62,7 +62,7 @@ func (e *experiment) overloadWithAcquires() {
 	const abandonedCount, awaitedCount = 55, 24
 	p, abandonedTimeout := e.prepareOverload(), drawOne(e.random, time.Millisecond, verificationTimeout)
 	await := e.submitBurst(p, abandonedCount+awaitedCount, func(index int) ownership.Request {
-		request := ownership.Request{Action: clientapi.Acquire, Key: getBurstKey(index), Unordered: true, Timeout: verificationTimeout}
+		request := ownership.Request{Key: getBurstKey(index), Payload: &ownership.Acquire{}, Unordered: true, Timeout: verificationTimeout}
 		if index < abandonedCount {
 			request.Timeout = abandonedTimeout
 		}
@@ -91,7 +91,11 @@ func (e *experiment) overloadWithWrites() {
 	submitWrites := func(timeout time.Duration) func() []completion {
 		return e.submitBurst(p, keyCount*writesPerKey, func(index int) ownership.Request {
 			increment := []record.Operation{record.Increment(1)}
-			return ownership.Request{Key: getBurstKey(index / writesPerKey), Operations: increment, Timeout: timeout, FinishTimeout: e.lease}
+			return ownership.Request{
+				Key:     getBurstKey(index / writesPerKey),
+				Payload: &ownership.Execute{Step: ownership.Step{Operations: increment}},
+				Timeout: timeout, FinishTimeout: e.lease,
+			}
 		})
 	}
 	maxCommitTime := 3 * overloadSyncDelay
@@ -100,7 +104,11 @@ func (e *experiment) overloadWithWrites() {
 	}
 	submitWrites(verificationTimeout)()
 	lone := e.submitBurst(p, 1, func(int) ownership.Request {
-		return ownership.Request{Key: getBurstKey(0), Operations: []record.Operation{record.Increment(1)}, Timeout: time.Millisecond, FinishTimeout: e.lease}
+		return ownership.Request{
+			Key:     getBurstKey(0),
+			Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}},
+			Timeout: time.Millisecond, FinishTimeout: e.lease,
+		}
 	})()[0]
 	if lone.err != nil {
 		e.fail("B3: a write that began at once returned %v", lone.err)
@@ -153,7 +161,7 @@ func (e *experiment) overtakeBacklogs() {
 	}
 
 	reconnects := e.submitBurst(n.process, reconnectCount, func(index int) ownership.Request {
-		return ownership.Request{Action: clientapi.Acquire, Key: "reconnecting", Generation: uint64(1 + index), Unordered: true, Timeout: verificationTimeout}
+		return ownership.Request{Key: "reconnecting", Payload: &ownership.Acquire{Generation: uint64(1 + index)}, Unordered: true, Timeout: verificationTimeout}
 	})()
 	if succeeded := slices.DeleteFunc(reconnects, func(acquire completion) bool { return acquire.err != nil }); len(succeeded) > 2 {
 		e.fail("O3: %d of %d acquires of one key committed, expected the first and the newest", len(succeeded), reconnectCount)
@@ -168,7 +176,11 @@ func (e *experiment) overtakeBacklogs() {
 	// The window of logged writes clears this backlog in the time of one takeover.
 	if !e.invariants.newest.MayHaveLogs() {
 		awaitBacklog := submitBacklog(clientapi.Execute, 0)
-		n.process.submitUnchecked(ownership.Request{Key: key, Operations: []record.Operation{record.Read()}, ConfirmRead: true, Timeout: verificationTimeout}, func(error) {})
+		n.process.submitUnchecked(ownership.Request{
+			Key:         key,
+			Payload:     &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Read()}}},
+			ConfirmRead: true, Timeout: verificationTimeout,
+		}, func(error) {})
 		expectToOvertake("an acquire behind a read of its key", awaitBacklog, &operation{key: key, action: actionAcquire})
 	}
 
@@ -185,7 +197,10 @@ func (e *experiment) beginOverload(p *process) (end func()) {
 	read = func(error) {
 		if isActive {
 			e.counters["reads of an overload"]++
-			p.submitUnchecked(ownership.Request{Key: fmt.Sprint("absent-", e.counters["reads of an overload"]), Operations: []record.Operation{record.Read()}}, read)
+			p.submitUnchecked(ownership.Request{
+				Key:     fmt.Sprint("absent-", e.counters["reads of an overload"]),
+				Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Read()}}},
+			}, read)
 		}
 	}
 	for range 4 * e.settings.config.Ownership.MaxLookups {

@@ -22,12 +22,15 @@ func hastenPurges(s *settings, random *rand.Rand) {
 // executeUnchecked repeats a read-only operation on key at random processes until it has a result.
 func (e *experiment) executeUnchecked(key string, operation record.Operation) record.Result {
 	for {
-		request := ownership.Request{Key: key, Operations: []record.Operation{operation}, Results: make([]record.Result, 1)}
+		request := ownership.Request{
+			Key:     key,
+			Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{operation}, Results: make([]record.Result, 1)}},
+		}
 		var isDone, hasFailed bool
 		e.drawProcess().submitUnchecked(request, func(err error) { isDone, hasFailed = true, err != nil })
 		e.expectWithin(2*e.settings.config.Ownership.RequestTimeout, "the end of a read", func() bool { return isDone })
 		if !hasFailed {
-			return request.Results[0]
+			return request.GetResults()[0]
 		}
 	}
 }

@@ -20,13 +20,17 @@ const queueKey = "queue"
 // runQueueStep returns the result of the last of operations, which run on a random node.
 func (e *experiment) runQueueStep(action clientapi.Action, operations ...record.Operation) record.Result {
 	p, isDone := e.drawProcess(), false
-	request := &ownership.Request{Action: action, Key: queueKey, Operations: operations, Timeout: verificationTimeout, Done: func(*ownership.Request) { isDone = true }}
-	request.OnChange = func(*ownership.Handle) { p.step.notifiedKeys = append(p.step.notifiedKeys, queueKey) }
+	request := &ownership.Request{
+		Key:     queueKey,
+		Payload: newPayload(action, ownership.Step{Operations: operations}),
+		Timeout: verificationTimeout, Done: func(*ownership.Request) { isDone = true },
+	}
+	p.recordNotices(request)
 	p.runStep(func() { p.core.Submit(request) })
 	if e.expectWithin(verificationTimeout, "the end of a step", func() bool { return isDone }); request.Err != nil {
 		e.fail("P5: a step on %q returned %v", queueKey, request.Err)
 	}
-	return request.Results[len(operations)-1]
+	return request.GetResults()[len(operations)-1]
 }
 
 // replaceQueue expects that a reader's trim never deletes an entry that it has not read. Its

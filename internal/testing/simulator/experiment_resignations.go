@@ -62,7 +62,11 @@ func (e *experiment) cutOffIdleNode() {
 	e.takeOver(nodes[0].process, graceKey)
 	e.runFor(4 * e.lease)
 	defer e.dropAllDataFrames(nodes[0])()
-	nodes[1].process.submitUnchecked(ownership.Request{Key: graceKey, Operations: []record.Operation{record.Read()}, Timeout: verificationTimeout}, func(error) {})
+	nodes[1].process.submitUnchecked(ownership.Request{
+		Key:     graceKey,
+		Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Read()}}},
+		Timeout: verificationTimeout,
+	}, func(error) {})
 	e.expectWithin(20*e.lease, "M8: the resignation of an idle member", e.watchExpulsion(nodes[0]))
 }
 

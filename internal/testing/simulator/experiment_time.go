@@ -56,7 +56,7 @@ func (e *experiment) shiftAllClocks() {
 	})
 	absoluteExpiry := record.Set("1", e.nodes[0].clock.Now().Wall.Milliseconds()+time.Minute.Milliseconds())
 	absoluteExpiry.Flags |= record.AbsoluteTime
-	p.submitUnchecked(ownership.Request{Key: "absolute", Operations: []record.Operation{absoluteExpiry}}, func(err error) {
+	p.submitUnchecked(ownership.Request{Key: "absolute", Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{absoluteExpiry}}}}, func(err error) {
 		if err == nil && direction < 0 {
 			e.fail("T7: an absolute expiry was accepted while cluster time is an hour ahead")
 		}

@@ -133,7 +133,7 @@ func (r *faultPairRun) sendRequests() {
 		}
 		timed := &timedRequest{source: p.node, key: fmt.Sprint("traffic-", r.random.IntN(256)), startedAt: r.now}
 		r.requests = append(r.requests, timed)
-		p.submitUnchecked(ownership.Request{Key: timed.key, Operations: []record.Operation{record.Increment(1)}}, func(err error) {
+		p.submitUnchecked(ownership.Request{Key: timed.key, Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}}}, func(err error) {
 			if err == nil {
 				timed.endedAt = r.now
 			}

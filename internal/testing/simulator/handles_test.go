@@ -13,7 +13,7 @@ import (
 func (s *script) acquireHandle(n *node, key string) *ownership.Handle {
 	acquire := s.startOperation(n, &operation{key: key, action: actionAcquire})
 	require.NoError(s.t, s.awaitResult(acquire))
-	return acquire.request.Handle
+	return acquire.request.GetHandle()
 }
 
 // isolateUntilExpelled returns the function that ends the cut.

@@ -171,26 +171,28 @@ func (o *operation) describeOutcome() string {
 }
 
 func (o *operation) buildRequest() ownership.Request {
-	request := ownership.Request{Key: o.key, Token: o.token, Generation: o.generation, ConfirmRead: o.confirmRead, Turn: o.turn, Unordered: o.isUnordered}
+	request := ownership.Request{Key: o.key, ConfirmRead: o.confirmRead, Unordered: o.isUnordered}
 	switch o.action {
 	case actionAcquire:
-		request.Action, request.Condition, request.Options = clientapi.Acquire, o.condition, o.options
+		acquire := &ownership.Acquire{Generation: o.generation, Condition: o.condition, Options: o.options}
 		if o.setsValue || o.hasFailingWrite {
 			set := operation{id: o.id, action: actionSet, isHash: o.isHash}
-			request.Operations = append([]record.Operation{record.Read()}, set.buildWrite()...)
+			acquire.Operations = append([]record.Operation{record.Read()}, set.buildWrite()...)
 		}
 		if o.hasFailingWrite {
-			request.Operations = append(request.Operations, record.Increment(math.MaxInt64))
+			acquire.Operations = append(acquire.Operations, record.Increment(math.MaxInt64))
 		}
+		request.Payload = acquire
 	case actionRelease:
-		request.Action, request.IsAbandoned = clientapi.Release, o.isAbandoned
+		request.Payload = &ownership.Release{Token: o.token, IsAbandoned: o.isAbandoned}
 	case actionLocate:
-		request.Action = clientapi.Locate
+		request.Payload = new(ownership.Locate)
 	default:
-		request.Operations = append([]record.Operation{record.Read()}, o.buildWrite()...)
+		step := ownership.Step{Operations: append([]record.Operation{record.Read()}, o.buildWrite()...)}
+		request.Payload = &ownership.Execute{Step: step, Token: o.token, Turn: o.turn}
 	}
 	if o.hasID {
-		request.RequestID = o.getRequestID()
+		request.GetStep().RequestID = o.getRequestID()
 	}
 	return request
 }
@@ -231,16 +233,16 @@ func (o *operation) buildWrite() []record.Operation {
 // parseResult returns the result of a request that succeeded.
 func (o *operation) parseResult(request *ownership.Request) result {
 	var parsed result
-	if len(request.Operations) > 0 {
-		last := &request.Results[len(request.Results)-1]
-		parsed = parseRecord(request.Results[0].Record())
+	if len(request.GetOperations()) > 0 {
+		last := &request.GetResults()[len(request.GetResults())-1]
+		parsed = parseRecord(request.GetResults()[0].Record())
 		parsed.isApplied = last.Applied
 		if o.action == actionLock {
 			parsed.lockVersion = last.Lock().Version
 		}
 	}
 	if o.action == actionAcquire {
-		parsed.token = request.Handle.Token()
+		parsed.token = request.GetHandle().Token()
 	}
 	return parsed
 }

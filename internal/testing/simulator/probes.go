@@ -12,10 +12,25 @@ import (
 
 // This file has the requests that change no record of the history.
 
+// newPayload returns an Acquire or an Execute.
+func newPayload(action clientapi.Action, step ownership.Step) ownership.Payload {
+	if action == clientapi.Acquire {
+		return &ownership.Acquire{Step: step}
+	}
+	return &ownership.Execute{Step: step}
+}
+
+// recordNotices tells the rules about the notices of the handle that request may acquire.
+func (p *process) recordNotices(request *ownership.Request) {
+	if acquire := request.AsAcquire(); acquire != nil {
+		acquire.OnChange = func(handle *ownership.Handle) { p.step.notifiedKeys = append(p.step.notifiedKeys, handle.Key()) }
+	}
+}
+
 // submitUnchecked runs then after request, unless p dies first.
 func (p *process) submitUnchecked(request ownership.Request, then func(error)) {
 	request.Done = func(*ownership.Request) { p.cluster.schedule(0, func() { then(request.Err) }) }
-	request.OnChange = func(handle *ownership.Handle) { p.step.notifiedKeys = append(p.step.notifiedKeys, handle.Key()) }
+	p.recordNotices(&request)
 	p.runStep(func() { p.core.Submit(&request) })
 }
 
@@ -23,7 +38,10 @@ func (p *process) submitUnchecked(request ownership.Request, then func(error)) {
 // be in use (O16), unless a guard refused o (O15).
 func (w *workload) reuseRequestID(p *process, o *operation) {
 	isUsed := o.action != actionUpdate || o.result.isApplied
-	request := ownership.Request{Key: o.key, RequestID: o.getRequestID(), Operations: []record.Operation{record.Read(), record.GetType()}}
+	request := ownership.Request{
+		Key:     o.key,
+		Payload: &ownership.Execute{Step: ownership.Step{RequestID: o.getRequestID(), Operations: []record.Operation{record.Read(), record.GetType()}}},
+	}
 	p.submitUnchecked(request, func(err error) {
 		if isUsed && err == nil || !isUsed && errors.Is(err, clientapi.ErrRequestIDReused) {
 			w.fail("O16: another request with the id of %v returned %v", o, err)
@@ -48,10 +66,10 @@ func (w *workload) repeatLate(o *operation) {
 // with the attempt that follows.
 func (w *workload) repeatWithoutHandle(p *process, o *operation) {
 	request := o.buildRequest()
-	request.Turn, o.hasOtherProcess = clientapi.NoTurn, true
+	request.AsExecute().Turn, o.hasOtherProcess = clientapi.NoTurn, true
 	p.submitUnchecked(request, func(err error) {
 		if errors.Is(err, clientapi.ErrFenced) {
-			o.refusedToken = request.Token
+			o.refusedToken = request.GetToken()
 			o.checkRefusalIsFinal(w.cluster)
 		}
 	})
@@ -65,7 +83,7 @@ func (o *operation) checkRefusalIsFinal(c *cluster) {
 
 // repeatRestore asserts that a cluster that serves clients refuses the requests of a restore (M10).
 func (w *workload) repeatRestore(p *process, key string) {
-	p.submitUnchecked(ownership.Request{Key: key, IsRestore: true, Operations: []record.Operation{record.Read()}}, func(err error) {
+	p.submitUnchecked(ownership.Request{Key: key, Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Read()}}, IsRestore: true}}, func(err error) {
 		if err == nil {
 			w.fail("M10: %s ran the request of a restore", p.node.name)
 		}
@@ -75,7 +93,7 @@ func (w *workload) repeatRestore(p *process, key string) {
 // sendToEveryHome makes p await an answer from the home of each partition.
 func (w *workload) sendToEveryHome(p *process) {
 	for id := range w.invariants.newest.Partitions {
-		p.submitUnchecked(ownership.Request{Action: clientapi.Locate, Key: w.listKeysOf(clustermap.PartitionID(id), 1)[0]}, func(error) {})
+		p.submitUnchecked(ownership.Request{Key: w.listKeysOf(clustermap.PartitionID(id), 1)[0], Payload: &ownership.Locate{}}, func(error) {})
 	}
 }
 

@@ -24,7 +24,7 @@ func (r *acquireRules) checkStep(s *step) {
 	for _, completed := range s.completed {
 		if o := completed.operation; o.action == actionAcquire {
 			state := r.keys[o.key]
-			if handle := completed.request.Handle; completed.request.Err == nil && handle != nil {
+			if handle := completed.request.GetHandle(); completed.request.Err == nil && handle != nil {
 				state.returnedToken = max(state.returnedToken, handle.Token())
 			} else {
 				state.hasFailure = true

@@ -112,7 +112,7 @@ func (a *attempt) mayCauseInheritedEvent() bool {
 func (h *history) checkUnreturnedEvent(event clientapi.Event) {
 	if event.ID.Kind == clientapi.HolderLost && !slices.ContainsFunc(h.operations[event.Key], func(o *operation) bool {
 		return o.options.LossData == event.Data && slices.ContainsFunc(o.attempts, func(a *attempt) bool {
-			handle := a.request.Handle
+			handle := a.request.GetHandle()
 			mayBeInherited := a.mayStoreToken() && h.mayHaveSuccessor(o, event.ID.Token, (*attempt).mayCauseInheritedEvent)
 			return (a.mayKeepToken() || mayBeInherited) && (handle == nil || handle.Token() == event.ID.Token)
 		})

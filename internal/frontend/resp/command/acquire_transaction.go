@@ -36,7 +36,7 @@ func (c *client) submitAcquireTransaction(t *transaction) error {
 	for index := range operations {
 		operations[index].Flags |= record.MustSucceed
 	}
-	if pending.Request.Operations = operations; len(operations) == 0 {
+	if pending.Request.GetStep().Operations = operations; len(operations) == 0 {
 		t.options.requestID = ""
 	}
 	c.submitOperations(pending, t.key, t.options)
@@ -61,14 +61,14 @@ func (i *invocation) findLateError(c *client) error {
 }
 
 func respondToAcquireTransaction(c *client, done *call) {
-	results := done.Request.Results
-	if done.Request.Handle == nil {
+	results := done.Request.GetResults()
+	if done.Request.GetHandle() == nil {
 		// The last result has the failure of whichever operation aborted the step.
-		c.Output.WriteErrors(convertFailure(done.Request.Operations[len(results)-1].Kind, &results[len(results)-1]), done.errorCount)
+		c.Output.WriteErrors(convertFailure(done.Request.GetOperations()[len(results)-1].Kind, &results[len(results)-1]), done.errorCount)
 		return
 	}
 	c.Output.WriteArrayHeader(1 + len(done.invocations))
-	c.Output.WriteBulk(formatToken(done.Request.Handle.Token()))
+	c.Output.WriteBulk(formatToken(done.Request.GetHandle().Token()))
 	done.writeElements(c, &c.Output, results)
 	c.trackHandle(done)
 }

@@ -49,12 +49,12 @@ func (pending *call) Recycle() {
 }
 
 func (pending *call) WouldApplyTwice() bool {
-	return pending.Request.RequestID == "" && pending.errorCount == 0 &&
+	return pending.Request.GetRequestID() == "" && pending.errorCount == 0 &&
 		slices.ContainsFunc(pending.invocations, func(queued invocation) bool { return queued.command.parse != nil && queued.command.hasFlag(isWrite) })
 }
 
 func (pending *call) DescribeWrite(hash *maphash.Hash) {
-	maphash.WriteComparable(hash, pending.Request.Token)
+	maphash.WriteComparable(hash, pending.Request.GetToken())
 	maphash.WriteComparable(hash, pending.Request.Key)
 	for index := range pending.invocations {
 		maphash.WriteComparable(hash, pending.invocations[index].command.name)

@@ -177,14 +177,17 @@ func (c *client) runRecordCommand(found *command, arguments []string, options re
 		return parsed.err
 	}
 	pending.invocations = append(pending.invocations, parsed)
-	pending.Request.Operations = append(pending.Request.Operations, parsed.operation)
+	pending.Execute.Operations = append(pending.Execute.Operations, parsed.operation)
 	pending.Size = codec.MeasureArguments(arguments)
 	c.submitOperations(pending, strings.Clone(key), options)
 	return nil
 }
 
 func (c *client) submitOperations(pending *call, key string, options requestOptions) {
-	pending.Request.Key, pending.Request.Token, pending.Request.RequestID = key, options.token, options.requestID
+	pending.Request.Key, pending.Execute.Token = key, options.token
+	if step := pending.Request.GetStep(); step != nil {
+		step.RequestID = options.requestID
+	}
 	pending.Request.ConfirmRead, pending.errorCount = options.confirmRead, options.errorCount
 	c.SubmitCall(&pending.Call)
 }
@@ -227,5 +230,5 @@ func parseInvocation(found *command, key string, arguments []string) invocation 
 }
 
 func respondToCommand(c *client, done *call) {
-	done.invocations[0].writeResult(&c.Output, &done.Request.Results[0])
+	done.invocations[0].writeResult(&c.Output, &done.Request.GetResults()[0])
 }

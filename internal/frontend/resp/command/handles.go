@@ -66,18 +66,18 @@ func (c *client) newAcquireCall(arguments []string) (*call, error) {
 		tracked.lease.tickCount.Store(0)
 	}
 	pending := c.newCall(respondToAcquire)
-	request := &pending.Request
-	request.Action, request.Key = clientapi.Acquire, strings.Clone(arguments[0])
-	request.Generation, request.Condition, request.Options = options.generation, options.condition, options.stored
-	request.AwaitsDelivery = true
-	pending.Size = len(request.Key) + len(request.Options.LossData)
+	request, acquire := &pending.Request, new(node.Acquire)
+	request.Payload, request.Key = acquire, strings.Clone(arguments[0])
+	acquire.Generation, acquire.Condition, acquire.Options = options.generation, options.condition, options.stored
+	acquire.AwaitsDelivery = true
+	pending.Size = len(request.Key) + len(acquire.Options.LossData)
 	if options.reportsChanges {
-		request.OnChange = tracked.lease.addNotice
+		acquire.OnChange = tracked.lease.addNotice
 	}
 	if tracked != (acquisition{}) {
 		pending.acquisition = new(tracked)
 		pending.acquisition.key = request.Key
-		request.OnLost = pending.acquisition.bindOnLost(c.inbox)
+		acquire.OnLost = pending.acquisition.bindOnLost(c.inbox)
 	}
 	return pending, nil
 }
@@ -168,7 +168,7 @@ func (a *acquisition) bindOnLost(inbox *inbox) func(*node.Handle) {
 }
 
 func respondToAcquire(c *client, done *call) {
-	c.Output.WriteBulk(formatToken(done.Request.Handle.Token()))
+	c.Output.WriteBulk(formatToken(done.Request.GetHandle().Token()))
 	c.trackHandle(done)
 }
 
@@ -178,8 +178,8 @@ func (c *client) trackHandle(done *call) {
 	if tracked == nil {
 		return
 	}
-	switch tracked.token = done.Request.Handle.Token(); {
-	case tracked.lease != nil && !tracked.lease.addHandle(done.Request.Handle):
+	switch tracked.token = done.Request.GetHandle().Token(); {
+	case tracked.lease != nil && !tracked.lease.addHandle(done.Request.GetHandle()):
 		c.DetachHandle(tracked.key, tracked.token)
 	case tracked.isLost:
 	case tracked.isAutoReleased && c.autoReleased == nil:
@@ -220,11 +220,11 @@ func (c *client) runRelease(arguments []string, _ requestOptions) error {
 		return errSyntax
 	}
 	pending := c.newCall(func(c *client, _ *call) { c.Output.WriteOK() })
-	pending.Request.Action, pending.Request.IsAbandoned, pending.Size = clientapi.Release, hasOption("ABANDON"), len(arguments[0])
+	pending.Request.Payload, pending.Size = &node.Release{Token: token, IsAbandoned: hasOption("ABANDON")}, len(arguments[0])
 	if hasOption("DETACH") {
-		pending.Request.Action, pending.Request.DetachesHandle = clientapi.Execute, true
+		pending.Request.Payload = &node.Detach{Token: token}
 	}
-	c.submitOperations(pending, strings.Clone(arguments[0]), requestOptions{token: token})
+	c.submitOperations(pending, strings.Clone(arguments[0]), requestOptions{})
 	return nil
 }
 
@@ -233,13 +233,13 @@ func (c *client) runLocate(arguments []string, _ requestOptions) error {
 		c.WaitUntilIdle()
 	}
 	pending := c.newCall(respondToLocate)
-	pending.Request.Action, pending.Size = clientapi.Locate, len(arguments[0])
+	pending.Request.Payload, pending.Size = new(node.Locate), len(arguments[0])
 	c.submitOperations(pending, strings.Clone(arguments[0]), requestOptions{})
 	return nil
 }
 
 func respondToLocate(c *client, done *call) {
-	w, location := &c.Output, c.service.node.ResolveLocation(done.Request.Location)
+	w, location := &c.Output, c.service.node.ResolveLocation(done.Request.AsLocate().Location)
 	w.WriteMapHeader(9)
 	w.WriteIntegerPair("partition", int64(location.Partition))
 	w.WriteBulk("home")

@@ -158,13 +158,13 @@ func (c *client) runWatch(keys []string, _ requestOptions) error {
 		return nil
 	}
 	pending := c.newCall(func(c *client, done *call) {
-		t.isWatching, t.revision = true, done.Request.Results[0].Revision()
-		if !done.Request.Results[0].Found {
+		t.isWatching, t.revision = true, done.Request.GetResults()[0].Revision()
+		if !done.Request.GetResults()[0].Found {
 			c.chargeAbsentWatch()
 		}
 		c.Output.WriteOK()
 	})
-	pending.Request.Operations = append(pending.Request.Operations, record.GetRevision())
+	pending.Execute.Operations = append(pending.Execute.Operations, record.GetRevision())
 	c.submitOperations(pending, t.key, requestOptions{})
 	if c.WaitUntilIdle(); !t.isWatching {
 		t.markWatchFailed(c.GetBatchCount())
@@ -265,7 +265,7 @@ func (c *client) submitTransaction(t *transaction) error {
 	if guard.ChecksRevision() && !t.hasReadKey {
 		guard = guard.With(record.IndependentArguments)
 	}
-	pending.Request.Operations = t.appendOperations(append(make([]record.Operation, 0, 1+len(t.invocations)), guard))
+	pending.Execute.Operations = t.appendOperations(append(make([]record.Operation, 0, 1+len(t.invocations)), guard))
 	c.submitOperations(pending, t.key, t.options)
 	return nil
 }
@@ -280,7 +280,7 @@ func (t *transaction) appendOperations(operations []record.Operation) []record.O
 }
 
 func respondToTransaction(c *client, done *call) {
-	if results := done.Request.Results; results[0].Failure == record.FailureRevisionMismatch {
+	if results := done.Request.GetResults(); results[0].Failure == record.FailureRevisionMismatch {
 		c.Output.WriteNull('*')
 	} else {
 		done.writeResults(c, &c.Output, results[1:])
@@ -290,7 +290,7 @@ func respondToTransaction(c *client, done *call) {
 // respondAfterFailedWatch reports no conflict, because the revision may be unchanged,
 // so that a delayed earlier attempt with the request id could still apply (O15).
 func respondAfterFailedWatch(c *client, done *call) {
-	if done.Request.Results[0].Failure == record.FailureRevisionMismatch {
+	if done.Request.GetResults()[0].Failure == record.FailureRevisionMismatch {
 		c.Output.WriteErrors(errFailedWatch, done.errorCount)
 	} else {
 		respondToTransaction(c, done)

@@ -68,7 +68,7 @@ type blockedQueryStore struct {
 }
 
 func (s *blockedQueryStore) FindAppliedChanges(ctx context.Context, failed *node.Request, cause error) ([]record.Result, error) {
-	if failed.RequestID != "" {
+	if failed.GetRequestID() != "" {
 		close(s.blocked)
 		<-s.unblocked
 	}

@@ -107,7 +107,7 @@ func (c *Conn) estimateResultBytes(pending *Call) int {
 }
 
 func (pending *Call) returnsContents() bool {
-	return slices.ContainsFunc(pending.Request.Operations, func(operation record.Operation) bool {
+	return slices.ContainsFunc(pending.Request.GetOperations(), func(operation record.Operation) bool {
 		return operation.IsReadOnly() || operation.Flags&record.ReturnPrevious != 0
 	})
 }
@@ -115,8 +115,8 @@ func (pending *Call) returnsContents() bool {
 // getMaxResultBytes returns the size that the results of a call can have, whatever earlier results were.
 func (c *Conn) getMaxResultBytes(pending *Call) int {
 	valueCount := 0
-	for index := range pending.Request.Operations {
-		switch operation := &pending.Request.Operations[index]; operation.Kind { //nolint:exhaustive // the other kinds return no stored value
+	for index := range pending.Request.GetOperations() {
+		switch operation := &pending.Request.GetOperations()[index]; operation.Kind { //nolint:exhaustive // the other kinds return no stored value
 		case record.KindRead, record.KindGet, record.KindGetRange, record.KindGetField, record.KindReadQueue:
 			valueCount++
 		default:
@@ -138,8 +138,8 @@ func (c *Conn) getMaxResultBytes(pending *Call) int {
 // isPureRead reports whether the call leaves no trace, so that it may still fail after it has run.
 func (pending *Call) isPureRead() bool {
 	request := &pending.Request
-	return request.Action == clientapi.Execute && request.RequestID == "" &&
-		!slices.ContainsFunc(request.Operations, func(operation record.Operation) bool { return !operation.IsReadOnly() })
+	return request.GetAction() == clientapi.Execute && request.GetRequestID() == "" &&
+		!slices.ContainsFunc(request.GetOperations(), func(operation record.Operation) bool { return !operation.IsReadOnly() })
 }
 
 // chargeResults records the end of a submitted call. It runs under the node's lock,
@@ -150,15 +150,15 @@ func (pending *Call) chargeResults() {
 	if pending.Request.Err != nil {
 		return
 	}
-	for index := range pending.Request.Results {
-		pending.resultBytes += len(pending.Request.Results[index].Value)
+	for index := range pending.Request.GetResults() {
+		pending.resultBytes += len(pending.Request.GetResults()[index].Value)
 	}
 	if pending.resultBytes <= smallBytes {
 		return
 	}
 	pending.usage.receivedBytes.Add(int64(pending.resultBytes))
 	if pending.usage.isOverdrawn() && pending.isPureRead() {
-		pending.Request.Results, pending.Request.Err, pending.resultBytes = nil, errBudgetOverdrawn, 0
+		pending.Execute.Results, pending.Request.Err, pending.resultBytes = nil, errBudgetOverdrawn, 0
 	} else {
 		pending.usage.addBytes(pending.resultBytes)
 	}

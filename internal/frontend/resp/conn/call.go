@@ -30,6 +30,8 @@ type Command interface {
 type Call struct {
 	// Request is what SubmitCall starts.
 	Request node.Request
+	// Execute is the payload of Request, unless the command replaces that.
+	Execute node.Execute
 	// Size is the memory of the command. The connection adds that of its results and of following.
 	Size int
 
@@ -61,6 +63,7 @@ func (c *Conn) InitCall(pending *Call, command Command) {
 	if pending.Request.Done == nil {
 		pending.Request.Done = func(*node.Request) { pending.markDone() }
 	}
+	pending.Request.Payload = &pending.Execute
 	pending.command, pending.wake, pending.usage = command, c.wake, c.usage
 	pending.following.IsRESP3, pending.following.ReportRetryReason = c.Output.IsRESP3, c.Output.ReportRetryReason
 }
@@ -78,15 +81,16 @@ func (pending *Call) markDone() {
 // ResetForReuse keeps only the call's small buffers. It fails if the node may still
 // refer to the request, as after a failure or a cancellation.
 func (pending *Call) ResetForReuse() (isReusable bool) {
-	request := &pending.Request
+	request, execute := &pending.Request, &pending.Execute
 	if request.Err != nil || pending.isCancelled {
 		return false
 	}
-	clear(request.Operations)
-	clear(request.Results)
+	clear(execute.Operations)
+	clear(execute.Results)
 	pending.following.ResetBuffer(MaxPooledBytes)
 	*pending = Call{
-		Request:   node.Request{Done: request.Done, Operations: request.Operations[:0], Results: request.Results[:0]},
+		Request:   node.Request{Done: request.Done},
+		Execute:   node.Execute{Step: node.Step{Operations: execute.Operations[:0], Results: execute.Results[:0]}},
 		following: pending.following,
 	}
 	return true

@@ -32,7 +32,7 @@ func (s *socket) IsDisconnected() (isHungUp bool) {
 	return isHungUp || err != nil
 }
 
-func isAcquire(request *node.Request) bool { return request.Action == clientapi.Acquire }
+func isAcquire(request *node.Request) bool { return request.GetAction() == clientapi.Acquire }
 
 // waitForCalls waits until the pipeline may have shrunk. It also runs after the end of the input.
 func (c *Conn) waitForCalls() {
@@ -94,10 +94,10 @@ func (c *Conn) endIfAbandoned() {
 }
 
 // protectRetries keeps an acquire from fencing a retry that its client has sent meanwhile.
-func (c *Conn) protectRetries(request *node.Request) {
-	request.IsCancelled = c.socket.IsDisconnected
-	request.ConnectionID, request.SubmittedAt = c.id, c.server.node.ReadMonotonicTime()
-	request.MaxInputAge = c.socket.arrival.getAcquireAge()
+func (c *Conn) protectRetries(acquire *node.Acquire) {
+	acquire.IsCancelled = c.socket.IsDisconnected
+	acquire.ConnectionID, acquire.SubmittedAt = c.id, c.server.node.ReadMonotonicTime()
+	acquire.MaxInputAge = c.socket.arrival.getAcquireAge()
 }
 
 // CheckConnected precedes an acquire, which must not start once its client has gone.

@@ -43,7 +43,7 @@ func (s *pausedStore) Flush() {
 func (s *pausedStore) Submit(request *node.Request) {
 	if isAcquire(request) {
 		s.mutex.Lock()
-		s.sentAfter = getLaterTime(s.sentAfter, time.Now().Add(-request.MaxInputAge))
+		s.sentAfter = getLaterTime(s.sentAfter, time.Now().Add(-request.AsAcquire().MaxInputAge))
 		s.acquireCount++
 		s.mutex.Unlock()
 	}

@@ -104,8 +104,8 @@ func (c *Conn) SubmitCall(pending *Call) {
 		pending.markDone()
 		return
 	}
-	if isAcquire(&pending.Request) {
-		c.protectRetries(&pending.Request)
+	if acquire := pending.Request.AsAcquire(); acquire != nil {
+		c.protectRetries(acquire)
 	}
 	c.server.node.Submit(&pending.Request)
 }
@@ -167,7 +167,7 @@ func (c *Conn) writeCompletedCalls() {
 		switch {
 		case done.Request.Err != nil:
 			done.command.WriteFailure(cmp.Or(done.queryErr, done.Request.Err))
-		case done.Request.Handle != nil:
+		case done.Request.GetHandle() != nil:
 			c.respondWithToken(done)
 		default:
 			done.command.WriteReply()

@@ -71,7 +71,7 @@ func (s *virtualStore) Submit(request *node.Request) {
 	case probeKey:
 		s.probeCount.Add(1)
 	}
-	request.Results = make([]record.Result, len(request.Operations))
+	request.GetStep().Results = make([]record.Result, len(request.GetOperations()))
 	request.Done(request)
 }
 

@@ -20,7 +20,7 @@ type unsentToken struct {
 
 // respondWithToken writes the reply of an acquire that has succeeded, unless its client has gone.
 func (c *Conn) respondWithToken(done *Call) {
-	handle := done.Request.Handle
+	handle := done.Request.GetHandle()
 	if c.isBroken || c.socket.IsDisconnected() {
 		c.discardHandle(handle)
 		c.Output.WriteError(errHandleDiscarded)
@@ -38,7 +38,7 @@ func (c *Conn) discardHandle(handle *node.Handle) {
 func (c *Conn) dropSentTokens() {
 	for len(c.unsentTokens) > 0 && c.unsentTokens[0].endOffset <= c.socket.sentBytes.Load() {
 		if handle := c.unsentTokens[0].handle; handle.MarkDelivered() {
-			c.server.node.Submit(&node.Request{Key: handle.Key(), Token: handle.Token(), Unordered: true, Done: func(*node.Request) {}})
+			c.server.node.Submit(&node.Request{Key: handle.Key(), Payload: &node.Execute{Token: handle.Token()}, Unordered: true, Done: func(*node.Request) {}})
 			c.server.node.Flush()
 		}
 		c.unsentTokens[0], c.unsentTokens = unsentToken{}, c.unsentTokens[1:]
