@@ -37,3 +37,17 @@ func TestRestartedNodeCountsEarlierAbsence(t *testing.T) {
 		})
 	}
 }
+
+// N6
+func TestRestartOfOneNodeIsNoOutage(t *testing.T) {
+	c := startCluster(t, 7)
+	c.waitUntilPlacedAndStable()
+	observer, restarted := c.listPlainMembers()[0], c.listPlainMembers()[1]
+	restarted.crash()
+	c.run(20 * time.Second)
+
+	restarted.start()
+	c.waitUntilStable()
+
+	require.InDelta(t, observer.layer.GetTimeline().GetAvailableSince(0), restarted.layer.GetTimeline().GetAvailableSince(0), 1000)
+}

@@ -72,7 +72,7 @@ var acquireMutations = []mutation{
 	},
 	{
 		"H24 a repeated lookup is no stall", "ownership.TestAcquireWhoseLookupIsDelayedDoesNotFenceItsRetry",
-		forceFalse("protocol/ownership#getArrivalCutoff", "request.AttemptCount > 1"),
+		forceFalse("protocol/ownership#getArrivalCutoff", "t.request.AttemptCount > 1"),
 	},
 	{
 		"H24 contenders refuse each other", "ownership.TestContendedAcquiresSucceedAfterLongWaits",

@@ -76,7 +76,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H6 a resume drops the fields of a retry", "ownership.TestResumeKeepsRetryFields",
-		replaceText("protocol/ownership", "token.GraceDeadline, token.SuspendedIdleTimeout = 0, 0", "token = tokenState{Token: token.Token, Options: token.Options}"),
+		replaceText("protocol/ownership", "token.GraceDeadline, token.SuspendedIdleTimeout = 0, 0", "token = session.Token{Token: token.Token, Options: token.Options}"),
 	},
 	{
 		"H6 the sweep gives up after a timeout", "ownership.TestSweepRepeatsResumeThatFailsAfterItsCallTimedOut",

@@ -116,11 +116,11 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H20 a transfer ends the handle", "ownership.TestRaceLookupOfFailedAcquireFollowsItsRetry ownership.TestCancelledAcquireLeavesHandleAndCausesNoEvent",
-		replaceText("protocol/ownership#stopServing", "l.runQueuedJobs(e)", "l.runQueuedJobs(e); l.revokeHandle(e, 1)"),
+		replaceText("protocol/ownership#stopServing", "l.runQueuedJobs(e)", "l.runQueuedJobs(e); l.handles.revokeHandle(e, 1)"),
 	},
 	{
 		"H20 a transfer fences the calls that the owner has accepted", "ownership.TestRaceTransferFindsQueuedCall",
-		replaceText("protocol/ownership#stopServing", "l.runQueuedJobs(e)", "l.runQueuedJobs(e); l.suspendHandle(e)"),
+		replaceText("protocol/ownership#stopServing", "l.runQueuedJobs(e)", "l.runQueuedJobs(e); l.handles.suspendHandle(e)"),
 	},
 	{
 		"H20 a call on a leaving record is fenced", "ownership.TestRaceTransferFindsQueuedCall",

@@ -92,7 +92,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"N6 a backlog of hints is an outage", "simulator.TestBacklogOfWillsRestartsNoGracePeriod",
-		replaceText("protocol/ownership", "if endedAt == 0 {", "if isOverdue { return l.now.UnixMilli() }; if endedAt == 0 {"),
+		replaceText("protocol/ownership", "if endedAt == 0 {", "if isOverdue { return t.now.UnixMilli() }; if endedAt == 0 {"),
 	},
 	{
 		"N6 a partition without a quorum is available", "simulator.TestGracePeriodsOutlastOutages",
@@ -107,7 +107,7 @@ var tokenMutations = []mutation{
 		skipStatement("model/presence", "updated.acquirability.installMap(next, true)"),
 	},
 	{
-		"N6 the restart of one node is an outage", "simulator.TestGracePeriodsEndOnTimeDuringRoll",
+		"N6 the restart of one node is an outage", "membership.TestRestartOfOneNodeIsNoOutage",
 		skipStatement("protocol/membership", "return since"),
 	},
 }
