@@ -15,7 +15,7 @@ func newServeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
-		Long:  "Run one node. SIGTERM drains it first; SIGINT, or a second signal, stops it at once. SIGHUP is ignored.\n\n" + settingsHelp,
+		Long:  "Run one node. SIGTERM drains it first; SIGINT, or a second signal, stops it without a drain. SIGHUP is ignored.\n\n" + settingsHelp,
 		Args:  cobra.NoArgs,
 	}
 	isCheck := command.Flags().Bool("check", false, "check and print the configuration, and exit")

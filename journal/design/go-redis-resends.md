@@ -20,7 +20,9 @@ Refusing all identical writes for a time was rejected, because one timeout would
 
 **What each part gains.** In `TestGoRedisAppliesBlockedPipelineOnce`, the budget alone ends the pipelines of go-redis 8 and 9.0 after 2.2 to 2.6 s. With a `ReadTimeout` of 1 s, all four attempts time out, and the refusal keeps the counter at 1.
 
-**Cost.** One hash for each write of such a client, and at most 2^20 remembered writes for each node. In `valkey-benchmark` on a busy machine, lower-case `set`s, which pay for it, took 21.0 to 23.2 µs of the node's CPU, and upper-case ones 20.7 to 22.6 µs (three runs).
+With real processes, neither version applied an increment twice through pauses of the node of 0.7 to 5.5 s, at the defaults and with a `ReadTimeout` of 0.5 s, nor did go-redis 8 in a pipeline of 300,000 that outlasted its timeouts (one run each).
+
+**Cost.** One hash for each write of such a client, and at most 2^22 remembered writes for each node, which are four attempts of 2^20. In `valkey-benchmark` on a busy machine, lower-case `set`s, which pay for it, took 21.0 to 23.2 µs of the node's CPU, and upper-case ones 20.7 to 22.6 µs (three runs).
 
 **Wrong guess.** The first version kept its 2.5 s for each call throughout a bulk load. On an overloaded machine, 1,723 of 1,000,000 commands then failed, probably at that timeout.
 

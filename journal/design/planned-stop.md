@@ -20,5 +20,7 @@ The core knows only that it is ready to leave, and whether front ends are awaite
 The silence is 0.3 s, above one TCP retransmission. It is needed only after a burst of 1,200 bytes, because a smaller write is neither split by TCP or TLS, nor a piece of a longer pipeline.
 So single commands and short pipelines are not delayed.
 
+**Result.** The reproduction of K830 had no error and no repeat in six runs with pipelines of 1 to 5,000. Neither had go-redis 8, ioredis with 200 commands in progress, or redis-py, at SIGTERM or SIGINT (one run each).
+
 **Limit.** A client that is suspended for over 0.3 s between two writes of a pipeline, exactly after a command, looks like one that has finished.
 A client that writes bursts without awaiting replies never falls silent, and gets `TRYAGAIN` from 2 s to 5 s.

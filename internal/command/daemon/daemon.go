@@ -52,7 +52,7 @@ func (s *Settings) NewLogger(output io.Writer) *slog.Logger {
 
 // Run serves with resolved settings until the node has drained, at an operator's
 // request or after SIGTERM. It ignores SIGHUP. Any other signal, or a second SIGTERM,
-// stops it at once.
+// stops it without a drain.
 func Run(settings Settings, version string, logger *slog.Logger, signals <-chan os.Signal) (err error) {
 	logger = asynclog.WrapLogger(logger)
 	settings.Node.Logger = logger

@@ -24,8 +24,10 @@ const (
 	indexInterval = minAbandonedAge / 2
 	// closeCheckInterval is below the shortest default back-off, 8 ms.
 	closeCheckInterval = 2 * time.Millisecond
-	// maxFingerprintCount bounds the memory of a Guard. Further writes are not remembered.
-	maxFingerprintCount = 1 << 20
+	// maxLogLength exceeds the writes that a node starts within the default timeouts. A Guard remembers
+	// at most the four attempts of such a pipeline, and no further writes.
+	maxLogLength        = 1 << 20
+	maxFingerprintCount = 4 * maxLogLength
 	// A log reserves fingerprints in blocks, and keeps one block between pipelines.
 	fingerprintBlockLength = 32
 )
@@ -57,15 +59,18 @@ type Guard struct {
 	mutex        sync.Mutex
 	abandoned    map[uint64]abandonedWrite
 	expiries     []abandonedPipeline
+	lastSerial   uint32
 }
 
 type abandonedWrite struct {
-	count     int
-	expiresAt time.Time
+	count int32
+	// latestSerial is that of the latest pipeline with this write, at whose expiry it is forgotten.
+	latestSerial uint32
 }
 
 type abandonedPipeline struct {
 	fingerprints []uint64
+	serial       uint32
 	expiresAt    time.Time
 }
 
@@ -190,7 +195,10 @@ func (l *writeLog) addWrite(fingerprint uint64) bool {
 }
 
 func (l *writeLog) growLocked() bool {
-	addedCount := max(len(l.fingerprints)/2, fingerprintBlockLength)
+	addedCount := min(max(len(l.fingerprints)/2, fingerprintBlockLength), maxLogLength-len(l.fingerprints))
+	if addedCount == 0 {
+		return false
+	}
 	if l.guard.fingerprintCount.Add(int64(addedCount)) > maxFingerprintCount {
 		l.guard.fingerprintCount.Add(-int64(addedCount))
 		return false
@@ -217,11 +225,11 @@ func (l *writeLog) abandonLocked() {
 	if g.abandoned == nil {
 		g.abandoned = map[uint64]abandonedWrite{}
 	}
-	expiresAt := time.Now().Add(resendWindow)
+	g.lastSerial++
 	for _, fingerprint := range l.fingerprints {
-		g.abandoned[fingerprint] = abandonedWrite{g.abandoned[fingerprint].count + 1, expiresAt}
+		g.abandoned[fingerprint] = abandonedWrite{g.abandoned[fingerprint].count + 1, g.lastSerial}
 	}
-	g.expiries, l.fingerprints = append(g.expiries, abandonedPipeline{l.fingerprints, expiresAt}), nil
+	g.expiries, l.fingerprints = append(g.expiries, abandonedPipeline{l.fingerprints, g.lastSerial, time.Now().Add(resendWindow)}), nil
 	g.hasAbandoned.Store(true)
 }
 
@@ -297,7 +305,7 @@ func (g *Guard) takeAbandonedWrite(fingerprint uint64) bool {
 func (g *Guard) removeExpiredLocked() {
 	for now := time.Now(); len(g.expiries) > 0 && !now.Before(g.expiries[0].expiresAt); {
 		for _, fingerprint := range g.expiries[0].fingerprints {
-			if !now.Before(g.abandoned[fingerprint].expiresAt) {
+			if g.abandoned[fingerprint].latestSerial == g.expiries[0].serial {
 				delete(g.abandoned, fingerprint)
 			}
 		}

@@ -2,7 +2,6 @@ package goredis
 
 import (
 	"hash/maphash"
-	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -99,16 +98,21 @@ func TestPipelineThatWasClosedUnreadStartsNoWrite(t *testing.T) {
 func TestMemoryOfGuardIsBoundedAndFreed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		guard := NewGuard()
-		idle, abandoned := connectPeer(guard, ""), connectPeer(guard, "")
-		for index := range maxFingerprintCount {
-			idle.checkWrites(strconv.Itoa(index))
-			abandoned.checkWrites(strconv.Itoa(index))
+		var peers []*testPeer
+		for range 1 + maxFingerprintCount/maxLogLength {
+			p := connectPeer(guard, "")
+			p.checkWrites("key")
+			for fingerprint := range uint64(maxLogLength) {
+				p.writes.addWrite(fingerprint)
+			}
+			require.LessOrEqual(t, cap(p.writes.fingerprints), maxLogLength)
+			p.RecordAnswered()
+			peers = append(peers, p)
 		}
-		require.LessOrEqual(t, cap(idle.writes.fingerprints)+cap(abandoned.writes.fingerprints), maxFingerprintCount)
-		idle.RecordAnswered()
+		require.EqualValues(t, maxFingerprintCount, guard.fingerprintCount.Load())
 		time.Sleep(minAbandonedAge)
-		abandoned.isClosed = true
-		abandoned.RecordEndOfInput(false)
+		peers[0].isClosed, peers[0].hasUnsentOutput = true, true
+		peers[0].RecordEndOfInput(false)
 		time.Sleep(resendWindow)
 
 		connectPeer(guard, "").checkWrites("key")
