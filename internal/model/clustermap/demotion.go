@@ -18,13 +18,15 @@ const (
 	BrokenLink
 	// Flapping means that its process keeps crashing or being expelled, and joining again.
 	Flapping
-	// Persistent accompanies Slow or SlowDisk once the leader has decided to move the member's replicas.
+	// Persistent accompanies Slow or SlowDisk once the leader has decided that others copy the member's partitions.
 	Persistent
 	// Saturated means that its peers' messages queue at it, so it sheds the roles that move without a copy (B10).
 	Saturated
+	// Late means that it has just begun to delay writes, so it leaves its replica sets (D6). Format 5 lacks it.
+	Late
 )
 
-var demotionNames = []string{"slow", "slow_disk", "failed_disk", "broken_link", "flapping", "persistent", "saturated"}
+var demotionNames = []string{"slow", "slow_disk", "failed_disk", "broken_link", "flapping", "persistent", "saturated", "late"}
 
 // Has reports whether d has any of reasons.
 func (d Demotion) Has(reasons Demotion) bool { return d&reasons != 0 }
@@ -36,10 +38,10 @@ func (d Demotion) ExcludesHomes() bool { return d.Has(Slow | BrokenLink | Flappi
 // should not be a coordinator. A quorum does without one link.
 func (d Demotion) DelaysQuorums() bool { return d.Has(Slow | SlowDisk | FailedDisk | Flapping) }
 
-// ExcludesLogs reports whether the member should hold no owner log.
-func (d Demotion) ExcludesLogs() bool { return d.DelaysQuorums() || d.Has(Saturated) }
+// ExcludesSets reports whether the member should be in no open replica set, of a partition or of a log.
+func (d Demotion) ExcludesSets() bool { return d.DelaysQuorums() || d.Has(Saturated|Late) }
 
-// ExcludesReplicas reports whether the member should not be a voter.
+// ExcludesReplicas reports whether other members should also copy its partitions.
 func (d Demotion) ExcludesReplicas() bool { return d.Has(Persistent | FailedDisk | Flapping) }
 
 // IsHealthyVoter reports whether incarnation is a member on whose disk and link a

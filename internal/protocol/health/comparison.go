@@ -71,6 +71,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		}
 	}
 	d.updateSaturation(observations, usualRoundTrip, now, lease)
+	d.updateLateness(signals, now, lease)
 	return signals
 }
 

@@ -29,6 +29,9 @@ type Config struct {
 	// they have not for SaturationHold (B10). It may be prompt only because it sheds, so
 	// the hold should outlast a usual burst.
 	SaturationDelay, SaturationHold time.Duration
+	// A member leaves its replica sets once its disk has been slow for LatenessDelay, and returns
+	// when it has had no fault signal for LatenessHold, or longer after a relapse (D6).
+	LatenessDelay, LatenessHold time.Duration
 	// IsLosingPackets reports whether the direct link to address needs many retransmissions (M15).
 	// It may be nil, and must not block.
 	IsLosingPackets func(address string, lane wire.Lane) bool
@@ -45,6 +48,8 @@ func DefaultConfig() Config {
 		SlowSync:          150 * time.Millisecond,
 		SaturationDelay:   250 * time.Millisecond,
 		SaturationHold:    10 * time.Second,
+		LatenessDelay:     200 * time.Millisecond,
+		LatenessHold:      4 * time.Second,
 	}
 }
 

@@ -60,6 +60,7 @@ type memberState struct {
 	// follows a starvation notice.
 	resignedAt, starvedUntil time.Duration
 	saturation               saturation
+	lateness                 lateness
 }
 
 // NewDetector returns a detector without members.
@@ -77,6 +78,9 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 			state = &memberState{incarnation: member.Incarnation, confirmedAt: now + gracePeriod, report: Report{IsDiskFailed: member.Demotion.Has(clustermap.FailedDisk)}}
 			if member.Demotion.Has(clustermap.Saturated) {
 				state.saturation.endsAt = now + d.config.SaturationHold // An earlier leader's hold begins anew.
+			}
+			if member.Demotion.Has(clustermap.Late) {
+				state.lateness.begin(d.config.LatenessHold, now)
 			}
 			if gracePeriod > 0 {
 				// A node whose round trip exceeds a lease would otherwise be expelled after every join.

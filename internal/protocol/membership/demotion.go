@@ -25,19 +25,21 @@ const (
 	// demotionMemoryFactor is how long the leader remembers a back-off after its
 	// end, in the same unit.
 	demotionMemoryFactor = 16
-	// persistenceFactor is the longest that a member is slow before its replicas move, in the same unit.
+	// persistenceFactor is how long a member is slow before others copy its partitions, in the same unit.
 	persistenceFactor = 8
 	// crashLoopRestartCount restarts without a drain, each within the leader's memory, are a crash loop (D5).
 	crashLoopRestartCount = 3
 
 	slowReasons = clustermap.Slow | clustermap.SlowDisk
+	// detectorReasons begin and end by the timers of health.Detector.
+	detectorReasons = clustermap.Saturated | clustermap.Late
 	// sharedLimitReasons delay no request, and so must not take the slot of a slow member (D4).
 	sharedLimitReasons = clustermap.SlowDisk | clustermap.Flapping
 )
 
 // demotionRecord is the recent history of one node. It outlives incarnations.
 type demotionRecord struct {
-	// reasons is what the map should show, apart from clustermap.Saturated, which has no history.
+	// reasons is what the map should show, apart from detectorReasons.
 	reasons clustermap.Demotion
 	// faultDurations rise with the time for which a fault signal shows, and otherwise fall.
 	faultDurations map[clustermap.Demotion]time.Duration
@@ -61,20 +63,26 @@ func (r *demotionRecord) endDemotion(reasons clustermap.Demotion) {
 	}
 }
 
+// addSlowTime decides when others copy the partitions of a slow member. Until then it only lacks the
+// latest writes, which a substitute has, so a copy would add load and no redundancy (D1).
+func (r *demotionRecord) addSlowTime(interval, maxSlowTime time.Duration) {
+	if r.slowTime += interval; r.slowTime >= maxSlowTime {
+		r.reasons |= clustermap.Persistent
+	}
+}
+
 // demotionTable is the leader's state for D3 to D5. Its times are in lease table time.
 type demotionTable struct {
 	records       map[string]*demotionRecord
 	reviewedAt    time.Duration
 	wasOverloaded bool
-	// nextReplacementAt is the time from which another slow member may lose its replicas at once.
-	nextReplacementAt time.Duration
 }
 
 func (d *leader) getDemotionRecord(member *clustermap.Member) *demotionRecord {
 	record := d.demotions.records[member.Name]
 	if record == nil {
 		// An earlier leader's demotion begins its back-off anew.
-		record = &demotionRecord{reasons: member.Demotion &^ clustermap.Saturated, faultDurations: map[clustermap.Demotion]time.Duration{}, confirmedAt: d.getTableTime()}
+		record = &demotionRecord{reasons: member.Demotion &^ detectorReasons, faultDurations: map[clustermap.Demotion]time.Duration{}, confirmedAt: d.getTableTime()}
 		if record.reasons != 0 {
 			record.backoff = d.layer.config.DemotionBackoff
 		}
@@ -91,12 +99,11 @@ func (d *leader) reviewDemotions() {
 	}
 	table.reviewedAt = now
 	found := d.compareReports()
-	isSpread := d.isSlownessSpread(found)
 	for _, member := range d.getMap().Members {
 		if shown := found[member.Incarnation]; shown|member.Demotion != 0 || table.records[member.Name] != nil {
 			record := d.getDemotionRecord(&member)
 			if d.reviewMember(record, shown, interval); (record.reasons & shown).Has(slowReasons) && !d.isOverloaded() {
-				d.addSlowTime(record, interval, isSpread)
+				record.addSlowTime(interval, persistenceFactor*d.layer.config.DemotionBackoff)
 			}
 		}
 	}
@@ -127,29 +134,6 @@ func (d *leader) reviewMember(record *demotionRecord, shown clustermap.Demotion,
 		case record.reasons.Has(reason) || d.reserveDemotion(record, reason, len(d.getMap().Members)):
 			d.demote(record, reason)
 		}
-	}
-}
-
-// isSlownessSpread reports whether members of several zones answer late, which suggests load rather than a fault.
-func (d *leader) isSlownessSpread(found health.FaultSignals) bool {
-	zones := map[string]bool{}
-	for _, member := range d.getMap().Members {
-		if found[member.Incarnation].Has(clustermap.Slow) || member.Demotion.Has(clustermap.Saturated) {
-			zones[member.Zone] = true
-		}
-	}
-	return len(zones) > 1
-}
-
-// addSlowTime decides when the replicas of a slow member move. That is urgent (R17), but
-// under load the copy would saturate its successor (D1).
-func (d *leader) addSlowTime(record *demotionRecord, interval time.Duration, isSpread bool) {
-	config, now := &d.layer.config, d.getTableTime()
-	record.slowTime += interval
-	isDue := !isSpread && now >= d.demotions.nextReplacementAt || record.slowTime >= persistenceFactor*config.DemotionBackoff
-	if isDue && !record.reasons.Has(clustermap.Persistent) {
-		record.reasons |= clustermap.Persistent
-		d.demotions.nextReplacementAt = now + config.Placement.ReplacementDelay
 	}
 }
 
@@ -281,12 +265,15 @@ func (d *leader) listDemotionChanges() (changes map[clustermap.Incarnation]clust
 	current, now := d.getMap(), d.getTableTime()
 	for index := range current.Members {
 		member := &current.Members[index]
-		reasons := member.Demotion &^ clustermap.Saturated
+		reasons := member.Demotion &^ detectorReasons
 		if record := d.demotions.records[member.Name]; record != nil {
 			reasons = record.reasons
 		}
 		if !reasons.Has(clustermap.Slow) && d.leases.detector.IsSaturated(member.Incarnation, now) {
 			reasons |= clustermap.Saturated
+		}
+		if current.GetFormatVersion() >= 6 && !reasons.ExcludesSets() && d.leases.detector.IsLate(member.Incarnation, now) {
+			reasons |= clustermap.Late
 		}
 		if reasons != member.Demotion {
 			if changes == nil {

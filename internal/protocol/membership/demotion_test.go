@@ -26,8 +26,8 @@ func (c *cluster) reportRoundTrips(observers []*testNode, slow ...*testNode) {
 	}
 }
 
-// listDemoted omits the members that only shed work.
-func (c *cluster) listDemoted() []*testNode { return c.listDemotedAs(^clustermap.Saturated) }
+// listDemoted omits the members that are only saturated or late.
+func (c *cluster) listDemoted() []*testNode { return c.listDemotedAs(^detectorReasons) }
 
 func (c *cluster) listDemotedAs(reasons clustermap.Demotion) []*testNode {
 	return c.filterNodes(func(node *testNode) bool {
@@ -116,28 +116,15 @@ func TestDemotionsAreLimited(t *testing.T) {
 	require.Len(t, c.listDemoted(), 5)
 }
 
-func TestSlowMembersLoseReplicasInTurn(t *testing.T) {
-	c := startWithTwoSlowMembers(t, "first")
-	require.Equal(t, 1, c.countPersistent())
-	require.InDelta(t, 6*time.Second, c.waitUntil("both lose their replicas", func() bool { return c.countPersistent() == 2 }), float64(time.Second))
-}
-
-func TestSlowMembersOfSeveralZonesKeepReplicasThroughBurst(t *testing.T) {
-	c := startWithTwoSlowMembers(t, "second")
+// D1: a demotion of a few seconds must not cost a copy of all of the member's partitions.
+func TestOnlyLastingSlownessCausesCopy(t *testing.T) {
+	c := startCluster(t, 7)
+	c.reportRoundTrips(c.nodes, c.listPlainMembers()[0])
 	c.run(30 * time.Second)
+	require.Len(t, c.listDemoted(), 1)
 	require.Zero(t, c.countPersistent())
 	c.run(5 * time.Second)
-	require.Equal(t, 2, c.countPersistent())
-}
-
-func startWithTwoSlowMembers(t *testing.T, secondZone string) *cluster {
-	c := newCluster(t, 1, 14, nil)
-	first, second := c.addNode("first"), c.addNode(secondZone)
-	c.startAll()
-	c.waitUntilStable()
-	c.reportRoundTrips(c.nodes, first, second)
-	c.waitUntil("both are demoted", func() bool { return len(c.listDemoted()) == 2 })
-	return c
+	require.Equal(t, 1, c.countPersistent())
 }
 
 func (c *cluster) countPersistent() int {

@@ -168,7 +168,7 @@ func (p *LogPlanner) listCandidates(draft *clustermap.Map) (candidates []*cluste
 	for index := range draft.Members {
 		member := &draft.Members[index]
 		report := p.reports[member.Incarnation]
-		if (isHolder[member.Incarnation] || report != nil && report.CanHold) && !member.Draining && !member.Demotion.ExcludesLogs() {
+		if (isHolder[member.Incarnation] || report != nil && report.CanHold) && !member.Draining && !member.Demotion.ExcludesSets() {
 			candidates = append(candidates, member)
 		}
 	}

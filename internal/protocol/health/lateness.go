@@ -1,0 +1,83 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// This file selects the members that leave their replica sets at the first fault signal (D6). Every
+// write waits for each member of its set, and a substitute needs no copy, so a wrong choice costs little.
+
+const (
+	// At most one in latenessDivisor members is out of its sets for lateness, so that one zone of three can be.
+	latenessDivisor = 3
+	// Each relapse multiplies the hold by latenessRelapseFactor, up to maxLatenessHoldFactor times LatenessHold.
+	latenessRelapseFactor, maxLatenessHoldFactor = 4, 16
+)
+
+// lateness is the state of one member.
+type lateness struct {
+	// diskSignalSince is 0 unless every comparison since then has found its disk slow or failed.
+	diskSignalSince time.Duration
+	// It is late up to endsAt, which is hold after its last fault signal.
+	endsAt, hold time.Duration
+}
+
+// updateLateness marks the members that delay writes, those that have been silent longest first.
+func (d *Detector) updateLateness(signals FaultSignals, now, lease time.Duration) {
+	var candidates []*memberState
+	freeCount := len(d.members) / latenessDivisor
+	for _, state := range d.members {
+		current, isLate := &state.lateness, d.showsLateness(state, signals[state.incarnation], now, lease)
+		switch {
+		case state.demotion.Has(clustermap.Slow | clustermap.SlowDisk | clustermap.FailedDisk | clustermap.Saturated):
+			freeCount-- // It has left its sets for that reason.
+		case now < current.endsAt:
+			// A return costs a comparison of all its keys, which would add to an overload.
+			if freeCount--; isLate || d.IsOverloaded(now) {
+				current.endsAt = now + current.hold
+			}
+		case isLate:
+			candidates = append(candidates, state)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *memberState) int { return cmp.Compare(a.confirmedAt, b.confirmedAt) })
+	for _, state := range candidates[:min(len(candidates), max(freeCount, 0))] {
+		state.lateness.begin(d.config.LatenessHold, now)
+	}
+}
+
+// showsLateness reports whether a member has a fault signal that one short pause does not explain.
+func (d *Detector) showsLateness(state *memberState, shown clustermap.Demotion, now, lease time.Duration) bool {
+	current := &state.lateness
+	if shown.Has(clustermap.SlowDisk | clustermap.FailedDisk) {
+		current.diskSignalSince = cmp.Or(current.diskSignalSince, now)
+	} else {
+		current.diskSignalSince = 0
+	}
+	if silence := now - state.confirmedAt; silence >= lease/2 {
+		// Without an excuse it is about to be expelled, which must not wait for another map.
+		return silence >= lease && state.excusedUntil >= state.confirmedAt+lease/2
+	}
+	// A round trip is already the median of samples that span more than such a pause.
+	return shown.Has(clustermap.Slow) || current.diskSignalSince != 0 && now >= current.diskSignalSince+d.config.LatenessDelay
+}
+
+// begin lengthens the hold if the last one ended less than the longest hold ago.
+func (l *lateness) begin(minHold, now time.Duration) {
+	maxHold := maxLatenessHoldFactor * minHold
+	if now > l.endsAt+maxHold {
+		l.hold = 0
+	}
+	l.hold = min(max(minHold, latenessRelapseFactor*l.hold), maxHold)
+	l.endsAt = now + l.hold
+}
+
+// IsLate reports whether the member should be in no open replica set (D6).
+func (d *Detector) IsLate(incarnation clustermap.Incarnation, now time.Duration) bool {
+	state := d.byIncarnation[incarnation]
+	return state != nil && now < state.lateness.endsAt
+}

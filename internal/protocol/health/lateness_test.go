@@ -1,0 +1,114 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// latenessTest drives a Detector as the leader does. Incarnations count from 1.
+type latenessTest struct {
+	*Detector
+	now time.Duration
+	// roundTrips and syncDelays are 1 ms for the members that they omit.
+	roundTrips, syncDelays map[clustermap.Incarnation]time.Duration
+	// silent renews no lease. Its watcher sends starvation notices if isStarved is set.
+	silent    clustermap.Incarnation
+	isStarved bool
+}
+
+func newLatenessTest(memberCount int) *latenessTest {
+	test := &latenessTest{
+		Detector: NewDetector(DefaultConfig()), now: time.Hour,
+		roundTrips: map[clustermap.Incarnation]time.Duration{}, syncDelays: map[clustermap.Incarnation]time.Duration{},
+	}
+	members := make([]clustermap.Member, memberCount)
+	for index := range members {
+		members[index].Incarnation = clustermap.Incarnation(index + 1)
+	}
+	test.SetMembers(members, test.now, 0)
+	return test
+}
+
+// run returns the members that were late at any time.
+func (l *latenessTest) run(duration time.Duration) map[clustermap.Incarnation]bool {
+	wasLate := map[clustermap.Incarnation]bool{}
+	for end := l.now + duration; l.now < end; {
+		l.now += testLease / 5
+		var roundTrips []RoundTrip
+		for _, state := range l.members {
+			roundTrips = append(roundTrips, RoundTrip{Peer: state.incarnation, Delay: max(l.roundTrips[state.incarnation], time.Millisecond)})
+		}
+		for _, state := range l.members {
+			if state.incarnation != l.silent {
+				report := Report{RoundTrips: roundTrips, SyncDelay: max(l.syncDelays[state.incarnation], time.Millisecond)}
+				l.RecordRenewal(state.incarnation, Renewal{Report: report, HasNewGrant: true}, l.now, testLease)
+			} else if l.isStarved {
+				l.RecordStarvation(l.silent, l.now)
+			}
+		}
+		l.CompareReports(l.now, testLease)
+		for _, state := range l.members {
+			if l.IsLate(state.incarnation, l.now) {
+				wasLate[state.incarnation] = true
+			}
+		}
+	}
+	return wasLate
+}
+
+func TestFirstSlowRoundTripMakesMemberLate(t *testing.T) {
+	test := newLatenessTest(6)
+	test.roundTrips[2] = 50 * time.Millisecond
+	require.Equal(t, map[clustermap.Incarnation]bool{2: true}, test.run(testLease/5))
+}
+
+func TestOnlyLastingSlowSyncMakesMemberLate(t *testing.T) {
+	test := newLatenessTest(6)
+	test.syncDelays[2] = 250 * time.Millisecond
+	require.Empty(t, test.run(test.config.LatenessDelay/2))
+	require.Equal(t, map[clustermap.Incarnation]bool{2: true}, test.run(test.config.LatenessDelay))
+}
+
+// Its expulsion can be 10 s away, and all writes of its sets would wait.
+func TestExcusedSilenceMakesMemberLate(t *testing.T) {
+	for _, isStarved := range []bool{false, true} {
+		test := newLatenessTest(6)
+		test.silent, test.isStarved, test.roundTrips[2] = 2, isStarved, time.Millisecond
+		require.Empty(t, test.run(testLease*3/4))
+		require.Equal(t, isStarved, test.run(testLease/2)[2])
+	}
+}
+
+func TestLatenessLastsLongerAfterEachRelapse(t *testing.T) {
+	test := newLatenessTest(6)
+	for _, step := range []struct{ expectedHold, gap time.Duration }{{4, 1}, {16, 1}, {64, 1}, {64, 70}, {4, 1}} {
+		test.roundTrips[2] = 50 * time.Millisecond
+		test.run(time.Second)
+		clear(test.roundTrips)
+		test.run(step.expectedHold*time.Second - testLease)
+		require.True(t, test.IsLate(2, test.now), "%+v", step)
+		test.run(step.gap * time.Second)
+		require.False(t, test.IsLate(2, test.now), "%+v", step)
+	}
+}
+
+func TestLateMemberDoesNotReturnInOverload(t *testing.T) {
+	test := newLatenessTest(6)
+	test.roundTrips[2] = 50 * time.Millisecond
+	test.run(time.Second)
+	for _, state := range test.members {
+		test.roundTrips[state.incarnation] = 50 * time.Millisecond
+	}
+	require.Len(t, test.run(time.Minute), 1)
+	require.True(t, test.IsLate(2, test.now))
+}
+
+func TestAtMostOneThirdOfMembersIsLate(t *testing.T) {
+	test := newLatenessTest(6)
+	test.roundTrips[1], test.roundTrips[2], test.syncDelays[3] = 50*time.Millisecond, 50*time.Millisecond, time.Second
+	require.Len(t, test.run(10*time.Second), 2)
+}
