@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
 const (
@@ -272,7 +271,7 @@ func (d *leader) listDemotionChanges() (changes map[clustermap.Incarnation]clust
 		if !reasons.Has(clustermap.Slow) && d.leases.detector.IsSaturated(member.Incarnation, now) {
 			reasons |= clustermap.Saturated
 		}
-		if current.GetFormatVersion() >= 6 && !reasons.ExcludesSets() && d.leases.detector.IsLate(member.Incarnation, now) {
+		if current.HasReplicaSets() && !reasons.ExcludesSets() && d.leases.detector.IsLate(member.Incarnation, now) {
 			reasons |= clustermap.Late
 		}
 		if reasons != member.Demotion {

@@ -321,7 +321,7 @@ func (n *testNode) step() {
 func (n *testNode) reportSyncs() {
 	n.reported = n.current
 	for id, partition := range n.current.Partitions {
-		if clustermap.HasReplica(partition.Next, n.self) {
+		if partition.IsCopying && clustermap.HasReplica(partition.Voters, n.self) || clustermap.HasReplica(partition.Next, n.self) {
 			n.layer.ReportSync(clustermap.PartitionID(id), partition.ConfigNumber, false)
 		}
 	}
@@ -430,7 +430,7 @@ func (c *cluster) waitUntilPlaced() {
 	c.t.Helper()
 	c.waitUntil("every partition has settled voters", func() bool {
 		return !slices.ContainsFunc(c.latestMap.Partitions, func(partition *clustermap.Partition) bool {
-			return len(partition.Voters) == 0 || len(partition.Next) > 0 || slices.ContainsFunc(partition.Voters, func(replica clustermap.Replica) bool {
+			return !partition.IsPlaced() || partition.IsCopying || len(partition.ClosedSets)+len(partition.Next) > 0 || slices.ContainsFunc(partition.Voters, func(replica clustermap.Replica) bool {
 				return !c.latestMap.IsMember(replica.Incarnation)
 			})
 		})

@@ -175,26 +175,26 @@ func startWithoutSyncReports(t *testing.T) *cluster {
 	}
 	c.startAll()
 	c.waitUntilStable()
-	c.waitUntil("partition 0 is placed", func() bool { return len(c.latestMap.Partitions[0].Next) > 0 })
+	c.waitUntil("partition 0 is placed", func() bool { return c.latestMap.Partitions[0].IsCopying && len(c.latestMap.Partitions[0].Voters) > 0 })
 	c.run(time.Second)
 	return c
 }
 
 func TestSyncReportReachesNewLeader(t *testing.T) {
 	c := startWithoutSyncReports(t)
-	next := c.latestMap.Partitions[0].Next
+	next := c.latestMap.Partitions[0].Voters
 	reporters := c.filterNodes(func(node *testNode) bool { return clustermap.HasReplica(next, node.self) })
 	for _, node := range reporters[1:] {
 		node.reportSyncs()
 	}
 	c.run(time.Second)
-	require.Empty(t, c.latestMap.Partitions[0].Voters)
+	require.False(t, c.latestMap.Partitions[0].IsPlaced())
 
 	term := c.findLeader().layer.Status().Term
 	c.findLeader().layer.coordinator.node.TransferLeader(c.listFollowers()[0].layer.coordinator.identity.ID)
 	c.waitUntil("another node leads", func() bool { return reporters[0].layer.Status().Term > term })
 	reporters[0].reportSyncs()
-	c.waitUntil("the reconfiguration commits", func() bool { return len(reporters[0].current.Partitions[0].Voters) > 0 })
+	c.waitUntil("the reconfiguration commits", func() bool { return reporters[0].current.Partitions[0].IsPlaced() })
 	require.Nil(t, findFunc(reporters[0].layer.member.reports, func(report syncReport) bool { return report.Partition == 0 }))
 }
 

@@ -105,7 +105,7 @@ func (d *leader) listJoiners() []placement.Joiner {
 			zones.known[waiting.request.Zone] = true
 			joiners = append(joiners, placement.Joiner{
 				Name: name, Zone: waiting.request.Zone, Address: waiting.request.Address,
-				Demotion: d.getJoinerDemotion(&waiting.request),
+				Process: waiting.request.Process, Demotion: d.getJoinerDemotion(&waiting.request),
 			})
 		}
 	}

@@ -19,7 +19,6 @@ type leader struct {
 	layer       *Layer
 	coordinator *coordinator
 	planner     *placement.Planner
-	logPlanner  *placement.LogPlanner
 	leases      *leaseTable
 	rounds      roundQueue
 	joiners     map[string]*joiner
@@ -47,7 +46,6 @@ func newLeader(c *coordinator) *leader {
 		layer:              l,
 		coordinator:        c,
 		planner:            placement.NewPlanner(l.config.Placement),
-		logPlanner:         placement.NewLogPlanner(l.config.Placement),
 		leases:             newLeaseTable(l.config.Health, c.log.Term, c.formerLeases, l.now.Monotonic, c.state.getMaxLeaseDuration()),
 		joiners:            map[string]*joiner{},
 		coordinatorHeardAt: map[uint64]time.Duration{},
@@ -135,7 +133,7 @@ func (d *leader) proposeMapChange() {
 	if len(input.Removed) > 0 {
 		input.AbsentNodes = d.coordinator.listAbsentNodes()
 	}
-	input.Joiners = d.listJoiners()
+	input.Joiners, input.IsOverloaded = d.listJoiners(), d.isOverloaded()
 	input.LostDisks, input.Demotions = d.listLostDisks(), d.listDemotionChanges()
 	for _, entry := range d.coordinator.state.Coordinators.Current {
 		input.Coordinators = append(input.Coordinators, entry.Name)
@@ -144,7 +142,7 @@ func (d *leader) proposeMapChange() {
 	if planned == nil {
 		planned = placement.PlanTermRenewals(current, d.takeEndingTerms())
 	}
-	delta := d.logPlanner.Plan(current, d.addSettingsChange(planned, input.AbsentNodes), input)
+	delta := d.addSettingsChange(planned, input.AbsentNodes)
 	if delta == nil || d.coordinator.exceedsTermLimit(delta) {
 		return
 	}

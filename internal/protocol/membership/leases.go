@@ -143,7 +143,7 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 	entry.time.Update(request.Time, request.SentAt, grant.receivedAt)
 	d.inheritAvailability(request)
 	entry.awaitsFirstRenewal = false
-	d.logPlanner.RecordReport(request.Incarnation, &request.Logs)
+	d.planner.RecordLogReport(request.Incarnation, &request.Logs)
 	for _, report := range request.Reports {
 		if int(report.Partition) < len(current.Partitions) {
 			d.planner.RecordSync(current, request.Incarnation, report.Partition, report.ConfigNumber, report.Blocked)

@@ -288,14 +288,11 @@ func (d *leader) getTargetRaftVoterCount() int {
 	return d.getMap().CountCoordinators()
 }
 
-// selectCandidate prefers a member that is no present or next voter, so that leases do not queue behind writes (R12).
+// selectCandidate prefers a member that is in no replica set of a partition, so that leases do not queue behind writes (R12).
 func (d *leader) selectCandidate(candidates []*clustermap.Member) *clustermap.Member {
 	isVoter := map[string]bool{}
 	for _, partition := range d.getMap().Partitions {
-		for _, replica := range partition.Voters {
-			isVoter[replica.Name] = true
-		}
-		for _, replica := range partition.Next {
+		for replica := range partition.ListReplicas() {
 			isVoter[replica.Name] = true
 		}
 	}
@@ -314,7 +311,7 @@ func (d *leader) listCandidates(zoneCounts map[string]int, acceptsDemoted bool) 
 		}
 		isDraining := member.Draining || d.leases.members[member.Incarnation].draining
 		fillsZone := zoneCounts[member.Zone] == 0 && slices.Contains(demotedZones, member.Zone) && !member.Demotion.Has(clustermap.FailedDisk)
-		// A saturated member may be about to be demoted as slow, and Raft's log would fill its link (R17).
+		// A saturated member may be about to be demoted as slow, and Raft's log would fill its link (D1).
 		isLate := member.Demotion.DelaysQuorums() || member.Demotion.Has(clustermap.Saturated) && zoneCounts[member.Zone] > 0
 		isEligible := !isLate || fillsZone || acceptsDemoted && !member.Demotion.Has(clustermap.FailedDisk)
 		if !isDraining && isEligible && d.isRenewing(member.Incarnation) && d.coordinator.state.Coordinators.Current.findByName(member.Name) == nil {

@@ -46,7 +46,7 @@ func TestRaceCommitDecidedOnOldNext(t *testing.T) {
 	}
 	decidedOn, leader := c.latestMap, c.findLeader().layer.coordinator
 	replaced, committed := *decidedOn.Partitions[0], *decidedOn.Partitions[0]
-	replaced.ConfigNumber, replaced.Next = replaced.ConfigNumber+1, replaced.Voters
+	replaced.ConfigNumber, replaced.IsCopying = replaced.ConfigNumber+1, true
 	committed.ConfigNumber, committed.Voters = committed.ConfigNumber+1, committed.Voters[:2]
 	for _, partition := range []clustermap.Partition{replaced, committed} {
 		change := &mapChange{Delta: clustermap.Delta{BaseEpoch: decidedOn.Epoch, Partitions: []clustermap.PartitionChange{{Partition: partition}}}}

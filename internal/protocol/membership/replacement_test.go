@@ -9,8 +9,8 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-func (c *cluster) lacksVoter() bool {
-	return slices.ContainsFunc(c.latestMap.Partitions, func(partition *clustermap.Partition) bool { return len(partition.Voters) < 3 })
+func (c *cluster) lacksCopy() bool {
+	return slices.ContainsFunc(c.latestMap.Partitions, func(partition *clustermap.Partition) bool { return len(partition.ClosedSets) > 0 })
 }
 
 // crashVoter crashes a voter that is no coordinator, and waits for its expulsion.
@@ -20,7 +20,7 @@ func (c *cluster) crashVoter() {
 			return clustermap.HasReplica(partition.Voters, node.self)
 		})
 	})[0].crash()
-	c.waitUntil("a partition lacks a voter", c.lacksVoter)
+	c.waitUntil("a partition lacks a copy", c.lacksCopy)
 }
 
 func (c *cluster) changeLeader() {
@@ -29,7 +29,7 @@ func (c *cluster) changeLeader() {
 	c.waitUntil("the successor leads", func() bool { return c.findLeader() == successor })
 }
 
-// R7: each term is shorter than the delay. The second loss gets the whole delay again.
+// R20: each term is shorter than the delay. The second loss gets the whole delay again.
 func TestNewLeaderContinuesReplacementDelay(t *testing.T) {
 	c := startCluster(t, 8)
 	delay := DefaultConfig().Placement.ReplacementDelay
@@ -39,15 +39,15 @@ func TestNewLeaderContinuesReplacementDelay(t *testing.T) {
 		for range 3 {
 			c.changeLeader()
 			c.run(delay / 4)
-			require.True(t, c.lacksVoter())
+			require.True(t, c.lacksCopy())
 		}
 		c.changeLeader()
 		c.run(delay / 2)
-		require.False(t, c.lacksVoter())
+		require.False(t, c.lacksCopy())
 	}
 }
 
-// R7: the voter's node cannot join again without a leader.
+// R20: the voter's node cannot join again without a leader.
 func TestReplacementDelayExcludesTimeWithoutLeader(t *testing.T) {
 	c := startCluster(t, 6)
 	delay := DefaultConfig().Placement.ReplacementDelay
@@ -59,7 +59,7 @@ func TestReplacementDelayExcludesTimeWithoutLeader(t *testing.T) {
 	c.heal()
 	c.waitUntilStable()
 	c.run(delay / 2)
-	require.True(t, c.lacksVoter())
+	require.True(t, c.lacksCopy())
 	c.run(delay)
-	require.False(t, c.lacksVoter())
+	require.False(t, c.lacksCopy())
 }

@@ -79,7 +79,7 @@ func (d *leader) addSettingsChange(planned *clustermap.Delta, absentNodes []clus
 	for index := range delta.Members {
 		if member := &delta.Members[index]; member.Incarnation > current.LastIncarnation {
 			request := &d.joiners[member.Name].request
-			member.MaxFormatVersion, member.Process = request.MaxFormatVersion, request.Process
+			member.MaxFormatVersion = request.MaxFormatVersion
 		}
 	}
 	d.raisePurgeCutoffs(delta)
@@ -152,6 +152,6 @@ func findCommonVersion(members []clustermap.Member) uint32 {
 func (l *Layer) SetMinLogMemberCount(count int) {
 	l.config.Placement.MinLogMemberCount = count
 	if l.coordinator != nil && l.coordinator.leader != nil {
-		l.coordinator.leader.logPlanner = placement.NewLogPlanner(l.config.Placement)
+		l.coordinator.leader.planner.SetMinLogMemberCount(count)
 	}
 }

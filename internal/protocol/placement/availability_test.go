@@ -52,19 +52,15 @@ func newFailureModel(t *testing.T, joiners []Joiner) *failureModel {
 
 // assess returns the number of partitions that wait for the failed nodes, and whether a log does.
 func (f *failureModel) assess(isFailed map[string]bool, followsFullOutage bool) (partitionCount int, blocksLog bool) {
-	running, minFailedVoterCount := f.current, clustermap.WriteQuorumSize(replicaCount)
+	running := f.current
 	if followsFullOutage {
-		running, minFailedVoterCount = f.restarted, 1
+		running = f.restarted
 	}
 	for name := range isFailed {
 		for _, partition := range f.partitionsByVoter[name] {
-			failedCount, lastFailed := 0, ""
-			for _, voter := range partition.Voters {
-				if isFailed[voter.Name] {
-					failedCount, lastFailed = failedCount+1, voter.Name
-				}
-			}
-			if failedCount >= minFailedVoterCount && lastFailed == name {
+			// A partition counts once, for its first failed voter.
+			firstFailed := partition.Voters[slices.IndexFunc(partition.Voters, func(voter clustermap.Replica) bool { return isFailed[voter.Name] })]
+			if firstFailed.Name == name && len(running.ListAwaitedReplicas(partition, isFailed)) > 0 {
 				partitionCount += f.partitionCounts[partition]
 			}
 		}

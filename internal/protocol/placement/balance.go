@@ -19,7 +19,7 @@ func (l *layout) rebalance(now time.Duration) int {
 	var movable []*group
 	moveCount := 0
 	for index := range l.groups {
-		if g := &l.groups[index]; !g.isFrozen && g.countAvailable() == replicaCount {
+		if g := &l.groups[index]; !g.isFrozen && g.countHolders((*node).isHealthy) == replicaCount {
 			movable = append(movable, g)
 			if l.restoreFormer(g) {
 				moveCount++

@@ -18,7 +18,7 @@ func requireBalanced(t *testing.T, c *testCluster, stage string) {
 	require.LessOrEqual(t, measured.maxReplicas-measured.minReplicas, max(1, fairLoad/minGroupsPerNode))
 	require.LessOrEqual(t, measured.maxHomes-measured.minHomes, 1)
 	require.LessOrEqual(t, measured.maxPeers, 4*minGroupsPerNode+2)
-	require.Equal(t, Health{IsPlaced: true, IsSettled: true}, Diagnose(c.current))
+	require.Equal(t, settledHealth, Diagnose(c.current))
 }
 
 func TestBalanceThroughJoinAndLoss(t *testing.T) {
@@ -133,9 +133,11 @@ func TestSlowFullRestartCopiesNothing(t *testing.T) {
 	names := listNames(makeJoiners(0, 12, 1))
 	c.changeLeader()
 	c.expel(names...)
-	for _, name := range names {
-		c.run(10 * time.Second)
+	c.join(names[0])
+	c.run(time.Minute)
+	for _, name := range names[1:] {
 		c.join(name)
+		c.run(c.config.ReplacementDelay / 15)
 	}
 	c.runUntilStable()
 	require.Zero(t, c.fullCopyCount)
@@ -147,7 +149,7 @@ func TestZoneLossTakesFewEpochs(t *testing.T) {
 	zone, epoch := makeJoiners(0, 80, 80), c.current.Epoch
 	c.expel(listNames(zone)...)
 	c.run(c.config.ReplacementDelay + time.Second)
-	require.EqualValues(t, 4, c.current.Epoch-epoch)
+	require.EqualValues(t, 3, c.current.Epoch-epoch)
 	require.True(t, Diagnose(c.current).IsSettled)
 	require.Contains(t, Diagnose(c.current).Warnings[0], "4096 partitions have two voters in one zone")
 

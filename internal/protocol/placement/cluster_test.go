@@ -3,12 +3,14 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 const tickInterval = 50 * time.Millisecond
@@ -18,10 +20,10 @@ type testCluster struct {
 	t       require.TestingT
 	config  Config
 	planner *Planner
-	// logPlanner is nil in a cluster without owner logs.
-	logPlanner *LogPlanner
-	current    *clustermap.Map
-	now        time.Duration
+	// hasLogs is set if the members send the reports that owner logs need.
+	hasLogs bool
+	current *clustermap.Map
+	now     time.Duration
 	// synced holds the reports sent so far.
 	synced map[syncKey]bool
 	// hasData holds the (node, partition) pairs that were ever copied.
@@ -43,8 +45,8 @@ type diskKey struct {
 
 func newEmptyCluster(t require.TestingT, initialNodeCount, partitionCount int) *testCluster {
 	config := DefaultConfig()
-	config.RepairInterval = 0
-	settings := clustermap.Settings{PartitionCount: uint32(partitionCount), InitialNodeCount: uint32(initialNodeCount), FirstHomeTerm: 7}
+	config.RepairInterval, config.MinLogMemberCount = 0, math.MaxInt
+	settings := clustermap.Settings{PartitionCount: uint32(partitionCount), InitialNodeCount: uint32(initialNodeCount), FirstHomeTerm: 7, FormatVersion: wire.Version}
 	return &testCluster{
 		t: t, config: config, planner: NewPlanner(config), current: clustermap.New(settings),
 		synced: map[syncKey]bool{}, hasData: map[diskKey]bool{},
@@ -113,15 +115,14 @@ func (c *testCluster) join(names ...string) {
 func (c *testCluster) apply(input Input) {
 	c.now += tickInterval
 	input.Now = c.now
+	if c.hasLogs {
+		c.reportLogs()
+	}
 	delta := c.planner.Plan(c.current, input)
 	if delta != nil || len(input.LostDisks) > 0 {
 		delta = cmp.Or(delta, &clustermap.Delta{BaseEpoch: c.current.Epoch})
 		delta.Settings = cmp.Or(delta.Settings, new(c.current.Settings))
 		delta.Settings.AbsentZones = PlanAbsentZones(c.current, delta, input.LostDisks, input.AbsentNodes)
-	}
-	if c.logPlanner != nil {
-		c.reportLogs()
-		delta = c.logPlanner.Plan(c.current, delta, input)
 	}
 	if delta == nil {
 		return
@@ -136,67 +137,10 @@ func (c *testCluster) apply(input Input) {
 	c.current = next
 }
 
-func (c *testCluster) findBrokenRule(next *clustermap.Map, id int) string {
-	before, after := c.current.Partitions[id], next.Partitions[id]
-	if after.ConfigNumber == 0 {
-		return ""
-	}
-	isCommitted := after.CopiedConfigNumber != before.CopiedConfigNumber
-	isUnchanged := slices.Equal(before.Voters, after.Voters) && slices.Equal(before.Next, after.Next) &&
-		slices.Equal(before.RecoverySources, after.RecoverySources)
-	isUnsynced := func(replica clustermap.Replica) bool {
-		return !c.synced[syncKey{id, before.ConfigNumber, replica.Incarnation}]
-	}
-	lacksSource := func(replica clustermap.Replica) bool {
-		member := next.FindMemberByName(replica.Name)
-		return !replica.DiskLost && (member == nil || !slices.Contains(after.RecoverySources, member.Incarnation))
-	}
-	avoidsSlowVoter := hasReplicaWhere(next, after.Voters, isSlow) && len(after.Next) == minVoterCount &&
-		next.IsHealthyVoter(after.Next[0].Incarnation) && next.IsHealthyVoter(after.Next[1].Incarnation) && !hasSharedZone(after.Next)
-	needsTwoZones, survivors := next.GetZoneRule() > 1, listWritableReplicas(next, after.Voters)
-	writableZones := collectZones(next, func(member *clustermap.Member) bool { return !hasFailedDisk(member) })
-	switch {
-	case !next.IsMember(after.Home) && (after.Home != 0 || len(next.Members) > 0):
-		return "M4: the home is not a member"
-	case after.Home != before.Home && (after.HomeTerm <= before.HomeTerm || after.HomeEpoch != next.Epoch):
-		return "M4: the home changed within a term"
-	case after.HomeTerm < max(before.HomeTerm, next.Settings.FirstHomeTerm):
-		return "M4: the home term is too low"
-	case after.ConfigNumber < before.ConfigNumber || !isUnchanged && after.ConfigNumber == before.ConfigNumber:
-		return "R5: the configuration changed within a number"
-	case !isCommitted && !haveSameMembers(before.Voters, after.Voters):
-		return "R5: the voters changed without a commit"
-	case isCommitted && (after.CopiedConfigNumber != before.ConfigNumber || !slices.Equal(after.Voters, before.Next) || slices.ContainsFunc(before.Next, isUnsynced)):
-		return "R5: commit without every report"
-	case !areAllLive(next, after.Next):
-		return "R5: next has an expelled member"
-	case len(after.Next) > replicaCount || len(slices.Compact(listReplicaNames(after.Next))) != len(after.Next):
-		return "R5: next has duplicate or surplus replicas"
-	case len(after.Next) == 1 && (len(after.Voters) > 1 || next.Settings.InitialNodeCount > 1):
-		return "R7: fewer than two voters"
-	case hasFailedReplica(next, after.Next):
-		return "D1: next has a failed disk"
-	case needsTwoZones && (clustermap.CountZones(after.Next) == 1 || isCommitted && clustermap.CountZones(after.Voters) == 1):
-		return "R19: next is in one zone"
-	case needsTwoZones && len(after.Next) == 0 && clustermap.CountZones(survivors) == 1 && !needsRecovery(next, after) && len(writableZones) > 1:
-		return "R19: writes wait, although another zone can store a copy"
-	case needsShrink(next, after) && !avoidsSlowVoter && !hasFailedReplica(next, after.Voters) && !haveSameMembers(after.Next, survivors) &&
-		(!needsTwoZones && c.current.GetZoneRule() < 2 || clustermap.CountZones(survivors) > 1):
-		return "R7: the survivors are not next"
-	case (len(after.RecoverySources) > 0) != (len(after.Next) > 0 && needsRecovery(next, after)):
-		return "R8: sources do not match the need for recovery"
-	case len(after.RecoverySources) > 0 && slices.ContainsFunc(after.Voters, lacksSource):
-		return "R8: recovery without a voter's disk"
-	case slices.ContainsFunc(after.RecoverySources, func(source clustermap.Incarnation) bool { return !next.IsMember(source) }):
-		return "R8: expelled source"
-	}
-	return ""
-}
-
-// reportSyncs sends the report of every member of next for which shouldReport is true.
+// reportSyncs sends the report of every copying member for which shouldReport is true.
 func (c *testCluster) reportSyncs(shouldReport func() bool) {
 	for id, partition := range c.current.Partitions {
-		for _, replica := range partition.Next {
+		for _, replica := range listCopyingReplicas(partition) {
 			if !shouldReport() {
 				continue
 			}

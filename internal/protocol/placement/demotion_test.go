@@ -22,20 +22,23 @@ func (c *testCluster) isHome(name string) bool {
 }
 
 func TestDemotedMemberLosesOnlyAffectedRoles(t *testing.T) {
-	for demotion, kept := range map[clustermap.Demotion]struct{ homes, replicas bool }{
-		clustermap.Slow:       {replicas: true},
+	for demotion, kept := range map[clustermap.Demotion]struct{ homes, writes, data bool }{
+		clustermap.Slow:       {data: true},
+		clustermap.Saturated:  {data: true},
+		clustermap.Late:       {homes: true, data: true},
 		persistentlySlow:      {},
 		clustermap.Flapping:   {},
-		clustermap.SlowDisk:   {homes: true, replicas: true},
+		clustermap.SlowDisk:   {homes: true, data: true},
 		clustermap.FailedDisk: {homes: true},
-		clustermap.BrokenLink: {replicas: true},
+		clustermap.BrokenLink: {writes: true, data: true},
 	} {
 		c := newSettledCluster(t, 6, 2, 96)
 		c.setDemotion("n0", demotion)
 		require.Equal(t, kept.homes, c.isHome("n0"), "homes move in the same change: %v", demotion.String())
-		c.run(time.Second)
-		require.Equal(t, kept.replicas, c.countReplicasByName()["n0"] > 0, demotion.String())
-		require.True(t, Diagnose(c.current).IsSettled)
+		require.Equal(t, kept.writes, c.countReplicasByName()["n0"] > 0, "sets open in the same change: %v", demotion.String())
+		c.run(time.Minute)
+		require.Equal(t, kept.data, c.fullCopyCount == 0, demotion.String())
+		require.Equal(t, settledHealth, Diagnose(c.current), demotion.String())
 		require.Equal(t, demotion, c.current.FindMemberByName("n0").Demotion)
 
 		c.setDemotion("n0", 0)
@@ -44,53 +47,108 @@ func TestDemotedMemberLosesOnlyAffectedRoles(t *testing.T) {
 	}
 }
 
-func TestSlowMemberKeepsReplicasThatNoOtherCanTake(t *testing.T) {
-	// In both clusters the last node is alone in its zone.
-	for name, c := range map[string]*testCluster{"n2": newSettledCluster(t, 3, 1, 8), "n4": newSettledCluster(t, 5, 2, 8)} {
-		c.setDemotion(name, persistentlySlow)
-		c.runUntilStable()
-		require.Equal(t, 8, c.countReplicasByName()[name])
-		require.Zero(t, c.fullCopyCount)
+// In both clusters the last node is alone in its zone.
+func forEachIrreplaceableMember(t *testing.T, run func(c *testCluster, name string)) {
+	run(newSettledCluster(t, 3, 1, 8), "n2")
+	run(newSettledCluster(t, 5, 2, 8), "n4")
+}
 
-		c.setDemotion(name, clustermap.Slow|clustermap.FailedDisk)
-		require.Equal(t, 8, Diagnose(c.current).DegradedPartitions)
-		require.Error(t, CheckSafeToStop(c.current, []string{"n0"}))
-		c.runUntilStable()
-		require.Zero(t, c.countReplicasByName()[name])
+func TestOnlySlowMemberIsWorthCopyOrZone(t *testing.T) {
+	for _, demotion := range []clustermap.Demotion{clustermap.Late, clustermap.Saturated, clustermap.Flapping} {
+		forEachIrreplaceableMember(t, func(c *testCluster, name string) {
+			c.setDemotion(name, demotion)
+			c.passRetirementDelay()
+			require.Equal(t, 8, c.countReplicasByName()[name], demotion.String())
+			require.Equal(t, settledHealth, Diagnose(c.current))
+		})
+	}
+	for _, demotion := range []clustermap.Demotion{clustermap.Slow, clustermap.SlowDisk, persistentlySlow, clustermap.FailedDisk} {
+		forEachIrreplaceableMember(t, func(c *testCluster, name string) {
+			c.setDemotion(name, demotion)
+			require.Zero(t, c.countReplicasByName()[name], demotion.String())
+			c.runUntilStable()
+			health := Diagnose(c.current)
+			require.Equal(t, 8, health.ZoneDependentPartitions)
+			require.Zero(t, health.UnavailablePartitions)
+
+			c.setDemotion(name, 0)
+			c.runUntilStable()
+			require.Equal(t, settledHealth, Diagnose(c.current))
+		})
 	}
 }
 
-func TestDemotedMemberOfThreeRegainsItsReplicas(t *testing.T) {
-	for _, demotion := range []clustermap.Demotion{clustermap.Flapping, clustermap.Slow, persistentlySlow} {
-		for _, changesLeader := range []bool{false, true} {
-			c := newSettledCluster(t, 3, 1, 8)
-			c.expel("n2")
-			c.run(time.Second)
-			if changesLeader {
-				c.changeLeader()
+func TestSlowMemberOfThreeReturnsAfterCrashOfAnother(t *testing.T) {
+	for _, changesLeader := range []bool{false, true} {
+		c := newSettledCluster(t, 3, 1, 1)
+		c.setDemotion("n2", persistentlySlow)
+		c.runUntilStable()
+		require.Equal(t, 1, Diagnose(c.current).ToleratedFailures)
+		if changesLeader {
+			c.changeLeader()
+		}
+		c.expel("n0")
+		c.requireSets("n0 n1", "n1 n2")
+	}
+}
+
+func TestFlappingMemberOfThreeRegainsItsReplicas(t *testing.T) {
+	for _, changesLeader := range []bool{false, true} {
+		c := newSettledCluster(t, 3, 1, 8)
+		c.expel("n2")
+		c.run(time.Second)
+		if changesLeader {
+			c.changeLeader()
+		}
+		c.apply(Input{Joiners: []Joiner{{Name: "n2", Zone: "z2", Demotion: clustermap.Flapping}}})
+		c.runUntilStable()
+		require.Equal(t, 8, c.countReplicasByName()["n2"], "new leader: %t", changesLeader)
+	}
+}
+
+func TestCopyDoesNotWaitForDemotedReceiver(t *testing.T) {
+	c := newSettledCluster(t, 5, 1, 1)
+	c.setDemotion(c.current.Partitions[0].Voters[0].Name, persistentlySlow)
+	partition := c.current.Partitions[0]
+	receiver := c.current.FindMember(listReceivers(partition.GetCopiedSet(), partition.Voters)[0]).Name
+	c.setDemotion(receiver, clustermap.Slow)
+	require.Len(t, c.current.Partitions[0].Voters, replicaCount)
+	require.NotContains(t, listReplicaNames(c.current.Partitions[0].Voters), receiver)
+}
+
+// K24: the third voter has every write, so nothing waits for the slow one.
+func TestCrashBesideSlowVoterOpensSetWithoutBoth(t *testing.T) {
+	for _, stop := range []func(*testCluster, ...string){(*testCluster).expel, (*testCluster).drain} {
+		for _, isDemotedFirst := range []bool{true, false} {
+			c := newSettledCluster(t, 5, 1, 1)
+			voters := listReplicaNames(c.current.Partitions[0].Voters)
+			stopped, slow := voters[0], voters[1]
+			if isDemotedFirst {
+				c.setDemotion(slow, clustermap.Slow)
 			}
-			c.apply(Input{Joiners: []Joiner{{Name: "n2", Zone: "z2", Demotion: demotion}}})
-			c.runUntilStable()
-			require.Equal(t, 8, c.countReplicasByName()["n2"], "%v, new leader: %t", demotion, changesLeader)
+			stop(c, stopped)
+			c.setDemotion(slow, clustermap.Slow)
+			require.ElementsMatch(t, listNames(makeJoiners(0, 5, 1)), append(listReplicaNames(c.current.Partitions[0].Voters), stopped, slow))
+			require.Zero(t, Diagnose(c.current).UnavailablePartitions)
 		}
 	}
 }
 
-func TestReconfigurationDoesNotWaitForDemotedMember(t *testing.T) {
-	c := newSettledCluster(t, 4, 1, 1)
-	voters := listReplicaNames(c.current.Partitions[0].Voters)
-	c.expel(voters[0])
-	c.setDemotion(voters[1], clustermap.FailedDisk)
-	require.Len(t, c.current.Partitions[0].Next, minVoterCount)
+func TestSlowMemberStaysAsOnlyVoterOfSecondZone(t *testing.T) {
+	c := newSettledCluster(t, 5, 2, 1)
+	c.setDemotion("n4", persistentlySlow)
+	c.expel("n2", "n3")
+	require.Contains(t, listReplicaNames(c.current.Partitions[0].Voters), "n4")
+}
 
-	c = newSettledCluster(t, 5, 1, 1)
-	c.setDemotion(c.current.Partitions[0].Voters[0].Name, persistentlySlow)
-	c.run(c.config.BatchInterval)
-	partition := c.current.Partitions[0]
-	receiver := c.current.FindMember(listReceivers(partition.Voters, partition.Next)[0]).Name
-	c.setDemotion(receiver, persistentlySlow)
-	require.Len(t, c.current.Partitions[0].Next, replicaCount)
-	require.NotContains(t, listReplicaNames(c.current.Partitions[0].Next), receiver)
+// Purges wait for as long as a partition has a closed set.
+func TestEndlessLatenessIsCopiedAfterRetirementDelay(t *testing.T) {
+	c := newSettledCluster(t, 4, 1, 1)
+	c.setDemotion(c.current.Partitions[0].Voters[0].Name, clustermap.Late)
+	c.run(c.config.RetirementDelay - time.Second)
+	require.Zero(t, c.fullCopyCount)
+	c.run(2 * time.Second)
+	require.Empty(t, c.current.Partitions[0].ClosedSets)
 }
 
 func TestRestoredMemberOfSubsetCausesNoSecondCopy(t *testing.T) {
@@ -104,40 +162,6 @@ func TestRestoredMemberOfSubsetCausesNoSecondCopy(t *testing.T) {
 		c.runUntilStable()
 	}
 	require.Equal(t, heldCount, c.fullCopyCount)
-}
-
-func TestReplacedSlowVoterLeavesBeforeItsSuccessorCopies(t *testing.T) {
-	c := newSettledCluster(t, 4, 1, 1)
-	voters := listReplicaNames(c.current.Partitions[0].Voters)
-	c.setDemotion(voters[0], persistentlySlow)
-	require.Equal(t, voters[1:], listReplicaNames(c.current.Partitions[0].Next))
-	c.run(time.Second)
-	require.True(t, Diagnose(c.current).IsSettled)
-}
-
-func TestPartitionDoesNotShrinkOntoSlowVoter(t *testing.T) {
-	for _, stop := range []func(*testCluster, ...string){(*testCluster).expel, (*testCluster).drain} {
-		for _, isDemotedFirst := range []bool{true, false} {
-			c := newSettledCluster(t, 4, 1, 1)
-			voters := listReplicaNames(c.current.Partitions[0].Voters)
-			stopped, slow := voters[0], voters[1]
-			if isDemotedFirst {
-				c.setDemotion(slow, clustermap.Slow)
-			}
-			stop(c, stopped)
-			c.setDemotion(slow, clustermap.Slow)
-			require.ElementsMatch(t, []string{"n0", "n1", "n2", "n3"}, append(listReplicaNames(c.current.Partitions[0].Next), stopped, slow))
-			c.run(time.Second)
-			require.Contains(t, listReplicaNames(c.current.Partitions[0].Voters), slow, "a slow third copy is better than none")
-		}
-	}
-}
-
-func TestHealthyVotersOfOneZoneDoNotReplaceSlowOne(t *testing.T) {
-	c := newSettledCluster(t, 5, 2, 1)
-	c.setDemotion("n4", persistentlySlow)
-	c.expel("n2", "n3")
-	require.Contains(t, listReplicaNames(c.current.Partitions[0].Next), "n4")
 }
 
 func TestStopBesideDemotedVoterIsNotSafe(t *testing.T) {

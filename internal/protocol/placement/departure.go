@@ -1,35 +1,24 @@
 package placement
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// CheckSafeToStop returns an error if stopping the named members at once,
-// without a drain, could stall or slow a partition, or prolong a stall. It does not
-// consider the coordinators' quorum, which the map does not show.
+// CheckSafeToStop returns an error if stopping the named members at once, without a drain, could
+// stall a partition beyond their expulsion, slow it, or prolong a stall. It does not consider the
+// coordinators' quorum, which the map does not show.
 func CheckSafeToStop(m *clustermap.Map, names []string) error {
-	if err := CheckSafeToRestart(m, names); err != nil {
-		return err
-	}
-	zoneRule := m.GetZoneRule()
-	isStopping := func(replica clustermap.Replica) bool { return slices.Contains(names, replica.Name) }
-	for id, partition := range m.Partitions {
-		isAffected := slices.ContainsFunc(partition.Voters, isStopping) || slices.ContainsFunc(partition.Next, isStopping)
-		if isAffected && len(partition.Voters) > 0 && !m.CanCommit(zoneRule, partition, func(replica clustermap.Replica) bool { return m.IsWritable(replica) && !isStopping(replica) }) {
-			return fmt.Errorf("without %q, partition %d has copies in only one zone, so its writes would wait for a new copy; "+
-				"keep nodes in at least 3 zones, or restart with 'roamkv roll' and a command that drains the node", names, id)
-		}
-	}
-	return nil
+	return checkDeparture(m, names, m.GetZoneRule())
 }
 
-// CheckSafeToRestart is CheckSafeToStop for members that drain first. A partition
-// can then move its copy in the second zone to a member that stays (R19).
-func CheckSafeToRestart(m *clustermap.Map, names []string) error {
+// CheckSafeToRestart is CheckSafeToStop for members that drain first. In format 5, only
+// that moves a partition's copy in the second zone before writes need it (R19).
+func CheckSafeToRestart(m *clustermap.Map, names []string) error { return checkDeparture(m, names, 1) }
+
+func checkDeparture(m *clustermap.Map, names []string, majorityZoneRule clustermap.ZoneRule) error {
 	isStopping := map[string]bool{}
 	for _, name := range names {
 		if m.FindMemberByName(name) == nil {
@@ -37,22 +26,61 @@ func CheckSafeToRestart(m *clustermap.Map, names []string) error {
 		}
 		isStopping[name] = true
 	}
-	if len(names) > 0 && !isPlaced(m) {
+	if len(names) == 0 {
+		return nil
+	}
+	if !isPlaced(m) {
 		return fmt.Errorf("the cluster is waiting for its initial %d nodes", m.Settings.InitialNodeCount)
 	}
-	var stalled []int
-	for id, partition := range m.Partitions {
-		if losesQuorum(m, partition.Voters, isStopping) || losesQuorum(m, partition.Next, isStopping) {
-			stalled = append(stalled, id)
-		}
+	successors := listSuccessors(m, names...)
+	if len(successors) < minVoterCount {
+		return fmt.Errorf("stopping %q would leave %d partitions without a write quorum, because a write needs two nodes", names, len(m.Partitions))
 	}
-	if len(stalled) > 0 {
-		return fmt.Errorf("stopping %q would leave %d partitions without a write quorum, among them partition %d", names, len(stalled), stalled[0])
-	}
-	if !m.GetZoneRule().SurvivesZoneLoss(listSuccessors(m, names...)) {
+	if !m.GetZoneRule().SurvivesZoneLoss(successors) {
 		return fmt.Errorf("without %q only one zone can store copies, and a write needs two; add a node in another zone", names)
 	}
-	return cmp.Or(checkLogsSurvive(m, isStopping), CheckHealthyQuorums(m, names))
+	if err := CheckHealthyQuorums(m, names); err != nil {
+		return err
+	}
+	var exposed []int
+	for id, partition := range m.Partitions {
+		if !partition.HasSets && losesMajority(m, majorityZoneRule, partition, names) || partition.HasSets && leavesOneCopy(m, partition, names) {
+			exposed = append(exposed, id)
+		}
+	}
+	if len(exposed) > 0 {
+		return fmt.Errorf("stopping %q would leave %d partitions with too few copies on running nodes, among them partition %d; "+
+			"wait until 'roamkv status --check' succeeds, and stop one zone at a time, or drain the nodes", names, len(exposed), exposed[0])
+	}
+	return checkLogsSurvive(m, isStopping)
+}
+
+// leavesOneCopy reports whether a set of partition names a stopping node, and has too few current copies without
+// those nodes. One would serve, but a planned stop must leave the data able to survive a failure meanwhile.
+func leavesOneCopy(m *clustermap.Map, partition *clustermap.Partition, names []string) bool {
+	for _, set := range partition.ListSets() {
+		others := slices.DeleteFunc(slices.Clone(set.Members), func(replica clustermap.Replica) bool { return slices.Contains(names, replica.Name) })
+		if len(others) < len(set.Members) && countWritableReplicas(m, others) < minVoterCount {
+			return true
+		}
+	}
+	return false
+}
+
+// CheckHealthyQuorums returns an error if writes would wait for a slow member without the named ones.
+func CheckHealthyQuorums(m *clustermap.Map, names []string) error {
+	isDemoted := func(replica clustermap.Replica) bool { return !m.IsHealthyVoter(replica.Incarnation) }
+	successors := listSuccessors(m, names...)
+	slowIndex := slices.IndexFunc(successors, isDemoted)
+	if healthy := slices.DeleteFunc(slices.Clone(successors), isDemoted); slowIndex < 0 || len(healthy) >= minVoterCount && m.GetZoneRule().SurvivesZoneLoss(healthy) {
+		return checkMajorityIsHealthy(m, names)
+	}
+	return describeSlowQuorum(names, m.FindMember(successors[slowIndex].Incarnation))
+}
+
+func describeSlowQuorum(names []string, slow *clustermap.Member) error {
+	return fmt.Errorf("without %q, writes would wait for node %q, which is demoted as %v; repair it, add a node, or wait until its replicas have moved",
+		names, slow.Name, slow.Demotion)
 }
 
 // CheckRecordsAvailable returns an error if a partition has no write quorum or an owner log no
@@ -65,36 +93,24 @@ func CheckRecordsAvailable(m *clustermap.Map) error {
 	return nil
 }
 
-// losesQuorum reports whether replicas include a stopping node and have no live
-// majority without it. It matches names, because a restarted node is still
-// needed as a recovery source (R8).
-func losesQuorum(m *clustermap.Map, replicas []clustermap.Replica, isStopping map[string]bool) bool {
-	isAffected, remainingCount := false, 0
-	for _, replica := range replicas {
-		if isStopping[replica.Name] {
-			isAffected = true
-		} else if m.IsWritable(replica) {
-			remainingCount++
-		}
-	}
-	return isAffected && remainingCount < clustermap.WriteQuorumSize(len(replicas))
-}
-
 // HasRoles reports whether an owner log or a partition depends on incarnation: as its home,
-// a current or next voter, or a disk that its recovery needs (M9).
+// as a voter, or as a source that a closed set cannot spare (M9).
 func HasRoles(m *clustermap.Map, incarnation clustermap.Incarnation) bool {
 	member := m.FindMember(incarnation)
 	if member == nil {
 		return false
 	}
-	isOwnDisk := func(replica clustermap.Replica) bool { return replica.Name == member.Name }
+	isNeeded := func(set clustermap.ReplicaSet) bool {
+		return hasNode(set.Members, member.Name) && isNeededAsSource(m, set, member)
+	}
 	return holdsLog(m, member.Name) || slices.ContainsFunc(m.Partitions, func(partition *clustermap.Partition) bool {
-		return partition.Home == incarnation || clustermap.HasReplica(partition.Next, incarnation) || slices.ContainsFunc(partition.Voters, isOwnDisk)
+		return partition.Home == incarnation || hasNode(partition.Voters, member.Name) || hasNode(partition.Next, member.Name) ||
+			slices.ContainsFunc(partition.ClosedSets, isNeeded)
 	})
 }
 
 // CanHandOver reports whether enough members remain for the named node to finish
-// a drain. A partition never goes below two voters (R7) or two zones (R19).
+// a drain. A partition never goes below two voters (R20) or two zones (R19).
 func CanHandOver(m *clustermap.Map, name string) bool {
 	successors := listSuccessors(m, name)
 	return len(successors) >= minVoterCount && m.GetZoneRule().SurvivesZoneLoss(successors)
@@ -106,7 +122,7 @@ func CountSuccessors(m *clustermap.Map, name string) int { return len(listSucces
 // listSuccessors returns a replica for each member that can store those of the named nodes.
 func listSuccessors(m *clustermap.Map, names ...string) (successors []clustermap.Replica) {
 	for _, member := range m.Members {
-		if !slices.Contains(names, member.Name) && !member.Draining && !hasFailedDisk(&member) {
+		if !slices.Contains(names, member.Name) && canKeepReplicas(&member) {
 			successors = append(successors, member.MakeReplica())
 		}
 	}
@@ -127,15 +143,43 @@ func CanDecommission(m *clustermap.Map, name string) bool {
 // HasPendingCopies reports whether a partition has fewer than three copies without the
 // named node, and the other members can restore them without an operator.
 func HasPendingCopies(m *clustermap.Map, name string) bool {
-	return CountSuccessors(m, name) >= replicaCount && CountCopiesWithout(m, name) < replicaCount && CheckRecordsAvailable(m) == nil
+	successors := slices.DeleteFunc(listSuccessors(m, name), func(successor clustermap.Replica) bool {
+		return m.HasReplicaSets() && isSlow(m.FindMember(successor.Incarnation).Demotion)
+	})
+	return len(successors) >= replicaCount && CountCopiesWithout(m, name) < replicaCount && CheckRecordsAvailable(m) == nil
 }
 
 // CountCopiesWithout returns the fewest copies that a partition has on the other members.
 func CountCopiesWithout(m *clustermap.Map, name string) int {
+	others := *m
+	others.Members = slices.DeleteFunc(slices.Clone(m.Members), func(member clustermap.Member) bool { return member.Name == name })
 	copyCount := replicaCount
 	for _, partition := range m.Partitions {
-		others := slices.DeleteFunc(listWritableReplicas(m, partition.Voters), func(voter clustermap.Replica) bool { return voter.Name == name })
-		copyCount = min(copyCount, len(others))
+		copyCount = min(copyCount, countCopies(&others, partition))
 	}
 	return copyCount
+}
+
+// checkLogsSurvive returns an error if a log would have no tail without the nodes in isStopping.
+func checkLogsSurvive(m *clustermap.Map, isStopping map[string]bool) error {
+	for index := range m.Logs {
+		log := &m.Logs[index]
+		if owner := m.FindMember(log.ID.Owner); owner != nil && !isStopping[owner.Name] {
+			continue
+		}
+		var needed []string
+		for _, holder := range m.ListAwaitedHolders(log, isStopping) {
+			if isStopping[holder.Name] {
+				needed = append(needed, holder.Name)
+			}
+		}
+		if len(needed) > 0 {
+			return fmt.Errorf("stopping %q would leave too few copies of an owner log, and its records would wait for their return", needed)
+		}
+	}
+	return nil
+}
+
+func holdsLog(m *clustermap.Map, name string) bool {
+	return slices.ContainsFunc(m.Logs, func(log clustermap.Log) bool { return log.FindHolder(name) != nil })
 }

@@ -25,31 +25,42 @@ type node struct {
 	incarnation, process clustermap.Incarnation
 	isDraining           bool
 	demotion             clustermap.Demotion
-	// reservedUntil is when an unavailable node's slots go to other nodes.
+	// reservedUntil is when the slots of a node that is not healthy go to other nodes.
 	reservedUntil time.Duration
-	// isNew is set if the node had no replicas when the layout first saw it.
-	isNew bool
-	// load is the number of partitions assigned to the node.
-	load int
+	// load is the number of partitions assigned to the node, and substituteLoad of those in which it is a substitute.
+	load, substituteLoad int
 	// lastPartition is the highest of those partitions, or 0.
 	lastPartition int
 	// isFormer is set if some assignment names the node as its former holder.
 	isFormer bool
 	// isSelected is set if the node should hold replicas (R12).
-	isSelected bool
-	// successor had no slots when it took the first of this node in the current pass.
+	isSelected    bool
+	isCoordinator bool
+	// successor was idle when it took the first slot of this node, or became its substitute.
 	successor *node
 }
 
 func (n *node) isAvailable() bool { return n.canHoldReplicas() && !n.demotion.ExcludesReplicas() }
 
 // canHoldReplicas is also true of a persistently slow or flapping node, which has the
-// slots that no other node can take: an unreliable third copy is better than none (D1).
-func (n *node) canHoldReplicas() bool {
-	return n != nil && n.incarnation != 0 && !n.isDraining && !n.demotion.Has(clustermap.FailedDisk)
+// slots that no other node can take (D1).
+func (n *node) canHoldReplicas() bool { return n.isWritable() && !n.isDraining }
+
+func (n *node) isWritable() bool {
+	return n != nil && n.incarnation != 0 && !n.demotion.Has(clustermap.FailedDisk)
 }
 
-func (n *node) isHealthy() bool  { return n.isAvailable() && !n.demotion.DelaysQuorums() }
+func (n *node) makeReplica() clustermap.Replica {
+	return clustermap.Replica{Incarnation: n.incarnation, Name: n.name, Zone: n.zone}
+}
+
+// isTolerable reports whether writes should rather wait for n than have fewer copies or zones.
+func (n *node) isTolerable() bool {
+	return n.canHoldReplicas() && !isSlow(n.demotion)
+}
+
+func (n *node) isHealthy() bool  { return n.isAvailable() && !n.demotion.ExcludesSets() }
+func (n *node) isIdle() bool     { return n.load+n.substituteLoad == 0 }
 func (n *node) canReceive() bool { return n.isHealthy() && n.isSelected }
 func (n *node) isSurplus() bool  { return n.isAvailable() && !n.isSelected && n.load > 0 }
 
@@ -57,11 +68,13 @@ func (n *node) isSurplus() bool  { return n.isAvailable() && !n.isSelected && n.
 type assignment struct {
 	// slots holds nil for an empty slot.
 	slots [replicaCount]*node
+	// substitutes holds nil unless the node in that slot should take no writes.
+	substitutes [replicaCount]*node
 	// former was replaced in slots[formerSlot] while it was unavailable. Its
 	// disk probably still has most of the data.
 	former     *node
 	formerSlot int
-	// isFrozen is set while the partition waits for its voters' nodes (R8), so
+	// isFrozen is set while the partition waits for the nodes of one of its sets (R8), so
 	// that a slow restart of the cluster moves no data.
 	isFrozen bool
 }
@@ -82,8 +95,6 @@ func (a *assignment) countHolders(matches func(*node) bool) int {
 type group struct {
 	assignment
 	first, size int
-	// needsThirdCopy is set while a decommissioning member holds one of the partitions (M9).
-	needsThirdCopy bool
 }
 
 // layout assigns every partition to nodes.
@@ -91,8 +102,6 @@ type layout struct {
 	config      Config
 	assignments []assignment
 	nodes       map[string]*node
-	// unknown stands for the nodes that gave up replicas under an earlier leader.
-	unknown *node
 
 	// hasSplitTriples is set while lost nodes' slots are on nodes of other triples.
 	hasSplitTriples bool
@@ -102,40 +111,38 @@ type layout struct {
 	// zoneRule is that of the map of the last update.
 	zoneRule clustermap.ZoneRule
 
-	// update derives the remaining fields. receivers lists the nodes that are
-	// available and selected, and demotedNodes those that get a slot if no receiver can.
-	receivers, demotedNodes []*node
-	groups                  []group
-	groupSize               int
+	// update derives the remaining fields. receivers lists those of healthyNodes
+	// that are selected, and demotedNodes the nodes that get a slot if no receiver can.
+	healthyNodes, receivers, demotedNodes []*node
+	groups                                []group
+	groupSize                             int
 	// tripleCount is 0 unless the selection is to form disjoint triples (R15).
 	tripleCount int
 }
 
-// newLayout adopts the placement of draft.
+// newLayout adopts the placement of draft. While a copy is deferred, the nodes of the
+// last copy have the slots, and the newcomers in the open set are their substitutes.
 func newLayout(config Config, draft *clustermap.Map, input Input) *layout {
-	reservedUntil := input.Now + config.ReplacementDelay
-	l := &layout{
-		config:      config,
-		assignments: make([]assignment, len(draft.Partitions)),
-		nodes:       map[string]*node{},
-		unknown:     &node{reservedUntil: reservedUntil - input.ElapsedReplacementDelay},
-		retireAt:    never,
+	l := &layout{config: config, assignments: make([]assignment, len(draft.Partitions)), nodes: map[string]*node{}, retireAt: never}
+	adoptNode := func(replica clustermap.Replica) *node {
+		adopted := l.registerNode(replica.Name, replica.Zone)
+		adopted.reservedUntil = input.Now + config.ReplacementDelay - input.ElapsedReplacementDelay
+		return adopted
 	}
 	for id, partition := range draft.Partitions {
-		if partition.ConfigNumber == 0 {
-			continue
+		holders, assigned := partition.Voters, &l.assignments[id]
+		if isCopyDeferred(partition) {
+			holders = partition.GetCopiedSet()
+		} else if len(partition.Next) >= len(holders) {
+			holders = partition.Next
 		}
-		slots := &l.assignments[id].slots
-		replicas := partition.Voters
-		if len(partition.Next) >= len(replicas) {
-			replicas = partition.Next
-		}
-		replicas = slices.SortedFunc(slices.Values(replicas), func(a, b clustermap.Replica) int { return cmp.Compare(a.Name, b.Name) })
-		for slot := range slots {
-			slots[slot] = l.unknown
-			if slot < len(replicas) {
-				slots[slot] = l.registerNode(replicas[slot].Name, replicas[slot].Zone)
-				slots[slot].isNew, slots[slot].reservedUntil = false, reservedUntil
+		newcomers := slices.DeleteFunc(slices.Clone(partition.Voters), func(voter clustermap.Replica) bool { return hasNode(holders, voter.Name) })
+		for slot, holder := range slices.SortedFunc(slices.Values(holders), func(a, b clustermap.Replica) int { return cmp.Compare(a.Name, b.Name) }) {
+			assigned.slots[slot] = adoptNode(holder)
+			if isCopyDeferred(partition) && len(newcomers) > 0 && !hasNode(partition.Voters, holder.Name) {
+				index := max(0, slices.IndexFunc(newcomers, func(newcomer clustermap.Replica) bool { return newcomer.Zone == holder.Zone }))
+				assigned.substitutes[slot] = adoptNode(newcomers[index])
+				newcomers = slices.Delete(newcomers, index, index+1)
 			}
 		}
 	}
@@ -145,7 +152,7 @@ func newLayout(config Config, draft *clustermap.Map, input Input) *layout {
 func (l *layout) registerNode(name, zone string) *node {
 	registered := l.nodes[name]
 	if registered == nil {
-		registered = &node{name: name, nameHash: xxh3.HashString(name), isNew: true}
+		registered = &node{name: name, nameHash: xxh3.HashString(name)}
 		l.nodes[name] = registered
 	}
 	registered.zone = zone
@@ -156,30 +163,52 @@ func (l *layout) registerNode(name, zone string) *node {
 // the layout may have become unbalanced.
 func (l *layout) update(draft *clustermap.Map, input Input) bool {
 	l.zoneRule = draft.GetZoneRule()
-	isChanged := l.updateNodes(draft, input.Now)
-	l.computeLoads()
-	isChanged = l.selectNodes(draft, input) || isChanged
-	for id, partition := range draft.Partitions {
-		isFrozen := needsRecovery(draft, partition) && l.listRecoverySources(partition) == nil
-		isChanged = isChanged || isFrozen != l.assignments[id].isFrozen
-		l.assignments[id].isFrozen = isFrozen
+	isChanged := l.updateNodes(draft, input)
+	isChanged = l.freezeAssignments(draft, input.Now) || isChanged
+	for id := range l.assignments {
+		isChanged = l.reviewSubstitutes(&l.assignments[id], input.Now) || isChanged
 	}
+	l.computeLoads()
+	isChanged = l.selectNodes(draft, input.Now) || isChanged
 	l.buildGroups()
 	if l.hasCompleteTriples() && l.assignments[0] == (assignment{}) {
 		l.placeOnTriples()
 	}
-	hasDecommissioningMember := slices.ContainsFunc(draft.Members, func(member clustermap.Member) bool { return member.Decommissioning })
 	for index := range l.groups {
-		g := &l.groups[index]
-		g.needsThirdCopy = hasDecommissioningMember && slices.ContainsFunc(draft.Partitions[g.first:g.first+g.size], func(partition *clustermap.Partition) bool {
-			return hasReplicaWhere(draft, partition.Voters, isDecommissioning) || hasReplicaWhere(draft, partition.Next, isDecommissioning)
-		})
-		isChanged = l.fillEmptySlots(g, input.Now) || isChanged
+		isChanged = l.fillEmptySlots(&l.groups[index], input.Now) || isChanged
+	}
+	for index := range l.groups {
+		l.addSubstitutes(&l.groups[index])
 	}
 	return isChanged
 }
 
-func (l *layout) updateNodes(draft *clustermap.Map, now time.Duration) (isChanged bool) {
+// freezeAssignments marks the partitions that wait for nodes. When such a wait ends, the
+// nodes that are still absent get a whole reservation, since they are probably starting too.
+func (l *layout) freezeAssignments(draft *clustermap.Map, now time.Duration) (isChanged bool) {
+	for id, partition := range draft.Partitions {
+		assigned := &l.assignments[id]
+		if isFrozen := l.awaitsSources(draft, partition); isFrozen != assigned.isFrozen {
+			assigned.isFrozen, isChanged = isFrozen, true
+			for _, holder := range assigned.slots {
+				if holder != nil && holder.incarnation == 0 {
+					holder.reservedUntil = now + l.config.ReplacementDelay
+				}
+			}
+		}
+	}
+	return isChanged
+}
+
+func (l *layout) awaitsSources(draft *clustermap.Map, partition *clustermap.Partition) bool {
+	if !partition.HasSets {
+		return needsRecovery(draft, partition) && l.listRecoverySources(partition) == nil
+	}
+	return partition.IsPlaced() && !draft.CanRead(partition)
+}
+
+func (l *layout) updateNodes(draft *clustermap.Map, input Input) (isChanged bool) {
+	now := input.Now
 	for _, known := range l.nodes {
 		// A delta that did not commit may have given the incarnation to another name.
 		if member := draft.FindMember(known.incarnation); known.incarnation != 0 && (member == nil || member.Name != known.name) {
@@ -193,10 +222,12 @@ func (l *layout) updateNodes(draft *clustermap.Map, now time.Duration) (isChange
 			known.incarnation, known.isDraining, known.reservedUntil = member.Incarnation, member.Draining, now+l.config.DrainDelay
 			isChanged = true
 		}
-		known.process = member.GetProcess()
-		demotion := member.Demotion &^ clustermap.Saturated // That reason moves no replica.
-		isChanged = isChanged || known.demotion != demotion
-		if known.demotion = demotion; known.demotion.ExcludesReplicas() || member.Decommissioning {
+		known.process, known.isCoordinator = member.GetProcess(), slices.Contains(input.Coordinators, member.Name)
+		if !known.demotion.ExcludesSets() && member.Demotion.ExcludesSets() && !member.Draining {
+			known.reservedUntil = now + l.config.RetirementDelay
+		}
+		isChanged = isChanged || known.demotion != member.Demotion
+		if known.demotion = member.Demotion; known.demotion.ExcludesReplicas() || member.Decommissioning {
 			known.reservedUntil = min(known.reservedUntil, now)
 		}
 	}
@@ -206,9 +237,8 @@ func (l *layout) updateNodes(draft *clustermap.Map, now time.Duration) (isChange
 // computeLoads recomputes the loads, and forgets the absent nodes that no
 // assignment mentions.
 func (l *layout) computeLoads() {
-	l.unknown.load = 0
 	for _, known := range l.nodes {
-		known.load, known.lastPartition, known.isFormer, known.successor = 0, 0, false, nil
+		known.load, known.substituteLoad, known.lastPartition, known.isFormer, known.successor = 0, 0, 0, false, nil
 	}
 	for id, assigned := range l.assignments {
 		if assigned.former != nil {
@@ -218,6 +248,17 @@ func (l *layout) computeLoads() {
 			if holder != nil {
 				holder.load, holder.lastPartition = holder.load+1, id
 			}
+		}
+	}
+	for id := range l.assignments {
+		for slot, substitute := range l.assignments[id].substitutes {
+			if substitute == nil {
+				continue
+			}
+			if holder := l.assignments[id].slots[slot]; substitute.isIdle() && holder.successor == nil {
+				holder.successor = substitute
+			}
+			substitute.substituteLoad++
 		}
 	}
 	maps.DeleteFunc(l.nodes, func(_ string, known *node) bool {
@@ -242,29 +283,20 @@ func (l *layout) computeFairLoad() int {
 	return replicaCount * len(l.assignments) / max(replicaCount, len(l.receivers))
 }
 
-// fillEmptySlots replaces the unavailable nodes of g. It honours a reservation
-// only if two other nodes can serve the partitions meanwhile (R7, R19), and no
-// decommissioning member waits for three (M9).
+// fillEmptySlots replaces the unavailable nodes of g whose reservations have ended.
 func (l *layout) fillEmptySlots(g *group, now time.Duration) (isChanged bool) {
-	if g.isFrozen {
-		return false
-	}
 	for slot, holder := range g.slots {
-		var replacement *node
-		switch {
-		case holder.isAvailable():
-		case holder == nil || now >= holder.reservedUntil || g.needsThirdCopy || !l.hasHealthyQuorum(&g.assignment):
-			if replacement = l.chooseSuccessor(g, slot); replacement == nil && !holder.canHoldReplicas() {
-				replacement = l.chooseDemotedNode(g)
-			}
-		case holder == l.unknown:
-			replacement = l.chooseNewNode(g, slot)
-		}
-		if replacement == nil || l.losesSecondZone(&g.assignment, slot, replacement) ||
-			holder.canHoldReplicas() && g.countZoneConflicts(slot, replacement) > g.countZoneConflicts(slot, holder) {
+		if g.isFrozen || holder.isAvailable() || holder.isReserved(now) {
 			continue
 		}
-		if holder != nil && holder != l.unknown {
+		replacement := l.chooseSuccessor(g, slot)
+		if replacement == nil && !holder.canHoldReplicas() {
+			replacement = l.chooseDemotedNode(g)
+		}
+		if replacement == nil || !l.mayReplace(&g.assignment, slot, replacement) {
+			continue
+		}
+		if holder != nil {
 			g.former, g.formerSlot = holder, slot
 		}
 		l.assignSlot(g, slot, replacement)
@@ -273,15 +305,19 @@ func (l *layout) fillEmptySlots(g *group, now time.Duration) (isChanged bool) {
 	return isChanged
 }
 
+// mayReplace reports whether replacement can take the slot. A demoted node keeps it if that saves a zone.
+func (l *layout) mayReplace(a *assignment, slot int, replacement *node) bool {
+	holder := a.slots[slot]
+	return !l.losesSecondZone(a, slot, replacement) &&
+		(!holder.canHoldReplicas() || a.countZoneConflicts(slot, replacement) <= a.countZoneConflicts(slot, holder))
+}
+
 // chooseSuccessor is chooseNode, except that a node without slots takes all those
 // of one holder. Triples thus stay disjoint when several nodes are lost at once.
 func (l *layout) chooseSuccessor(g *group, slot int) *node {
 	holder, best := g.slots[slot], l.chooseNode(g, slot)
 	if l.tripleCount == 0 || holder == nil || best == nil {
 		return best
-	}
-	if holder == l.unknown {
-		holder = g.slots[0] // Any known node identifies the triple.
 	}
 	if successor := holder.successor; successor != nil && g.countZoneConflicts(slot, successor) <= g.countZoneConflicts(slot, best) &&
 		!slices.Contains(g.slots[:], successor) {
@@ -333,19 +369,6 @@ func (l *layout) chooseDemotedNode(g *group) *node {
 	return nil
 }
 
-// chooseNewNode returns a node that may be the unknown holder of the slot
-// coming back, or nil.
-func (l *layout) chooseNewNode(g *group, slot int) *node {
-	fairLoad := l.computeFairLoad()
-	for _, candidate := range l.receivers {
-		if candidate.isNew && candidate.load < fairLoad &&
-			!slices.Contains(g.slots[:], candidate) && g.countZoneConflicts(slot, candidate) == 0 {
-			return candidate
-		}
-	}
-	return nil
-}
-
 // countZoneConflicts scores the other slots in the zone of candidate. An
 // available node counts double, because it certainly stays.
 func (a *assignment) countZoneConflicts(slot int, candidate *node) int {
@@ -366,10 +389,17 @@ func (l *layout) assignSlot(g *group, slot int, holder *node) {
 		previous.load -= g.size
 	}
 	holder.load += g.size
-	g.slots[slot] = holder
+	g.slots[slot], g.substitutes[slot] = holder, nil
+	if index := slices.Index(g.substitutes[:], holder); index >= 0 {
+		g.substitutes[index] = nil
+	}
 	if g.former == holder {
 		g.former, g.formerSlot = nil, 0
 	}
+	l.storeAssignment(g)
+}
+
+func (l *layout) storeAssignment(g *group) {
 	for id := g.first; id < g.first+g.size; id++ {
 		l.assignments[id] = g.assignment
 	}
@@ -382,45 +412,13 @@ func (l *layout) findNextExpiry(now time.Duration) time.Duration {
 	if l == nil {
 		return earliest
 	}
-	for _, deadline := range []time.Duration{l.unknown.reservedUntil, l.retireAt} {
-		if deadline > now {
-			earliest = min(earliest, deadline)
-		}
+	if l.retireAt > now {
+		earliest = l.retireAt
 	}
 	for _, known := range l.nodes {
-		if !known.isAvailable() && known.reservedUntil > now {
+		if known.isReserved(now) {
 			earliest = min(earliest, known.reservedUntil)
 		}
 	}
 	return earliest
-}
-
-// listRecoverySources returns the nodes of the partition's voters (R8). While one whose
-// disk is not declared lost is absent, only continuous voters can do without it. A disk
-// that returns although it was declared lost is a source like any other.
-func (l *layout) listRecoverySources(partition *clustermap.Partition) []*node {
-	var sources []*node
-	for _, replica := range partition.Voters {
-		if known := l.nodes[replica.Name]; known != nil && known.incarnation != 0 {
-			sources = append(sources, known)
-		} else if !replica.DiskLost {
-			return l.listContinuousQuorum(partition)
-		}
-	}
-	return sources
-}
-
-// listContinuousQuorum returns the members whose processes have run since they became
-// voters, so that their disks cannot be old. It returns nil unless they are a read quorum.
-func (l *layout) listContinuousQuorum(partition *clustermap.Partition) []*node {
-	var continuous []*node
-	for _, replica := range partition.Voters {
-		if known := l.nodes[replica.Name]; known != nil && known.incarnation != 0 && known.process <= replica.Incarnation {
-			continuous = append(continuous, known)
-		}
-	}
-	if len(continuous) < clustermap.ReadQuorumSize(len(partition.Voters)) {
-		return nil
-	}
-	return continuous
 }

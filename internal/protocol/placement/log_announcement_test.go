@@ -15,8 +15,8 @@ func TestLogsWaitForVotersOfEveryPartition(t *testing.T) {
 		Members:    []clustermap.Member{{Incarnation: 1}},
 		Partitions: []*clustermap.Partition{{Voters: []clustermap.Replica{{Incarnation: 1}}}, {Voters: []clustermap.Replica{{Incarnation: 2}}}},
 	}
-	planner := NewLogPlanner(DefaultConfig())
-	planner.RecordReport(1, &clustermap.LogReport{LogEpoch: 1})
+	planner := newLogPlanner(DefaultConfig())
+	planner.recordReport(1, &clustermap.LogReport{LogEpoch: 1})
 	require.False(t, planner.isAnnounced(draft))
 
 	draft.Partitions[1] = draft.Partitions[0]

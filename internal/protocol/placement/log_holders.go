@@ -28,16 +28,16 @@ func (c holderChoices) makeLog(id clustermap.LogID) clustermap.Log {
 	return log
 }
 
-// isGrouped reports whether owner is one of holderCount members that all have those holders.
-func (c holderChoices) isGrouped(owner *clustermap.Member, holderCount int) bool {
+// isGrouped reports whether owner is one of replicaCount members that all have those holders.
+func (c holderChoices) isGrouped(owner *clustermap.Member) bool {
 	group := c[owner.Incarnation]
-	return countMemberZones(group) == holderCount && slices.Contains(group, owner) &&
+	return countMemberZones(group) == replicaCount && slices.Contains(group, owner) &&
 		!slices.ContainsFunc(group, func(partner *clustermap.Member) bool { return !slices.Equal(c[partner.Incarnation], group) })
 }
 
 // chooseHolders changes as few of the open logs of draft as it can. It omits the owners
 // for which candidates do not suffice.
-func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member, holderCount int) holderChoices {
+func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member) holderChoices {
 	isCandidate := map[*clustermap.Member]bool{}
 	for _, candidate := range candidates {
 		isCandidate[candidate] = true
@@ -50,7 +50,7 @@ func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member, holde
 			}
 		}
 	}
-	chosen.addGroups(candidates, holderCount)
+	chosen.addGroups(candidates)
 
 	logCounts := map[*clustermap.Member]int{}
 	for _, holders := range chosen {
@@ -62,15 +62,15 @@ func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member, holde
 		owner := &draft.Members[index]
 		holders := chosen[owner.Incarnation]
 		if isCandidate[owner] && !slices.Contains(holders, owner) {
-			holders = append([]*clustermap.Member{owner}, holders[:min(len(holders), holderCount-1)]...)
+			holders = append([]*clustermap.Member{owner}, holders[:min(len(holders), replicaCount-1)]...)
 		}
-		for len(holders) < min(holderCount, len(candidates)) {
-			partner := choosePartner(holders, candidates, logCounts, holderCount)
+		for len(holders) < min(replicaCount, len(candidates)) {
+			partner := choosePartner(holders, candidates, logCounts)
 			holders = append(holders, partner)
 			logCounts[partner]++
 		}
-		holders = replaceSharedZone(owner, holders, candidates, logCounts, holderCount)
-		if chosen[owner.Incarnation] = sortMembers(holders); len(holders) < holderCount || countMemberZones(holders) < 2 {
+		holders = replaceSharedZone(owner, holders, candidates, logCounts)
+		if chosen[owner.Incarnation] = sortMembers(holders); len(holders) < replicaCount || countMemberZones(holders) < 2 {
 			delete(chosen, owner.Incarnation)
 		}
 	}
@@ -79,9 +79,9 @@ func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member, holde
 
 // replaceSharedZone replaces a holder that shares its zone, if choosePartner now prefers a node of a
 // further zone, as after that zone's return. Only the logs of members without a group have such a holder.
-func replaceSharedZone(owner *clustermap.Member, holders, candidates []*clustermap.Member, logCounts map[*clustermap.Member]int, holderCount int) []*clustermap.Member {
+func replaceSharedZone(owner *clustermap.Member, holders, candidates []*clustermap.Member, logCounts map[*clustermap.Member]int) []*clustermap.Member {
 	zoneCount := countMemberZones(holders)
-	if len(holders) < holderCount || zoneCount == holderCount {
+	if len(holders) < replicaCount || zoneCount == replicaCount {
 		return holders
 	}
 	for index, holder := range holders {
@@ -90,7 +90,7 @@ func replaceSharedZone(owner *clustermap.Member, holders, candidates []*clusterm
 			continue
 		}
 		logCounts[holder]--
-		if partner := choosePartner(others, candidates, logCounts, holderCount); !hasZone(others, partner.Zone) {
+		if partner := choosePartner(others, candidates, logCounts); !hasZone(others, partner.Zone) {
 			logCounts[partner]++
 			return append(others, partner)
 		}
@@ -101,19 +101,19 @@ func replaceSharedZone(owner *clustermap.Member, holders, candidates []*clusterm
 
 // addGroups groups the candidates that are not yet. Those left over may be in too few zones, as
 // when a zone returns. It then dissolves other groups, as soon as that yields one more.
-func (c holderChoices) addGroups(candidates []*clustermap.Member, holderCount int) {
-	pool := slices.DeleteFunc(slices.Clone(candidates), func(member *clustermap.Member) bool { return c.isGrouped(member, holderCount) })
-	if len(pool) < holderCount {
+func (c holderChoices) addGroups(candidates []*clustermap.Member) {
+	pool := slices.DeleteFunc(slices.Clone(candidates), func(member *clustermap.Member) bool { return c.isGrouped(member) })
+	if len(pool) < replicaCount {
 		return
 	}
-	groups, largestZone, dissolvedCount := formGroups(pool, holderCount), splitByZone(pool)[0][0].Zone, 0
+	groups, largestZone, dissolvedCount := formGroups(pool), splitByZone(pool)[0][0].Zone, 0
 	for _, candidate := range candidates {
-		if len(groups) > dissolvedCount || dissolvedCount == holderCount-1 {
+		if len(groups) > dissolvedCount || dissolvedCount == replicaCount-1 {
 			break
 		}
 		if group := c[candidate.Incarnation]; !slices.Contains(pool, candidate) && !hasZone(group, largestZone) {
 			pool, dissolvedCount = append(pool, group...), dissolvedCount+1
-			groups = formGroups(pool, holderCount)
+			groups = formGroups(pool)
 		}
 	}
 	if len(groups) <= dissolvedCount {
@@ -127,9 +127,9 @@ func (c holderChoices) addGroups(candidates []*clustermap.Member, holderCount in
 }
 
 // formGroups takes members from the zones that have most, which leaves the fewest over.
-func formGroups(members []*clustermap.Member, holderCount int) (groups [][]*clustermap.Member) {
-	for zones := splitByZone(members); len(zones) >= holderCount; sortZones(zones) {
-		group := make([]*clustermap.Member, holderCount)
+func formGroups(members []*clustermap.Member) (groups [][]*clustermap.Member) {
+	for zones := splitByZone(members); len(zones) >= replicaCount; sortZones(zones) {
+		group := make([]*clustermap.Member, replicaCount)
 		for index := range group {
 			group[index], zones[index] = zones[index][0], zones[index][1:]
 		}
@@ -158,10 +158,10 @@ func sortZones(zones [][]*clustermap.Member) {
 
 // choosePartner returns a further holder. A second zone is required, and a third only
 // preferred, so that the few nodes of a small zone do not hold every log.
-func choosePartner(holders, candidates []*clustermap.Member, logCounts map[*clustermap.Member]int, holderCount int) (best *clustermap.Member) {
-	sharedZoneCost, bestCost := holderCount, 0
+func choosePartner(holders, candidates []*clustermap.Member, logCounts map[*clustermap.Member]int) (best *clustermap.Member) {
+	sharedZoneCost, bestCost := replicaCount, 0
 	if countMemberZones(holders) < 2 {
-		sharedZoneCost = len(logCounts) + holderCount
+		sharedZoneCost = len(logCounts) + replicaCount
 	}
 	for _, candidate := range candidates {
 		cost := logCounts[candidate]

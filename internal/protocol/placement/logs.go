@@ -15,8 +15,8 @@ const maxLogsPerOwner = 4
 // syncMarksPerRepair is how often the holders' sync marks enter the map in each Config.RepairInterval.
 const syncMarksPerRepair = 10
 
-// LogPlanner lists, closes and removes owner logs during one leader term (L1, L7, L12).
-type LogPlanner struct {
+// logPlanner lists, closes and removes owner logs during one leader term (L1, L7, L12).
+type logPlanner struct {
 	config  Config
 	reports map[clustermap.Incarnation]*clustermap.LogReport
 	// plannedEpoch needed no change, and no report has brought news since. It is 0 otherwise.
@@ -26,13 +26,11 @@ type LogPlanner struct {
 	nextSyncMarksAt time.Duration
 }
 
-// NewLogPlanner returns a planner for one leader term.
-func NewLogPlanner(config Config) *LogPlanner {
-	return &LogPlanner{config: config, reports: map[clustermap.Incarnation]*clustermap.LogReport{}}
+func newLogPlanner(config Config) logPlanner {
+	return logPlanner{config: config, reports: map[clustermap.Incarnation]*clustermap.LogReport{}}
 }
 
-// RecordReport takes the report in a member's renewal.
-func (p *LogPlanner) RecordReport(from clustermap.Incarnation, report *clustermap.LogReport) {
+func (p *logPlanner) recordReport(from clustermap.Incarnation, report *clustermap.LogReport) {
 	previous := p.reports[from]
 	if previous == nil || previous.LogEpoch != report.LogEpoch || previous.CanHold != report.CanHold || previous.SyncMark != report.SyncMark ||
 		len(report.Obsolete)+len(report.Missing)+len(report.PartlyObsolete) > 0 {
@@ -40,9 +38,9 @@ func (p *LogPlanner) RecordReport(from clustermap.Incarnation, report *clusterma
 	}
 }
 
-// Plan adds the changes of logs to planned, which may be nil, and returns it or nil for
+// plan adds the changes of logs to planned, which may be nil, and returns it or nil for
 // no change. A holder is thus replaced in the change that expels or demotes it.
-func (p *LogPlanner) Plan(current *clustermap.Map, planned *clustermap.Delta, input Input) *clustermap.Delta {
+func (p *logPlanner) plan(current *clustermap.Map, planned *clustermap.Delta, input Input) *clustermap.Delta {
 	isDue := planned != nil || len(input.LostDisks) > 0 || p.plannedEpoch != current.Epoch && input.Now >= p.batchEndsAt
 	if !isDue {
 		return nil
@@ -72,7 +70,7 @@ func (p *LogPlanner) Plan(current *clustermap.Map, planned *clustermap.Delta, in
 }
 
 // needsLogs has a hysteresis of a third, so that the loss of one zone in three changes nothing.
-func (p *LogPlanner) needsLogs(m *clustermap.Map) bool {
+func (p *logPlanner) needsLogs(m *clustermap.Map) bool {
 	minMemberCount := p.config.MinLogMemberCount
 	if m.MayHaveLogs() {
 		minMemberCount -= minMemberCount / 3
@@ -82,21 +80,26 @@ func (p *LogPlanner) needsLogs(m *clustermap.Map) bool {
 
 // isAnnounced reports whether every member and every voter knows that the cluster may have
 // logs. A scan whose map has none can then trust its voters' replies (L13).
-func (p *LogPlanner) isAnnounced(draft *clustermap.Map) bool {
+func (p *logPlanner) isAnnounced(draft *clustermap.Map) bool {
 	isUninformed := func(incarnation clustermap.Incarnation) bool {
 		return p.reports[incarnation] == nil || p.reports[incarnation].LogEpoch != draft.Settings.LogEpoch
 	}
 	return len(draft.Logs) > 0 ||
 		!slices.ContainsFunc(draft.Members, func(member clustermap.Member) bool { return isUninformed(member.Incarnation) }) &&
 			!slices.ContainsFunc(draft.Partitions, func(partition *clustermap.Partition) bool {
-				return slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool { return isUninformed(voter.Incarnation) })
+				for replica := range partition.ListReplicas() {
+					if isUninformed(replica.Incarnation) {
+						return true
+					}
+				}
+				return false
 			})
 }
 
-func (p *LogPlanner) planLogs(draft *clustermap.Map, delta *clustermap.Delta, lostDisks []string) {
+func (p *logPlanner) planLogs(draft *clustermap.Map, delta *clustermap.Delta, lostDisks []string) {
 	var chosen holderChoices
 	if p.needsLogs(draft) && p.isAnnounced(draft) {
-		chosen = chooseHolders(draft, p.listCandidates(draft), p.config.LogHolderCount)
+		chosen = chooseHolders(draft, p.listCandidates(draft))
 	}
 	isObsolete, obsoletePartitions := map[clustermap.LogID]bool{}, map[clustermap.LogID]clustermap.PartitionSet{}
 	for _, report := range p.reports {
@@ -129,7 +132,7 @@ func (p *LogPlanner) planLogs(draft *clustermap.Map, delta *clustermap.Delta, lo
 
 // planSyncMarks gives the logs that delta changes, and periodically all others, the latest marks
 // of their holders. The disk of a holder is known to be old if it lacks its mark (L8).
-func (p *LogPlanner) planSyncMarks(draft *clustermap.Map, delta *clustermap.Delta, now time.Duration) {
+func (p *logPlanner) planSyncMarks(draft *clustermap.Map, delta *clustermap.Delta, now time.Duration) {
 	// A new leader has no reports yet.
 	marks := map[clustermap.Incarnation]uint64{}
 	for _, log := range draft.Logs {
@@ -157,7 +160,7 @@ func (p *LogPlanner) planSyncMarks(draft *clustermap.Map, delta *clustermap.Delt
 }
 
 // listCandidates returns the members on which others' writes may depend.
-func (p *LogPlanner) listCandidates(draft *clustermap.Map) (candidates []*clustermap.Member) {
+func (p *logPlanner) listCandidates(draft *clustermap.Map) (candidates []*clustermap.Member) {
 	// A new leader has no reports yet, but a holder has stored its incarnation.
 	isHolder := map[clustermap.Incarnation]bool{}
 	for _, log := range draft.Logs {
@@ -168,7 +171,7 @@ func (p *LogPlanner) listCandidates(draft *clustermap.Map) (candidates []*cluste
 	for index := range draft.Members {
 		member := &draft.Members[index]
 		report := p.reports[member.Incarnation]
-		if (isHolder[member.Incarnation] || report != nil && report.CanHold) && !member.Draining && !member.Demotion.ExcludesSets() {
+		if (isHolder[member.Incarnation] || report != nil && report.CanHold) && canJoinSet(member) {
 			candidates = append(candidates, member)
 		}
 	}
@@ -176,7 +179,7 @@ func (p *LogPlanner) listCandidates(draft *clustermap.Map) (candidates []*cluste
 }
 
 // reviseHolders returns log with the disks marked that are declared lost, or block its recovery (L8).
-func (p *LogPlanner) reviseHolders(draft *clustermap.Map, log clustermap.Log, lostDisks []string) clustermap.Log {
+func (p *logPlanner) reviseHolders(draft *clustermap.Map, log clustermap.Log, lostDisks []string) clustermap.Log {
 	log.Holders = slices.Clone(log.Holders)
 	for index := range log.Holders {
 		holder := &log.Holders[index]

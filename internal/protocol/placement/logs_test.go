@@ -10,15 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 // newLoggingCluster returns a settled cluster that has owner logs at any size.
 func newLoggingCluster(t require.TestingT, joiners []Joiner, partitionCount int) *testCluster {
 	c := newEmptyCluster(t, len(joiners), partitionCount)
-	c.current.Settings.NodesPerVoter, c.current.Settings.FormatVersion = 2, wire.Version
+	c.current.Settings.NodesPerVoter = 2
 	c.config.MinLogMemberCount = replicaCount
-	c.logPlanner = NewLogPlanner(c.config)
+	c.hasLogs = true
+	c.changeLeader()
 	c.apply(Input{Joiners: joiners})
 	c.runUntilStable()
 	return c
@@ -33,7 +33,7 @@ func (c *testCluster) reportLogs() {
 		}
 	}
 	for _, member := range c.current.Members {
-		c.logPlanner.RecordReport(member.Incarnation, &report)
+		c.planner.RecordLogReport(member.Incarnation, &report)
 	}
 }
 
@@ -114,7 +114,7 @@ func TestHoldersSpanZones(t *testing.T) {
 			require.LessOrEqual(t, actual.maxHeldCount, test.expected.maxHeldCount)
 
 			expectedIDs := c.listLogIDs()
-			c.logPlanner = NewLogPlanner(c.config)
+			c.changeLeader()
 			c.runUntilStable()
 			require.Equal(t, expectedIDs, c.listLogIDs(), "the logs under a new leader")
 		})

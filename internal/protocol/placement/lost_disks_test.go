@@ -12,7 +12,7 @@ func TestPartitionWithOnlyEmptyDisksAdvisesBackup(t *testing.T) {
 	c.expel(threeNodes...)
 	c.join(threeNodes...)
 	c.apply(Input{LostDisks: threeNodes})
-	for _, source := range c.current.Partitions[0].RecoverySources {
+	for _, source := range c.findIncarnations(threeNodes...) {
 		c.planner.RecordSync(c.current, source, 0, c.current.Partitions[0].ConfigNumber, true)
 	}
 	for end := c.now + time.Second; c.now < end; {

@@ -1,10 +1,10 @@
-// Package placement decides each partition's home and voters. It is the
-// coordinator's side of rules M4, M9, R5, R7 to R10, R12 and R15 of docs/protocol.md.
+// Package placement decides the homes, and the replica sets of partitions and owner logs. It is the
+// coordinator's side of rules M4, M9, R5, R7 to R10, R12, R15, R20, L1 and L7 of docs/protocol.md.
 //
 // A Planner works in two stages. The layout (layout.go, selection.go,
-// balance.go, triples.go) names the nodes that should hold each partition. It is
+// substitutes.go, balance.go, triples.go) names the nodes that should hold each partition. It is
 // advice that lives in the leader's memory, and safety never depends on it. The
-// reconfiguration rules (reconfigure.go) then take each partition one legal step
+// rules for sets (sets.go, moves.go) then take each partition one legal step
 // toward the layout.
 package placement
 
@@ -18,9 +18,8 @@ import (
 )
 
 const (
-	// replicaCount is the number of voters of a healthy partition.
-	replicaCount = 3
-	// minVoterCount is the floor of a partition that has had that many voters (R7).
+	replicaCount = clustermap.ReplicaCount
+	// minVoterCount is the floor of a partition that has had that many voters (R20).
 	minVoterCount = 2
 	// repairStepCount is the number of batches in one round of repairs.
 	repairStepCount = 64
@@ -30,7 +29,7 @@ const (
 // Config holds the planner's delays and limits.
 type Config struct {
 	// ReplacementDelay is how long the replicas of a removed node stay reserved
-	// for its return (R7).
+	// for its return (R20).
 	ReplacementDelay time.Duration
 	// DrainDelay is how long the replicas of a draining node stay reserved while
 	// it is still a member.
@@ -38,8 +37,8 @@ type Config struct {
 	// MinVoterNodeCount is the fewest nodes that are selected to hold replicas, if
 	// that many exist (R12).
 	MinVoterNodeCount int
-	// RetirementDelay is how long a node that is no longer selected keeps its
-	// replicas, so that a temporary drop in the member count moves no data.
+	// RetirementDelay is how long a node that is late or no longer selected keeps its
+	// replicas, so that a burst or a temporary drop in the member count moves no data.
 	RetirementDelay time.Duration
 	// RebalanceDelay is the time from a membership change to the first
 	// rebalancing step, and RebalanceInterval the time between steps.
@@ -54,9 +53,6 @@ type Config struct {
 	// MinLogMemberCount is the size from which a cluster commits in owner logs (L1). The
 	// links of a smaller one are busy enough to batch direct writes.
 	MinLogMemberCount int
-	// LogHolderCount is the number of copies of an owner log. Two cost less, but after a power
-	// loss of all nodes every key would wait for the last of them (journal/design/owner-log.md).
-	LogHolderCount int
 }
 
 // DefaultConfig returns the production settings.
@@ -72,14 +68,15 @@ func DefaultConfig() Config {
 		RepairInterval:    10 * time.Minute,
 		BatchInterval:     100 * time.Millisecond,
 		MinLogMemberCount: 24,
-		LogHolderCount:    3,
 	}
 }
 
 // Joiner is a node that asks to become a member.
 type Joiner struct {
 	Name, Zone, Address string
-	Demotion            clustermap.Demotion
+	// Process is 0 unless the process has been a member before.
+	Process  clustermap.Incarnation
+	Demotion clustermap.Demotion
 }
 
 // Input lists the membership changes that are due. Entries that the map
@@ -100,6 +97,8 @@ type Input struct {
 	AbsentNodes []clustermap.Member
 	// Coordinators names the nodes that are the last choice for replicas (R12).
 	Coordinators []string
+	// IsOverloaded postpones the copies that no failure requires (D4).
+	IsOverloaded bool
 	// ElapsedReplacementDelay comes from a ReplacementTimer. It shortens the
 	// reservation of the replicas that were lost under an earlier leader.
 	ElapsedReplacementDelay time.Duration
@@ -111,9 +110,11 @@ type Planner struct {
 	config  Config
 	layout  *layout // nil until the cluster can be placed
 	reports syncReports
+	logs    logPlanner
 
 	rebalanceAt, repairAt time.Duration
 	repairStep            int
+	wasOverloaded         bool
 
 	// plannedEpoch is the epoch that the last full pass examined. That pass
 	// holds until wakeAt. No other epoch is examined before batchEndsAt.
@@ -123,7 +124,7 @@ type Planner struct {
 
 // NewPlanner returns a planner for one leader term.
 func NewPlanner(config Config) *Planner {
-	return &Planner{config: config, reports: syncReports{}, rebalanceAt: never, repairAt: never}
+	return &Planner{config: config, reports: syncReports{}, logs: newLogPlanner(config), rebalanceAt: never, repairAt: never}
 }
 
 // RecordSync records that from has copied partition under number (R5) or, if
@@ -134,18 +135,37 @@ func (p *Planner) RecordSync(current *clustermap.Map, from clustermap.Incarnatio
 		return
 	}
 	state := current.Partitions[partition]
-	if number != state.ConfigNumber || !clustermap.HasReplica(state.Next, from) {
+	copying := listCopyingReplicas(state)
+	if number != state.ConfigNumber || !clustermap.HasReplica(copying, from) && (!blocked || !state.HasSets) {
 		return
 	}
-	p.reports.add(partition, number, from, blocked)
-	if blocked && !slices.Contains(state.BlockingSources, from) || p.reports.isComplete(partition, state) {
+	if p.reports.add(partition, number, from, blocked) && (blocked || p.reports.find(partition, number).isComplete(copying)) {
 		p.wakeAt = 0
 	}
+}
+
+// RecordLogReport takes the report in a member's renewal.
+func (p *Planner) RecordLogReport(from clustermap.Incarnation, report *clustermap.LogReport) {
+	p.logs.recordReport(from, report)
+}
+
+// SetMinLogMemberCount replaces that field of the planner's Config.
+func (p *Planner) SetMinLogMemberCount(count int) {
+	p.config.MinLogMemberCount = count
+	p.logs = newLogPlanner(p.config)
 }
 
 // Plan returns the next change to current, or nil if there is none. If the
 // delta does not commit, a later call computes an equivalent one.
 func (p *Planner) Plan(current *clustermap.Map, input Input) *clustermap.Delta {
+	return p.logs.plan(current, p.planMembersAndPartitions(current, input), input)
+}
+
+func (p *Planner) planMembersAndPartitions(current *clustermap.Map, input Input) *clustermap.Delta {
+	if p.wasOverloaded && !input.IsOverloaded {
+		p.wakeAt = 0
+	}
+	p.wasOverloaded = input.IsOverloaded
 	delta := planMembers(current, input)
 	if delta == nil {
 		if len(input.LostDisks) == 0 && !p.isDue(current.Epoch, input.Now) {
@@ -223,7 +243,7 @@ func planMembers(current *clustermap.Map, input Input) *clustermap.Delta {
 		incarnation++
 		members = append(members, clustermap.Member{
 			Incarnation: incarnation, Name: joiner.Name, Zone: joiner.Zone, Address: joiner.Address, JoinEpoch: current.Epoch + 1,
-			Demotion: joiner.Demotion,
+			Process: joiner.Process, Demotion: joiner.Demotion,
 		})
 	}
 	if len(removed)+len(members) == 0 {
@@ -249,7 +269,9 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 		p.layout = newLayout(p.config, draft, input)
 		p.resumeRepairs(draft, now)
 	}
-	markLostDisks(draft, input.LostDisks)
+	for id, partition := range draft.Partitions {
+		draft.Partitions[id] = recordFacts(draft, partition, p.reports.find(clustermap.PartitionID(id), partition.ConfigNumber), input.LostDisks)
+	}
 	assignOrphanedHomes(draft)
 	if p.layout.update(draft, input) {
 		p.rebalanceAt = min(p.rebalanceAt, now+p.config.RebalanceDelay)
@@ -264,7 +286,12 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 			p.rebalanceAt = now + p.config.RebalanceInterval
 		}
 	}
-	reconfigurePartitions(draft, p.layout, p.reports)
+	for id := range draft.Partitions {
+		draft.Partitions[id] = p.layout.reviseSets(draft, id, now)
+	}
+	if !input.IsOverloaded {
+		p.layout.startMoves(draft)
+	}
 	if now >= p.repairAt {
 		startRepairs(draft, p.repairStep)
 		if p.repairStep < len(draft.Partitions) {

@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,11 +12,16 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-func (c *testCluster) requireReplicas(voters, next []string) {
-	partition := c.current.Partitions[0]
-	require.Equal(c.t, voters, listReplicaNames(partition.Voters))
-	require.Equal(c.t, next, listReplicaNames(partition.Next))
+// requireSets takes the sorted names in each set of partition 0, oldest first.
+func (c *testCluster) requireSets(expected ...string) {
+	var actual []string
+	for _, set := range c.current.Partitions[0].ListSets() {
+		actual = append(actual, strings.Join(listReplicaNames(set.Members), " "))
+	}
+	require.Equal(c.t, expected, actual)
 }
+
+var settledHealth = Health{IsPlaced: true, IsSettled: true, ToleratedFailures: 2}
 
 var threeNodes = []string{"n0", "n1", "n2"}
 
@@ -28,12 +34,12 @@ func TestPlacementWaitsForInitialNodes(t *testing.T) {
 	require.Equal(t, []string{"2 of the initial 3 nodes have joined; start the others"}, Diagnose(c.current).Warnings)
 	require.Error(t, CheckSafeToStop(c.current, []string{"n0"}))
 	c.join("n2")
-	c.requireReplicas(nil, threeNodes)
+	c.requireSets("n0 n1 n2")
 	c.expel("n1", "n2")
-	c.requireReplicas(nil, nil)
+	require.False(t, Diagnose(c.current).IsPlaced)
 	c.join("n1")
 	c.runUntilStable()
-	c.requireReplicas([]string{"n0", "n1"}, nil)
+	c.requireSets("n0 n1")
 }
 
 func TestSingleNodeKeepsOneCopyUntilItGrows(t *testing.T) {
@@ -48,104 +54,27 @@ func TestSingleNodeKeepsOneCopyUntilItGrows(t *testing.T) {
 	c.run(time.Second)
 	c.expel("n1")
 	c.runUntilStable()
-	c.requireReplicas([]string{"n0", "n1"}, nil)
+	c.requireSets("n0 n1")
 	require.Equal(t, 4, Diagnose(c.current).UnavailablePartitions)
 	require.Contains(t, Diagnose(c.current).Waiting[0].Advice, "add another")
 }
 
-func TestTwoFailuresInSuccession(t *testing.T) {
-	c := newSettledCluster(t, 3, 1, 1)
-	c.expel("n2")
-	c.requireReplicas(threeNodes, []string{"n0", "n1"})
-	require.Error(t, CheckSafeToStop(c.current, []string{"n0"}))
-	c.run(time.Second)
-	c.join("n3")
-	c.requireReplicas([]string{"n0", "n1"}, nil)
-	c.expel("n1")
-	c.requireReplicas([]string{"n0", "n1"}, []string{"n0", "n3"})
-	require.Error(t, CheckSafeToStop(c.current, []string{"n3"}))
-}
-
-// R7: in one zone, R19 does not ask for the second voter.
+// R20: in one zone, R19 does not ask for the second voter.
 func TestPartitionInOneZoneKeepsTwoVoters(t *testing.T) {
 	c := newSettledCluster(t, 3, 3, 1)
 	c.expel("n2")
 	c.runUntilStable()
 	c.expel("n1")
 	c.runUntilStable()
-	c.requireReplicas([]string{"n0", "n1"}, nil)
-}
-
-func TestRecoveryWaitsForEveryDisk(t *testing.T) {
-	c := newSettledCluster(t, 3, 1, 1)
-	c.expel("n2")
-	c.expel("n1")
-	c.join("n1", "n3")
-	c.runUntilStable()
-	c.requireReplicas(threeNodes, nil)
-	waiting := Diagnose(c.current).Waiting
-	require.Len(t, waiting, 1)
-	require.Equal(t, "n2", waiting[0].Node)
-	require.Contains(t, waiting[0].Advice, "declare its disk lost")
-	require.Error(t, CheckSafeToStop(c.current, []string{"n1"}))
-	require.True(t, HasRoles(c.current, c.findIncarnations("n1")[0]))
-	require.NoError(t, CheckSafeToStop(c.current, []string{"n3"}))
-	require.ErrorContains(t, CheckSafeToStop(c.current, []string{"n9"}), `"n9" is not a member`)
-
-	c.apply(Input{LostDisks: []string{"n2"}})
-	require.ElementsMatch(t, c.findIncarnations("n0", "n1"), c.current.Partitions[0].RecoverySources)
-	c.expel("n1")
-	c.requireReplicas(threeNodes, nil)
-	c.join("n1")
-	c.runUntilStable()
-	c.requireReplicas([]string{"n0", "n1", "n3"}, nil)
+	c.requireSets("n0 n1")
 }
 
 func TestPartitionWaitsIfEveryDiskIsLost(t *testing.T) {
 	c := newSettledCluster(t, 3, 1, 1)
 	c.apply(Input{Removed: c.findIncarnations(threeNodes...), LostDisks: threeNodes, Joiners: makeJoiners(3, 3, 1)})
 	c.runUntilStable()
-	c.requireReplicas(threeNodes, nil)
+	c.requireSets("n0 n1 n2")
 	require.Contains(t, Diagnose(c.current).Waiting[0].Advice, "restore a backup")
-}
-
-func TestStaleAndBlockedReportsDoNotCommit(t *testing.T) {
-	c := newSettledCluster(t, 3, 1, 1)
-	c.expel(threeNodes...)
-	c.join(threeNodes...)
-	partition := c.current.Partitions[0]
-	for _, replica := range partition.Next {
-		c.planner.RecordSync(c.current, replica.Incarnation, 0, partition.ConfigNumber-1, false)
-		c.planner.RecordSync(c.current, replica.Incarnation, 0, partition.ConfigNumber, true)
-		c.planner.RecordSync(c.current, replica.Incarnation, 1, partition.ConfigNumber, false)
-		c.planner.RecordSync(c.current, replica.Incarnation+100, 0, partition.ConfigNumber, false)
-		c.planner.RecordSync(c.current, partition.Next[0].Incarnation, 0, partition.ConfigNumber, false)
-	}
-	for range 10 {
-		c.apply(Input{})
-	}
-	require.Equal(t, partition.CopiedConfigNumber, c.current.Partitions[0].CopiedConfigNumber)
-	require.ElementsMatch(t, partition.RecoverySources, c.current.Partitions[0].BlockingSources)
-}
-
-func TestStatusNamesBlockingSourcesUntilTheyAreDeclaredOrRestart(t *testing.T) {
-	c := newSettledCluster(t, 3, 1, 1)
-	c.expel(threeNodes...)
-	c.join(threeNodes...)
-	for _, source := range c.findIncarnations("n0", "n1") {
-		c.planner.RecordSync(c.current, source, 0, c.current.Partitions[0].ConfigNumber, true)
-	}
-	c.apply(Input{})
-	c.apply(Input{})
-	require.Len(t, Diagnose(c.current).Waiting, 2)
-	c.apply(Input{LostDisks: []string{"n0"}})
-	waiting := Diagnose(c.current).Waiting
-	require.Len(t, waiting, 1)
-	require.Contains(t, waiting[0].Advice, "roamkv remove n1 --disk-lost")
-
-	c.expel("n1")
-	c.join("n1")
-	require.Empty(t, Diagnose(c.current).Waiting)
 }
 
 func TestAdviceEscapesNodeName(t *testing.T) {
@@ -156,11 +85,11 @@ func TestDrainWithNowhereToGoKeepsReplicas(t *testing.T) {
 	c := newSettledCluster(t, 3, 1, 8)
 	c.drain(threeNodes...)
 	c.runUntilStable()
-	c.requireReplicas(threeNodes, nil)
+	c.requireSets("n0 n1 n2")
 	require.False(t, Diagnose(c.current).IsSettled)
 	c.join("n3", "n4")
 	c.run(time.Second)
-	c.requireReplicas([]string{"n3", "n4"}, nil)
+	c.requireSets("n3 n4")
 	require.False(t, HasRoles(c.current, 1))
 }
 
@@ -175,13 +104,14 @@ func TestRepairVisitsEveryPartitionInSmallBatches(t *testing.T) {
 	}
 	for id, partition := range c.current.Partitions {
 		require.Equal(t, before.Partitions[id].Voters, partition.Voters)
-		require.Equal(t, before.Partitions[id].ConfigNumber+1, partition.CopiedConfigNumber)
+		require.Equal(t, before.Partitions[id].ConfigNumber, partition.CopiedConfigNumber)
 	}
 }
 
 func TestUncommittedDeltaIsRecomputed(t *testing.T) {
 	c := newSettledCluster(t, 5, 1, 16)
-	c.expel("n0")
+	c.expel("n0", "n1")
+	c.now += c.config.ReplacementDelay
 	c.reportSyncs(func() bool { return true })
 	input := Input{Now: c.now + time.Second}
 	delta := c.planner.Plan(c.current, input)
@@ -199,7 +129,7 @@ func runRandomFaults(t *testing.T, seed uint64) *clustermap.Map {
 	random := rand.New(rand.NewPCG(seed, 0))
 	nodes := makeJoiners(0, 1+random.IntN(9), 1+random.IntN(3))
 	c := newEmptyCluster(t, 1+random.IntN(len(nodes)), 1+random.IntN(48))
-	c.current.Settings.NodesPerVoter = uint32(seed % 3 * 2)
+	c.current.Settings.NodesPerVoter, c.current.Settings.FormatVersion = uint32(seed%3*2), uint32(5+seed%2)
 	c.config.RepairInterval, c.config.MinVoterNodeCount, c.config.RetirementDelay = time.Minute, replicaCount, 5*time.Second
 	c.changeLeader()
 	for range 150 {
@@ -215,14 +145,18 @@ func runRandomFaults(t *testing.T, seed uint64) *clustermap.Map {
 				input.Removed = append(input.Removed, member.Incarnation)
 			case choice < 7:
 				input.Draining = append(input.Draining, member.Incarnation)
-			case choice < 14:
-				input.Demotions = map[clustermap.Incarnation]clustermap.Demotion{member.Incarnation: clustermap.Persistent >> (choice - 7)}
+			case choice < 16:
+				input.Demotions = map[clustermap.Incarnation]clustermap.Demotion{member.Incarnation: clustermap.Late >> (choice - 7)}
 			}
 		}
 		c.reportSyncs(func() bool { return random.IntN(3) > 0 })
 		switch random.IntN(15) {
 		case 0:
 			c.changeLeader()
+		case 3:
+			if seed%4 == 0 && random.IntN(5) == 0 {
+				c.raiseFormat()
+			}
 		case 1:
 			c.now += time.Duration(random.IntN(10)) * time.Second
 		case 2:

@@ -8,7 +8,7 @@ import (
 )
 
 // ReplacementTimer measures for how long some partition has lacked a replica. Every
-// coordinator runs one, so that a new leader continues Config.ReplacementDelay (R7).
+// coordinator runs one, so that a new leader continues Config.ReplacementDelay (R20).
 type ReplacementTimer struct {
 	elapsed, updatedAt time.Duration
 	// lacksReplica and hasDrainingMember describe the map of epoch.
@@ -28,7 +28,7 @@ func (t *ReplacementTimer) Advance(current *clustermap.Map, now time.Duration, h
 	}
 	t.epoch, t.hasDrainingMember = current.Epoch, countServingMembers(current) < len(current.Members)
 	t.lacksReplica = isPlaced(current) && slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
-		return max(len(partition.Voters), len(partition.Next)) < replicaCount
+		return isCopyDeferred(partition) && countCopies(current, partition) < replicaCount
 	})
 	if !t.lacksReplica {
 		t.elapsed = 0

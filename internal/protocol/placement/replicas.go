@@ -6,58 +6,58 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// needsRecovery reports whether no read quorum of the voters is alive (R8).
-func needsRecovery(m *clustermap.Map, partition *clustermap.Partition) bool {
-	voterCount := len(partition.Voters)
-	return voterCount > 0 && countLiveReplicas(m, partition.Voters) < clustermap.ReadQuorumSize(voterCount)
+// canJoinSet reports whether writes should wait for member, as a voter or as the holder of a log. member may be nil.
+func canJoinSet(member *clustermap.Member) bool {
+	return member != nil && !member.Draining && !member.Demotion.ExcludesSets()
 }
 
-// needsShrink reports whether exactly one of three voters was expelled (R7).
-func needsShrink(m *clustermap.Map, partition *clustermap.Partition) bool {
-	return len(partition.Voters) == replicaCount && countLiveReplicas(m, partition.Voters) == replicaCount-1
-}
-
-// isHealthy reports whether all voters are alive and no reconfiguration is in progress.
-func isHealthy(m *clustermap.Map, partition *clustermap.Partition) bool {
-	return len(partition.Next) == 0 && len(partition.Voters) > 0 && areAllLive(m, partition.Voters)
-}
-
-func countLiveReplicas(m *clustermap.Map, replicas []clustermap.Replica) int {
-	count := 0
-	for _, replica := range replicas {
-		if m.IsMember(replica.Incarnation) {
-			count++
-		}
-	}
-	return count
-}
-
-func areAllLive(m *clustermap.Map, replicas []clustermap.Replica) bool {
-	return countLiveReplicas(m, replicas) == len(replicas)
-}
-
-func listWritableReplicas(m *clustermap.Map, replicas []clustermap.Replica) []clustermap.Replica {
-	return slices.DeleteFunc(slices.Clone(replicas), func(replica clustermap.Replica) bool { return !m.IsWritable(replica) })
+// canKeepReplicas reports whether member stays, and has a disk that works.
+func canKeepReplicas(member *clustermap.Member) bool {
+	return !member.Draining && !hasFailedDisk(member)
 }
 
 func isDraining(member *clustermap.Member) bool        { return member.Draining }
 func isDecommissioning(member *clustermap.Member) bool { return member.Decommissioning }
 func hasFailedDisk(member *clustermap.Member) bool     { return member.Demotion.Has(clustermap.FailedDisk) }
 
-func isGivingUpReplicas(member *clustermap.Member) bool {
-	return member.Draining || member.Demotion.ExcludesReplicas()
+func countWritableReplicas(m *clustermap.Map, replicas []clustermap.Replica) (count int) {
+	for _, replica := range replicas {
+		if m.IsWritable(replica) {
+			count++
+		}
+	}
+	return count
 }
 
-func hasFailedReplica(m *clustermap.Map, replicas []clustermap.Replica) bool {
-	return hasReplicaWhere(m, replicas, hasFailedDisk)
+// countCopies returns the fewest members of any set of partition whose disks are known to be current.
+func countCopies(m *clustermap.Map, partition *clustermap.Partition) int {
+	count := replicaCount
+	for _, set := range partition.ListSets() {
+		count = min(count, countWritableReplicas(m, set.Members))
+	}
+	return count
 }
 
-// hasReplicaWhere reports whether a member that matches holds one of replicas.
+// countRunningNodes also counts the replicas whose nodes have restarted, unless they have found their disks empty or old.
+func countRunningNodes(m *clustermap.Map, replicas []clustermap.Replica) (count int) {
+	for index := range replicas {
+		if member := m.FindNode(&replicas[index]); member != nil && canKeepReplicas(member) && member.Incarnation != replicas[index].EmptyIncarnation {
+			count++
+		}
+	}
+	return count
+}
+
+// hasReplicaWhere reports whether a member that matches runs the node of one of replicas.
 func hasReplicaWhere(m *clustermap.Map, replicas []clustermap.Replica, matches func(*clustermap.Member) bool) bool {
 	return slices.ContainsFunc(replicas, func(replica clustermap.Replica) bool {
-		member := m.FindMember(replica.Incarnation)
+		member := m.FindNode(&replica)
 		return member != nil && matches(member)
 	})
+}
+
+func hasNode(replicas []clustermap.Replica, name string) bool {
+	return slices.ContainsFunc(replicas, func(replica clustermap.Replica) bool { return replica.Name == name })
 }
 
 // listReceivers returns the members of next that are not voters.
@@ -75,10 +75,7 @@ func haveSameMembers(a, b []clustermap.Replica) bool {
 	return len(a) == len(b) && len(listReceivers(a, b)) == 0
 }
 
-// appendReplica adds replica unless replicas already has it or has maxCount entries.
-func appendReplica(replicas []clustermap.Replica, replica clustermap.Replica, maxCount int) []clustermap.Replica {
-	if len(replicas) >= maxCount || clustermap.HasReplica(replicas, replica.Incarnation) {
-		return replicas
-	}
-	return append(replicas, replica)
+// isSlow reports whether a member would delay every write of its sets, and not just some.
+func isSlow(demotion clustermap.Demotion) bool {
+	return demotion.Has(clustermap.Slow | clustermap.SlowDisk)
 }

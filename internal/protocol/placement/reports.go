@@ -9,43 +9,36 @@ import (
 // syncReports holds each partition's reports for one configuration number.
 type syncReports map[clustermap.PartitionID]syncReport
 
+// syncReport lists the members that have finished their copies (R5), and those that have found their disks empty or old (R8).
 type syncReport struct {
 	number          uint64
 	synced, blocked []clustermap.Incarnation
 }
 
-func (r syncReports) add(id clustermap.PartitionID, number uint64, from clustermap.Incarnation, blocked bool) {
-	report := r[id]
-	if report.number != number {
-		report = syncReport{number: number}
+// find returns the reports under number, which may be none.
+func (r syncReports) find(id clustermap.PartitionID, number uint64) syncReport {
+	if report := r[id]; report.number == number {
+		return report
 	}
+	return syncReport{number: number}
+}
+
+// add reports whether the report is new.
+func (r syncReports) add(id clustermap.PartitionID, number uint64, from clustermap.Incarnation, blocked bool) bool {
+	report := r.find(id, number)
 	senders := &report.synced
 	if blocked {
 		senders = &report.blocked
 	}
-	if !slices.Contains(*senders, from) {
-		*senders = append(*senders, from)
-	}
-	r[id] = report
-}
-
-// isComplete reports whether all of Next have synced under the current number.
-// A number names one Next for ever, so counting them is enough.
-func (r syncReports) isComplete(id clustermap.PartitionID, partition *clustermap.Partition) bool {
-	if len(partition.Next) == 0 {
+	if slices.Contains(*senders, from) {
 		return false
 	}
-	report := r[id]
-	return report.number == partition.ConfigNumber && len(report.synced) == len(partition.Next)
+	*senders = append(*senders, from)
+	r[id] = report
+	return true
 }
 
-// listBlockingSources returns those that partition lists, and those that have
-// reported so under its number.
-func (r syncReports) listBlockingSources(id clustermap.PartitionID, partition *clustermap.Partition) []clustermap.Incarnation {
-	if len(partition.RecoverySources) == 0 || r[id].number != partition.ConfigNumber {
-		return partition.BlockingSources
-	}
-	sources := slices.Concat(partition.BlockingSources, r[id].blocked)
-	slices.Sort(sources)
-	return slices.Compact(sources)
+// isComplete reports whether every one of copying has finished.
+func (r syncReport) isComplete(copying []clustermap.Replica) bool {
+	return len(copying) > 0 && !slices.ContainsFunc(copying, func(replica clustermap.Replica) bool { return !slices.Contains(r.synced, replica.Incarnation) })
 }

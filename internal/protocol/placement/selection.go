@@ -34,13 +34,12 @@ type candidateNode struct {
 
 // selectNodes sets l.receivers, l.tripleCount and each node's isSelected. A node
 // whose replicas are reserved keeps its position, so a restart selects no other node.
-func (l *layout) selectNodes(draft *clustermap.Map, input Input) (isChanged bool) {
-	candidates := l.listCandidates(input)
+func (l *layout) selectNodes(draft *clustermap.Map, now time.Duration) (isChanged bool) {
+	candidates := l.listCandidates(now)
 	count := l.computeSelectionSize(draft.Settings, len(candidates))
 	// Triples need a node outside the selection, to replace a lost one.
 	l.tripleCount = 0
 	if count < len(candidates) {
-		candidates = l.applyReservations(candidates, input.Now)
 		sortCandidates(candidates)
 		if candidates = candidates[:min(count, len(candidates))]; canFormTriples(candidates) {
 			l.tripleCount = count / replicaCount
@@ -54,22 +53,25 @@ func (l *layout) selectNodes(draft *clustermap.Map, input Input) (isChanged bool
 	}
 
 	previous, hasSurplus := l.receivers, false
-	l.receivers, l.demotedNodes = nil, nil
+	l.healthyNodes, l.receivers, l.demotedNodes = nil, nil, nil
 	for _, member := range draft.Members {
 		known := l.nodes[member.Name]
+		if known.isHealthy() {
+			l.healthyNodes = append(l.healthyNodes, known)
+		}
 		if known.canReceive() {
 			l.receivers = append(l.receivers, known)
-		} else if known.canHoldReplicas() && known.demotion.DelaysQuorums() {
+		} else if known.canHoldReplicas() && !known.isHealthy() {
 			l.demotedNodes = append(l.demotedNodes, known)
 		}
 		hasSurplus = hasSurplus || known.isSurplus()
 	}
 	if hasSurplus || l.hasSplitTriples && l.tripleCount > 0 {
-		l.retireAt = min(l.retireAt, input.Now+l.config.RetirementDelay)
+		l.retireAt = min(l.retireAt, now+l.config.RetirementDelay)
 	} else {
 		l.retireAt = never
 	}
-	return !slices.Equal(previous, l.receivers) || input.Now >= l.retireAt
+	return !slices.Equal(previous, l.receivers) || now >= l.retireAt
 }
 
 func (l *layout) computeSelectionSize(settings clustermap.Settings, candidateCount int) int {
@@ -79,45 +81,29 @@ func (l *layout) computeSelectionSize(settings clustermap.Settings, candidateCou
 }
 
 // listCandidates returns the nodes that are available or have reserved replicas, in any order.
-func (l *layout) listCandidates(input Input) []candidateNode {
+func (l *layout) listCandidates(now time.Duration) []candidateNode {
 	candidates := make([]candidateNode, 0, len(l.nodes))
 	for _, known := range l.nodes {
-		entry := candidateNode{node: known}
-		switch {
-		case !known.isAvailable() && (known.load == 0 || input.Now >= known.reservedUntil):
-			continue
-		case !known.isAvailable():
-			entry.preference = hasReservedReplicas
-		case known.load > 0:
-			entry.preference = holdsReplicas
-		case known.isFormer:
-			entry.preference = hasFormerData
-		case slices.Contains(input.Coordinators, known.name):
-			entry.preference = isCoordinator
-		default:
-			entry.preference = hasNoData
+		if known.isAvailable() || known.load > 0 && known.isReserved(now) {
+			candidates = append(candidates, candidateNode{node: known, preference: known.getPreference()})
 		}
-		candidates = append(candidates, entry)
 	}
 	return candidates
 }
 
-// applyReservations removes the candidates that must not fill the selection.
-func (l *layout) applyReservations(candidates []candidateNode, now time.Duration) []candidateNode {
-	holderCount := 0
-	for _, candidate := range candidates {
-		if candidate.preference == holdsReplicas {
-			holderCount++
-		}
+func (n *node) getPreference() preference {
+	switch {
+	case !n.isAvailable():
+		return hasReservedReplicas
+	case n.load > 0:
+		return holdsReplicas
+	case n.isFormer:
+		return hasFormerData
+	case n.isCoordinator:
+		return isCoordinator
+	default:
+		return hasNoData
 	}
-	return slices.DeleteFunc(candidates, func(candidate candidateNode) bool {
-		if holderCount < minVoterCount {
-			// Too few nodes could serve until the reserved ones return (R7).
-			return candidate.preference == hasReservedReplicas
-		}
-		// A node without replicas would displace an unknown one that is about to return.
-		return candidate.load == 0 && l.unknown.load > 0 && now < l.unknown.reservedUntil
-	})
 }
 
 // sortCandidates puts the best node of every zone first, then every second best,

@@ -43,7 +43,7 @@ func (c *testCluster) requireSelection(expectedCount int) {
 	measured := c.measureDistribution()
 	require.LessOrEqual(c.t, measured.maxHomes-measured.minHomes, 1)
 	require.LessOrEqual(c.t, measured.maxPeers, 4*minGroupsPerNode+2)
-	require.Equal(c.t, Health{IsPlaced: true, IsSettled: true}, Diagnose(c.current))
+	require.Equal(c.t, settledHealth, Diagnose(c.current))
 }
 
 func forEachShape(t *testing.T, run func(t *testing.T, c *testCluster, nodesPerZone int)) {
@@ -107,9 +107,11 @@ func TestSelectionSurvivesSlowFullRestart(t *testing.T) {
 		joiners, expected := makeJoiners(0, len(c.current.Members), nodesPerZone), c.countReplicasByName()
 		c.changeLeader()
 		c.expel(listNames(joiners)...)
+		c.apply(Input{Joiners: joiners[:1]})
+		c.run(time.Minute)
 		for index := range joiners {
-			c.run(10 * time.Second)
 			c.apply(Input{Joiners: joiners[index : index+1]})
+			c.run(tickInterval)
 		}
 		c.passRetirementDelay()
 		require.Equal(t, expected, c.countReplicasByName())

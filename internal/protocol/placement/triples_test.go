@@ -159,5 +159,5 @@ func TestOverlappingLayoutConvergesToTriples(t *testing.T) {
 func TestUnevenZonesKeepThreeZonesAndEverySelectedNode(t *testing.T) {
 	c := newSubsetCluster(t, 48, 22, fleetPartitionCount, 2)
 	require.Len(t, c.listVoterNodes(), 24)
-	require.Equal(t, Health{IsPlaced: true, IsSettled: true}, Diagnose(c.current))
+	require.Equal(t, settledHealth, Diagnose(c.current))
 }

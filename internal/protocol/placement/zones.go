@@ -18,7 +18,9 @@ func PlanAbsentZones(current *clustermap.Map, delta *clustermap.Delta, removedNa
 	next := mustApply(current, &clustermap.Delta{BaseEpoch: current.Epoch, Removed: delta.Removed, Members: delta.Members})
 	var candidates []string
 	namesByZone := map[string][]string{}
-	if slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool { return clustermap.CountZones(partition.Voters) > 1 }) {
+	if slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
+		return partition.IsPlaced() && clustermap.CountZones(partition.Voters) > 1
+	}) {
 		for _, incarnation := range delta.Removed {
 			if member := current.FindMember(incarnation); !member.Decommissioning {
 				candidates, namesByZone[member.Zone] = append(candidates, member.Zone), append(namesByZone[member.Zone], member.Name)
@@ -55,41 +57,6 @@ func collectZones(m *clustermap.Map, matches func(*clustermap.Member) bool) map[
 		}
 	}
 	return zones
-}
-
-// addSecondZone returns replicas if they survive the loss of a zone. Otherwise it adds a
-// replica of another zone, in place of the third, or returns nil if no member can hold one.
-func (l *layout) addSecondZone(draft *clustermap.Map, id int, partition *clustermap.Partition, replicas []clustermap.Replica) []clustermap.Replica {
-	if len(replicas) == 0 || l.zoneRule.SurvivesZoneLoss(replicas) {
-		return replicas
-	}
-	candidates := slices.Clone(l.assignments[id].slots[:])
-	for _, replica := range slices.Concat(partition.Voters, partition.Next) {
-		candidates = append(candidates, l.nodes[replica.Name])
-	}
-	for index := range draft.Members {
-		candidates = append(candidates, l.nodes[draft.Members[index].Name])
-	}
-	isWritable := func(n *node) bool { return n != nil && draft.IsWritable(n.makeReplica()) }
-	for _, isEligible := range []func(*node) bool{(*node).isAvailable, (*node).canHoldReplicas, isWritable} {
-		for _, candidate := range candidates {
-			if isEligible(candidate) && candidate.zone != replicas[0].Zone {
-				return append(slices.Clone(replicas[:min(len(replicas), replicaCount-1)]), candidate.makeReplica())
-			}
-		}
-	}
-	return nil
-}
-
-// hasHealthyQuorum reports whether the healthy nodes of a can commit writes by themselves.
-func (l *layout) hasHealthyQuorum(a *assignment) bool {
-	healthy := make([]clustermap.Replica, 0, replicaCount)
-	for _, holder := range a.slots {
-		if holder.isHealthy() {
-			healthy = append(healthy, holder.makeReplica())
-		}
-	}
-	return len(healthy) >= minVoterCount && l.zoneRule.SurvivesZoneLoss(healthy)
 }
 
 // losesSecondZone reports whether all slots of a would be in one zone, in a cluster

@@ -104,7 +104,7 @@ func TestOnlyOperatorReducesClusterToOneZone(t *testing.T) {
 			removeZone(c)
 			c.runUntilStable()
 			require.EqualValues(t, 1, c.current.GetZoneRule())
-			require.Equal(t, Health{IsPlaced: true, IsSettled: true}, CountPartitions(c.current))
+			require.Equal(t, settledHealth, CountPartitions(c.current))
 		})
 	}
 }
@@ -133,7 +133,7 @@ func TestHealthCountsPartitionsThatDependOnOneZone(t *testing.T) {
 			require.Positive(t, health.ZoneDependentPartitions, zones)
 		}
 		c.runUntilStable()
-		require.Equal(t, Health{IsPlaced: true, IsSettled: true}, CountPartitions(c.current))
+		require.Equal(t, settledHealth, CountPartitions(c.current))
 		require.Zero(t, c.current.Settings.AbsentZones)
 	}
 }
@@ -143,14 +143,16 @@ func TestRemovalEndsAbsenceOfZone(t *testing.T) {
 	c.expel("c0")
 	c.runUntilStable()
 	c.apply(Input{LostDisks: []string{"c0"}})
-	require.Equal(t, Health{IsPlaced: true, IsSettled: true}, CountPartitions(c.current))
+	require.Equal(t, settledHealth, CountPartitions(c.current))
 }
 
 func TestGuardsKeepSecondZone(t *testing.T) {
 	c := newZonedCluster(t, "aabb")
-	require.ErrorContains(t, CheckSafeToStop(c.current, []string{"b0"}), "copies in only one zone")
-	require.NoError(t, CheckSafeToRestart(c.current, []string{"b0"}))
+	require.NoError(t, CheckSafeToStop(c.current, []string{"b0"}))
+	require.ErrorContains(t, CheckSafeToStop(c.current, []string{"b0", "b1"}), "only one zone can store copies")
+	require.Empty(t, ListIndispensableMembers(c.current))
 	c = newZonedCluster(t, "aab")
+	require.Equal(t, []string{"b0"}, ListIndispensableMembers(c.current))
 	require.NoError(t, CheckSafeToStop(c.current, []string{"a0"}))
 	require.ErrorContains(t, CheckSafeToRestart(c.current, []string{"b0"}), "only one zone can store copies")
 }

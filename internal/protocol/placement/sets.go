@@ -1,0 +1,158 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// This file opens, copies and removes the replica sets of partitions (R5, R20).
+
+// maxOptionalSetCount is the number of closed sets from which a partition copies at once, and opens only
+// the sets that its writes need. The list itself has no limit, or a failure could block writes for ever.
+const maxOptionalSetCount = 4
+
+// recordFacts applies the members' reports and the operator's declarations to a partition.
+func recordFacts(draft *clustermap.Map, partition *clustermap.Partition, report syncReport, lostDisks []string) *clustermap.Partition {
+	if !draft.HasReplicaSets() {
+		return recordMajorityFacts(draft, partition, report, lostDisks)
+	}
+	if !partition.HasSets {
+		return recordFacts(draft, convertToSets(draft, partition), syncReport{}, lostDisks)
+	}
+	if partition.IsCopying && report.isComplete(partition.Voters) {
+		partition = partition.FinishCopy()
+	}
+	for _, incarnation := range report.blocked {
+		partition = draft.MarkEmptyDisk(partition, incarnation)
+	}
+	for _, name := range lostDisks {
+		partition = draft.MarkLostDisk(partition, name)
+	}
+	return draft.DiscontinueExpelled(partition)
+}
+
+// reviseSets makes the changes to a partition that cannot wait for their turn. While it lacks
+// sources it makes none, because each node that starts after an outage would add a set.
+func (l *layout) reviseSets(draft *clustermap.Map, id int, now time.Duration) *clustermap.Partition {
+	partition, assigned := draft.Partitions[id], &l.assignments[id]
+	if !partition.HasSets {
+		return l.reviseMajorityConfiguration(draft, assigned, partition, now)
+	}
+	if assigned.isFrozen {
+		return partition
+	}
+	members := l.chooseMembers(draft, assigned.getMembers(), partition)
+	if members != nil && !haveSameMembers(members, partition.Voters) && l.needsNewSet(draft, partition, members) {
+		partition = draft.OpenSet(partition, members)
+	}
+	if isCopyDeferred(partition) && !awaitsConversion(draft, partition) && !mayDeferCopy(draft, assigned, partition, now) {
+		partition = partition.StartCopy()
+	}
+	return partition
+}
+
+// chooseMembers returns the tolerable nodes of preferred, completed from the other members. It takes a slow
+// or draining one only if the others are too few or in one zone, and returns nil if they all are (R19).
+func (l *layout) chooseMembers(draft *clustermap.Map, preferred [replicaCount]*node, partition *clustermap.Partition) []clustermap.Replica {
+	members := make([]clustermap.Replica, 0, replicaCount)
+	for _, candidate := range preferred {
+		if candidate.isTolerable() {
+			members = append(members, candidate.makeReplica())
+		}
+	}
+	minCount := computeMinVoterCount(draft, partition)
+	canCommit := func() bool { return len(members) >= minCount && l.zoneRule.SurvivesZoneLoss(members) }
+	// In format 5, a third voter would copy at once.
+	if canCommit() && (len(members) == replicaCount || !partition.HasSets) {
+		return members
+	}
+	candidates := slices.Clone(preferred[:])
+	for _, voter := range partition.Voters {
+		candidates = append(candidates, l.nodes[voter.Name])
+	}
+	for index := range draft.Members {
+		candidates = append(candidates, l.nodes[draft.Members[index].Name])
+	}
+	for rank, isEligible := range []func(*node) bool{(*node).isHealthy, (*node).isTolerable, (*node).canHoldReplicas, (*node).isWritable} {
+		for _, candidate := range candidates {
+			if !isEligible(candidate) || clustermap.HasReplica(members, candidate.incarnation) {
+				continue
+			}
+			if len(members) < replicaCount {
+				members = append(members, candidate.makeReplica())
+			} else if !canCommit() && candidate.zone != members[0].Zone {
+				members[replicaCount-1] = candidate.makeReplica()
+			}
+		}
+		if canCommit() && (rank > 0 || len(members) == replicaCount) {
+			return members
+		}
+	}
+	return nil
+}
+
+// computeMinVoterCount returns minVoterCount, or 1 for a partition of a development
+// cluster that has never had a second voter and has no second member.
+func computeMinVoterCount(m *clustermap.Map, partition *clustermap.Partition) int {
+	if m.Settings.InitialNodeCount <= 1 && len(m.Members) <= 1 && len(partition.Voters) <= 1 {
+		return 1
+	}
+	return minVoterCount
+}
+
+// needsNewSet reports whether members must replace the open set now. Otherwise that is a move, which is paced.
+func (l *layout) needsNewSet(draft *clustermap.Map, partition *clustermap.Partition, members []clustermap.Replica) bool {
+	replacesFaultyVoter := slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool {
+		return !clustermap.HasReplica(members, voter.Incarnation) && !canJoinSet(draft.FindMember(voter.Incarnation))
+	})
+	if replacesFaultyVoter || len(members) > len(partition.Voters) || !l.zoneRule.SurvivesZoneLoss(partition.Voters) {
+		return true
+	}
+	// A node that returns has only the differences to copy, and its substitute everything.
+	return len(partition.ClosedSets) > 0 && len(partition.ClosedSets) < maxOptionalSetCount &&
+		countNewcomers(partition, members) < countNewcomers(partition, partition.Voters)
+}
+
+// countNewcomers returns how many of replicas are on nodes that did not take part in the last copy of partition.
+func countNewcomers(partition *clustermap.Partition, replicas []clustermap.Replica) (count int) {
+	for _, replica := range replicas {
+		if !hasNode(partition.GetCopiedSet(), replica.Name) {
+			count++
+		}
+	}
+	return count
+}
+
+func isCopyDeferred(partition *clustermap.Partition) bool {
+	return len(partition.ClosedSets) > 0 && !partition.IsCopying
+}
+
+// mayDeferCopy reports whether a substitute should not copy the partition yet, because the node
+// that it replaces may return. That leaves every write on at least two running nodes.
+func mayDeferCopy(draft *clustermap.Map, assigned *assignment, partition *clustermap.Partition, now time.Duration) bool {
+	if !assigned.awaitsReturn(now) || countNewcomers(partition, partition.Voters) == 0 || len(partition.ClosedSets) >= maxOptionalSetCount {
+		return false
+	}
+	// The reservation of a node that is only late is long, because no write lacks a copy meanwhile.
+	if assigned.countAvailable() == replicaCount && countCopies(draft, partition) < replicaCount {
+		return false
+	}
+	return !slices.ContainsFunc(partition.ClosedSets, func(set clustermap.ReplicaSet) bool {
+		return set.IsMajority || countRunningNodes(draft, set.Members) < minVoterCount ||
+			hasReplicaWhere(draft, set.Members, func(member *clustermap.Member) bool { return member.Draining && isNeededAsSource(draft, set, member) })
+	})
+}
+
+// isNeededAsSource reports whether a draining member must stay until set, which names it, has been copied (M9).
+func isNeededAsSource(m *clustermap.Map, set clustermap.ReplicaSet, member *clustermap.Member) bool {
+	otherCount := 0
+	for index := range set.Members {
+		replica := &set.Members[index]
+		if other := m.FindNode(replica); other != nil && other != member && replica.IsContinuous(other) && canKeepReplicas(other) {
+			otherCount++
+		}
+	}
+	return member.Decommissioning || set.IsMajority || otherCount < minVoterCount
+}
