@@ -197,7 +197,7 @@ func TestStatusNamesEmptyDiskUntilItIsDeclaredOrRestarts(t *testing.T) {
 func TestAdviceStatesRiskOfAllDeclarationsTogether(t *testing.T) {
 	for expected, c := range map[string]*testCluster{
 		"can lose acknowledged writes of 1 partitions and 0 owner logs, and needs --accept-data-loss": newFormat5Cluster(t, 3, 1),
-		"leaves one disk with acknowledged writes of 1 partitions and 0 owner logs":                                           newClusterWithSpares(t, 0),
+		"leaves one disk with acknowledged writes of 1 partitions and 0 owner logs":                   newClusterWithSpares(t, 0),
 	} {
 		c.expel(threeNodes...)
 		c.join("n0", "n3")

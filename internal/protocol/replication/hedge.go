@@ -32,7 +32,7 @@ const (
 
 func (c *Client) classifyVoter(member *clustermap.Member) voterDelay {
 	switch {
-	case member.Demotion.ExcludesLogs():
+	case member.Demotion.ExcludesSets():
 		return demotedVoter
 	case c.sender.IsCongested(member.Incarnation):
 		return congestedVoter
