@@ -29,7 +29,7 @@ type Config struct {
 	// they have not for SaturationHold (B10). It may be prompt only because it sheds, so
 	// the hold should outlast a usual burst.
 	SaturationDelay, SaturationHold time.Duration
-	// A member leaves its replica sets once its disk has been slow for LatenessDelay, and returns
+	// A member leaves its replica sets once a fault signal has lasted LatenessDelay, and returns
 	// when it has had no fault signal for LatenessHold, or longer after a relapse (D6).
 	LatenessDelay, LatenessHold time.Duration
 	// IsLosingPackets reports whether the direct link to address needs many retransmissions (M15).
@@ -48,7 +48,7 @@ func DefaultConfig() Config {
 		SlowSync:          150 * time.Millisecond,
 		SaturationDelay:   250 * time.Millisecond,
 		SaturationHold:    10 * time.Second,
-		LatenessDelay:     200 * time.Millisecond,
+		LatenessDelay:     150 * time.Millisecond,
 		LatenessHold:      4 * time.Second,
 	}
 }

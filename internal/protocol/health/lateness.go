@@ -20,8 +20,8 @@ const (
 
 // lateness is the state of one member.
 type lateness struct {
-	// diskSignalSince is 0 unless every comparison since then has found its disk slow or failed.
-	diskSignalSince time.Duration
+	// signalSince is 0 unless every comparison since then has shown a fault signal.
+	signalSince time.Duration
 	// It is late up to endsAt, which is hold after its last fault signal.
 	endsAt, hold time.Duration
 }
@@ -36,8 +36,7 @@ func (d *Detector) updateLateness(signals FaultSignals, now, lease time.Duration
 		case state.demotion.Has(clustermap.Slow | clustermap.SlowDisk | clustermap.FailedDisk | clustermap.Saturated):
 			freeCount-- // It has left its sets for that reason.
 		case now < current.endsAt:
-			// A return costs a comparison of all its keys, which would add to an overload.
-			if freeCount--; isLate || d.IsOverloaded(now) {
+			if freeCount--; isLate {
 				current.endsAt = now + current.hold
 			}
 		case isLate:
@@ -50,20 +49,20 @@ func (d *Detector) updateLateness(signals FaultSignals, now, lease time.Duration
 	}
 }
 
-// showsLateness reports whether a member has a fault signal that one short pause does not explain.
+// showsLateness reports whether a member has a fault signal that neither one short pause
+// nor the start of an overload, which some members show first, explains.
 func (d *Detector) showsLateness(state *memberState, shown clustermap.Demotion, now, lease time.Duration) bool {
 	current := &state.lateness
-	if shown.Has(clustermap.SlowDisk | clustermap.FailedDisk) {
-		current.diskSignalSince = cmp.Or(current.diskSignalSince, now)
+	if shown != 0 {
+		current.signalSince = cmp.Or(current.signalSince, now)
 	} else {
-		current.diskSignalSince = 0
+		current.signalSince = 0
 	}
 	if silence := now - state.confirmedAt; silence >= lease/2 {
 		// Without an excuse it is about to be expelled, which must not wait for another map.
 		return silence >= lease && state.excusedUntil >= state.confirmedAt+lease/2
 	}
-	// A round trip is already the median of samples that span more than such a pause.
-	return shown.Has(clustermap.Slow) || current.diskSignalSince != 0 && now >= current.diskSignalSince+d.config.LatenessDelay
+	return shown != 0 && now >= current.signalSince+d.config.LatenessDelay
 }
 
 // begin lengthens the hold if the last one ended less than the longest hold ago.

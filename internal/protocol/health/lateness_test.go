@@ -60,17 +60,17 @@ func (l *latenessTest) run(duration time.Duration) map[clustermap.Incarnation]bo
 	return wasLate
 }
 
-func TestFirstSlowRoundTripMakesMemberLate(t *testing.T) {
-	test := newLatenessTest(6)
-	test.roundTrips[2] = 50 * time.Millisecond
-	require.Equal(t, map[clustermap.Incarnation]bool{2: true}, test.run(testLease/5))
-}
-
-func TestOnlyLastingSlowSyncMakesMemberLate(t *testing.T) {
-	test := newLatenessTest(6)
-	test.syncDelays[2] = 250 * time.Millisecond
-	require.Empty(t, test.run(test.config.LatenessDelay/2))
-	require.Equal(t, map[clustermap.Incarnation]bool{2: true}, test.run(test.config.LatenessDelay))
+func TestOnlyLastingFaultSignalMakesMemberLate(t *testing.T) {
+	for _, hasSlowDisk := range []bool{false, true} {
+		test := newLatenessTest(6)
+		if hasSlowDisk {
+			test.syncDelays[2] = 250 * time.Millisecond
+		} else {
+			test.roundTrips[2] = 50 * time.Millisecond
+		}
+		require.Empty(t, test.run(test.config.LatenessDelay))
+		require.Equal(t, map[clustermap.Incarnation]bool{2: true}, test.run(testLease/5))
+	}
 }
 
 // Its expulsion can be 10 s away, and all writes of its sets would wait.
@@ -96,15 +96,16 @@ func TestLatenessLastsLongerAfterEachRelapse(t *testing.T) {
 	}
 }
 
-func TestLateMemberDoesNotReturnInOverload(t *testing.T) {
+// The first member to show an overload must not leave its work to the others for all of it.
+func TestLateMemberReturnsInEvenOverload(t *testing.T) {
 	test := newLatenessTest(6)
 	test.roundTrips[2] = 50 * time.Millisecond
-	test.run(time.Second)
+	require.Len(t, test.run(testLease), 1)
 	for _, state := range test.members {
 		test.roundTrips[state.incarnation] = 50 * time.Millisecond
 	}
-	require.Len(t, test.run(time.Minute), 1)
-	require.True(t, test.IsLate(2, test.now))
+	test.run(test.config.LatenessHold)
+	require.Empty(t, test.run(time.Minute))
 }
 
 func TestAtMostOneThirdOfMembersIsLate(t *testing.T) {

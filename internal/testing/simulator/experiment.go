@@ -34,7 +34,8 @@ var experimentPlans = slices.Concat(
 	planExperiments(narrowWindows, windowExperiments),
 	planExperiments(lowerMemoryLimit, []experimentKind{{"acquires at the memory limit", 3, 3, (*experiment).fillMemory}}),
 	planExperiments(makeDrainsAbrupt, drainExperiments),
-	planExperiments(separateVotersFromCoordinators, graceExperiments, slowVoterExperiments, recoveryExperiments),
+	planExperiments(separateVotersFromCoordinators, graceExperiments, recoveryExperiments),
+	planExperiments(reserveSlotsOfLateVoters, slowVoterExperiments),
 	planExperiments(detectLoneWrites, loneWriteExperiments),
 	planExperiments(shortenRetryWindow, requestIDExperiments),
 	planExperiments(hastenPurges, purgeExperiments),
@@ -68,6 +69,8 @@ type experiment struct {
 	*workload
 	lease                 time.Duration
 	expellable, demotable []*node
+	// excusable lists the nodes whose silence is excused, and which may therefore be late (D6).
+	excusable []*node
 }
 
 // drawExperimentSettings keeps the network and the disks fast. The node counts of kind assume three
@@ -129,8 +132,9 @@ func (e *experiment) checkMapChange(previous, next *clustermap.Map) {
 	for _, member := range next.Members {
 		// Until its expulsion, a dead member cannot be told from a slow one.
 		p := e.invariants.incarnations[member.Incarnation]
-		isDeadAndSlow := p != nil && p.isDead && member.Demotion&^(clustermap.Persistent|clustermap.Slow|clustermap.Saturated) == 0
-		if member.Demotion != 0 && !isDeadAndSlow && !hasNode(e.demotable, member.Name) {
+		isDeadAndSlow := p != nil && p.isDead && member.Demotion&^(clustermap.Persistent|clustermap.Slow|clustermap.Saturated|clustermap.Late) == 0
+		isSilentAndLate := member.Demotion == clustermap.Late && (hasNode(e.expellable, member.Name) || hasNode(e.excusable, member.Name))
+		if member.Demotion != 0 && !isDeadAndSlow && !isSilentAndLate && !hasNode(e.demotable, member.Name) {
 			e.fail("D2: %s was demoted as %v without a cause", member.Name, member.Demotion)
 		}
 	}

@@ -46,7 +46,6 @@ func (e *experiment) slowDownNode() {
 		defer n.process.beginSlowSyncs(e.drawDuration(e.lease/3, e.lease/2))()
 		e.expectDemotion(clustermap.SlowDisk, n)
 	}
-	e.checkStopBeside(n)
 	e.expectThroughout(e.lease, "D1: three coordinators", func() bool { return len(e.listCoordinators(e.findLeader().process)) >= fullCopyCount })
 }
 
@@ -66,8 +65,7 @@ func (e *experiment) slowDownNodeTwice() {
 	e.expectThroughout(5*backoff, "D3: the demotion after a relapse", isDemoted)
 }
 
-// crashBesideSlowVoter expects a slow voter to leave every partition promptly if that costs
-// no zone, so that no quorum needs it after a crash (R17).
+// crashBesideSlowVoter expects every key to be served after a crash, whether or not the slow voter has been demoted yet (R20).
 func (e *experiment) crashBesideSlowVoter() {
 	voters := e.shuffleNodes(func(n *node) bool {
 		return n == e.findLeader() || !clustermap.HasReplica(e.invariants.newest.Partitions[0].Voters, n.process.core.Self())
@@ -75,22 +73,12 @@ func (e *experiment) crashBesideSlowVoter() {
 	slow, crashed := voters[0], voters[1]
 	e.startTraffic()
 	defer slow.process.beginSlowLink(e.drawDuration(e.lease/10, e.lease/5))()
-	e.expectDemotion(clustermap.Slow, slow)
-	e.checkStopBeside(slow)
-	if e.settings.zoneCount <= fullCopyCount && !slices.ContainsFunc(e.nodes, func(n *node) bool { return n != slow && n.zone == slow.zone }) {
-		return
-	}
-	e.expectWithin(3*e.lease, "R17: the replacement of a slow voter", func() bool { return !e.hasReplicas(slow) })
+	e.demotable = []*node{slow}
+	e.runFor(e.drawDuration(0, 3*e.lease))
 	e.crashUntilExpelled(crashed)
-	e.runFor(e.lease)
-	e.expectWithin(10*e.lease, "D1: three copies, if need be on the slow node", e.hasAllVoters)
+	e.expectServiceWithout(crashed, "R20: service beside a slow voter")
+	e.takeOver(e.findLeader().process, e.listKeysOf(0, 1)[0])
 	e.startNode(crashed)
-}
-
-func (c *cluster) hasReplicas(n *node) bool {
-	return slices.ContainsFunc(c.invariants.newest.Partitions, func(partition *clustermap.Partition) bool {
-		return clustermap.HasReplica(slices.Concat(partition.Voters, partition.Next), n.process.core.Self())
-	})
 }
 
 // slowDownTwoNodes slows one pair after another. A demotion outlasts its cause (D3), so only
@@ -98,11 +86,6 @@ func (c *cluster) hasReplicas(n *node) bool {
 func (e *experiment) slowDownTwoNodes() {
 	e.demotable = e.nodes
 	e.startTraffic()
-	e.invariants.checkExperiment = func(previous, next *clustermap.Map) {
-		if e.checkMapChange(previous, next); countDemoted(next, clustermap.Persistent) > countDemoted(previous, clustermap.Persistent)+1 {
-			e.fail("D1: two slow members lose their replicas at once")
-		}
-	}
 	for pair := range slices.Chunk(e.shuffleFollowers()[:6], 2) {
 		endFirst, endSecond := pair[0].process.beginSlowLink(e.lease/10), pair[1].process.beginSlowLink(e.lease/10)
 		e.runFor(3 * e.lease)

@@ -76,12 +76,14 @@ func (e *experiment) interruptPartition() {
 		e.awaitTruncation()
 	}
 	e.crashUntilExpelled(holder)
-	e.stopNode(voters[0], true)
-	e.stopNode(voters[1], true)
+	for _, n := range voters {
+		e.stopNode(n, true)
+	}
 	e.runFor((graceLeases - 2) * e.lease)
 	e.startNode(voters[0])
-	e.expectThroughout(2*e.lease, "R8: the wait for all voters after a restart", func() bool { return placement.Diagnose(e.invariants.newest).UnavailablePartitions > 0 })
+	e.expectThroughout(2*e.lease, "R8: the wait for a second disk after a restart", func() bool { return placement.Diagnose(e.invariants.newest).UnavailablePartitions > 0 })
 	e.startNode(voters[1])
+	e.startNode(voters[2])
 	reader := e.findLeader().process
 	if e.execute(reader, &operation{key: graceKey}).observed.value == 0 || !isDetached && e.getSession().getHolder() == 0 {
 		e.fail("N6: an outage has counted towards the periods of %+v", e.getSession().Header)

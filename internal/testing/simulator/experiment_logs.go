@@ -57,9 +57,8 @@ func (e *experiment) countVotersAmong(key string, nodes ...*node) (count int) {
 	return count
 }
 
-// restartAllButOne expects every partition to serve unless the missing node is its voter (R8),
-// although another node may have an old or empty disk. Only a log that is then left with one
-// current disk waits for the missing node (L8).
+// restartAllButOne expects every partition to serve, although another node may have an old or empty
+// disk. Only a set that is then left with one current disk waits for the missing node (R8, L8).
 func (e *experiment) restartAllButOne() {
 	missing := e.shuffleNodes(e.isCoordinator)[0]
 	others := e.shuffleNodes(func(n *node) bool { return n == missing })
@@ -69,8 +68,9 @@ func (e *experiment) restartAllButOne() {
 	for _, n := range e.nodes {
 		e.stopNode(n, true)
 	}
-	emptyDisk := newEmptyDisk()
-	others[0].disk = drawOne(e.random, others[0].disk, oldDisk, emptyDisk)
+	currentDisk, emptyDisk := others[0].disk, newEmptyDisk()
+	others[0].disk = drawOne(e.random, currentDisk, oldDisk, emptyDisk)
+	keys = slices.DeleteFunc(keys, func(key string) bool { return others[0].disk != currentDisk && e.countVotersAmong(key, missing, others[0]) == 2 })
 	lacksSecondDisk := others[0].disk == emptyDisk && slices.ContainsFunc(e.invariants.newest.Logs, func(log clustermap.Log) bool {
 		return log.FindHolder(missing.name) != nil && log.FindHolder(others[0].name) != nil
 	})
@@ -84,7 +84,6 @@ func (e *experiment) restartAllButOne() {
 		}
 		e.startNode(missing)
 	}
-	keys = slices.DeleteFunc(keys, func(key string) bool { return e.countVotersAmong(key, missing) > 0 })
 	for _, key := range keys {
 		e.execute(drawOne(e.random, others...).process, &operation{key: key})
 	}
@@ -117,7 +116,7 @@ func (e *experiment) serveFromLogAlone() {
 	e.runFor(2 * e.lease)
 }
 
-// writeWithoutRaftQuorum expects an owner to keep writing where two voters are alive, whether
+// writeWithoutRaftQuorum expects an owner to keep writing where all voters are alive, whether
 // or not its log has lost a holder that nobody can replace (L3).
 func (e *experiment) writeWithoutRaftQuorum() {
 	stopped := e.shuffleNodes(func(n *node) bool { return !e.isCoordinator(n) })[1:]
@@ -128,7 +127,7 @@ func (e *experiment) writeWithoutRaftQuorum() {
 	}
 	e.runFor(e.drawDuration(0, 3*e.lease))
 	for _, key := range keys {
-		if e.countVotersAmong(key, stopped...) <= 1 {
+		if e.countVotersAmong(key, stopped...) == 0 {
 			e.execute(owners[key].process, &operation{key: key, action: actionIncrement})
 		}
 	}

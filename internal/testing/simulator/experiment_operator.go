@@ -133,7 +133,7 @@ func (e *experiment) decommissionNode() {
 	n.process.core.Decommission()
 	n.process.beginDrain(e.drawSkewedDuration(e.lease))
 	e.expectWithin(convergenceTimeout, "M9: the end of a drain", func() bool {
-		if !e.hasAllVoters() {
+		if !e.hasAllCopies() {
 			e.fail("M9: a partition has lost a copy to a decommission")
 		}
 		return n.process.core.HasLeft()

@@ -13,11 +13,12 @@ var recoveryExperiments = []experimentKind{
 	{"return of a replaced voter", 7, 8, (*experiment).resumeReplacedVoter},
 }
 
-// unmountTwoDisks restarts the cluster while two voters of a partition have empty disks. It
-// must recover nothing until the disks are back or declared lost (R8, M6).
+// unmountTwoDisks restarts the cluster while two voters of a partition have empty disks, and the third
+// is absent. It must recover nothing until the disks are back or declared lost (R8, M6).
 func (e *experiment) unmountTwoDisks() {
 	voters, hasSameLeader := e.invariants.newest.Partitions[0].Voters, e.watchLeader()
 	emptied := []*node{e.findNode(voters[0].Incarnation), e.findNode(voters[1].Incarnation)}
+	absent := e.findNode(voters[2].Incarnation)
 	coordinators := e.listCoordinators(e.findLeader().process)
 	quorumSize := clustermap.WriteQuorumSize(len(coordinators))
 	blocksElection := len(slices.DeleteFunc(coordinators, func(n *node) bool { return slices.Contains(emptied, n) })) < quorumSize
@@ -28,7 +29,10 @@ func (e *experiment) unmountTwoDisks() {
 	for _, n := range emptied {
 		n.backup, n.disk = n.disk, newEmptyDisk()
 	}
-	e.startNodes()
+	for _, n := range e.shuffleNodes(func(n *node) bool { return n == absent }) {
+		e.startNode(n)
+	}
+	defer e.startNode(absent)
 	e.expectThroughout(6*e.lease, "R8: the wait for two empty disks", func() bool {
 		return !emptied[0].process.core.IsReady() && (!blocksElection || hasSameLeader())
 	})

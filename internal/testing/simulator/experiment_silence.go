@@ -122,7 +122,12 @@ func (e *experiment) starveNode() {
 	n, timeout := e.shuffleNodes(e.isCoordinator)[0], e.settings.config.Membership.Health.MaxSilence
 	defer n.process.beginStall(&n.process.controlStall)()
 	n.process.reportStarvation()
-	e.runFor(timeout)
+	e.excusable = []*node{n}
+	e.runFor(2 * e.lease)
+	if e.getDemotion(n) != clustermap.Late {
+		e.fail("D6: the starved %s is not late after two leases", n.name)
+	}
+	e.runFor(timeout - 2*e.lease)
 	e.expellable = []*node{n}
 	e.expectWithin(timeout, "M14: the expulsion of a starved member", e.watchExpulsion(n))
 }
@@ -200,7 +205,7 @@ func (e *experiment) pauseFlappingCoordinator() {
 	e.expectWithin(2*e.lease, "D1: a flapping node as the third coordinator", isRaftVoter)
 }
 
-// crashAndPauseVoters expects a recovery from the two processes that kept running (R8).
+// crashAndPauseVoters expects service from the processes that kept running (R8).
 func (e *experiment) crashAndPauseVoters() {
 	voters := drawOne(e.random, e.invariants.newest.Partitions...).Voters
 	nodes := e.shuffleNodes(func(n *node) bool { return !clustermap.HasReplica(voters, n.process.core.Self()) })

@@ -1,30 +1,26 @@
 package simulator
 
 import (
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/protocol/placement"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
-// This file has the experiments in which a reconfiguration meets a slow node (R17, D1).
+// This file has the experiments in which a voter is slow (R20, R21, D6).
 
 var slowVoterExperiments = []experimentKind{
 	{"slow voter whose successor cannot copy", 7, 8, (*experiment).slowDownVoterBeforeCopy},
 	{"slow successor of a voter", 7, 8, (*experiment).slowDownReceiver},
+	{"voter that is slow for a short time", 7, 8, (*experiment).slowDownVoterBriefly},
 }
 
-// checkStopBeside asserts that no voter is safe to stop while it shares a partition with slow.
-func (e *experiment) checkStopBeside(slow *node) {
-	newest := e.invariants.newest
-	for _, partition := range newest.Partitions {
-		for _, voter := range partition.Voters {
-			if voter.Name != slow.name && clustermap.HasReplica(partition.Voters, slow.process.core.Self()) && placement.CheckSafeToStop(newest, []string{voter.Name}) == nil {
-				e.fail("R17: %s is safe to stop beside the slow voter %s", voter.Name, slow.name)
-			}
-		}
-	}
+// reserveSlotsOfLateVoters lets a demotion end long before a substitute would copy.
+func reserveSlotsOfLateVoters(s *settings, random *rand.Rand) {
+	separateVotersFromCoordinators(s, random)
+	s.config.Membership.Placement.RetirementDelay = time.Minute
 }
 
 // blockNewVoters keeps the nodes without replicas from finishing a copy.
@@ -33,17 +29,21 @@ func (e *experiment) blockNewVoters() (blocked []*node, end func()) {
 	return blocked, e.network.addCut(&cut{sources: e.nodes, targets: blocked, kind: replication.KindCompareReply})
 }
 
+// expectRemovalOfSlowVoter expects that before its demotion as slow, which takes longer.
 func (e *experiment) expectRemovalOfSlowVoter(slow *node, description string) {
 	defer slow.process.beginSlowLink(e.drawDuration(e.lease/10, e.lease/5))()
-	e.expectDemotion(clustermap.Slow, slow)
-	e.expectWithin(3*e.lease, description, func() bool { return !e.hasReplicas(slow) })
+	e.demotable = []*node{slow}
+	e.expectWithin(10*e.lease, description, func() bool { return !e.hasReplicas(slow) })
+	if demotion := e.getDemotion(slow); demotion != clustermap.Late {
+		e.fail("D6: %s left its sets only as %q", slow.name, demotion)
+	}
 }
 
 func (e *experiment) slowDownVoterBeforeCopy() {
 	_, unblock := e.blockNewVoters()
 	defer unblock()
 	e.startTraffic()
-	e.expectRemovalOfSlowVoter(e.shuffleVoters()[0], "R17: the removal of a slow voter before its successor has copied")
+	e.expectRemovalOfSlowVoter(e.shuffleVoters()[0], "R20: the removal of a slow voter before its successor has copied")
 }
 
 func (e *experiment) slowDownReceiver() {
@@ -52,6 +52,18 @@ func (e *experiment) slowDownReceiver() {
 	defer e.startNodes()
 	e.startTraffic()
 	e.crashUntilExpelled(e.shuffleVoters()[0])
-	e.expectWithin(5*e.lease, "R7: the choice of a successor", func() bool { return slices.ContainsFunc(blocked, e.hasReplicas) })
-	e.expectRemovalOfSlowVoter(blocked[slices.IndexFunc(blocked, e.hasReplicas)], "D1: the end of a copy to a slow node")
+	e.runFor(2 * e.settings.config.Membership.Placement.ReplacementDelay)
+	e.expectRemovalOfSlowVoter(blocked[slices.IndexFunc(blocked, e.hasReplicas)], "R20: the end of a copy to a slow node")
+}
+
+func (e *experiment) slowDownVoterBriefly() {
+	slow, others := e.shuffleVoters()[0], e.shuffleNodes(e.hasReplicas)
+	e.startTraffic()
+	e.expectRemovalOfSlowVoter(slow, "R20: the removal of a slow voter")
+	e.expectWithin(20*e.lease, "R21: the return of a voter that was slow", func() bool { return e.hasReplicas(slow) })
+	for _, n := range others {
+		if count := n.process.core.Stats().Voter.CopiedPartitions; count > 0 {
+			e.fail("R21: %s has copied %d partitions because %s was slow for a short time", n.name, count, slow.name)
+		}
+	}
 }

@@ -35,8 +35,9 @@ func (e *experiment) dropRenewals() (n *node, end func()) {
 
 func (e *experiment) loseRenewalsInOverload() {
 	e.beginCongestion(e.settings.config.Membership.Health.SlowRoundTrip / 4)
-	_, end := e.dropRenewals()
+	n, end := e.dropRenewals()
 	defer end()
+	e.excusable = []*node{n}
 	e.runFor(e.drawDuration(2*e.lease, 3*e.lease))
 }
 

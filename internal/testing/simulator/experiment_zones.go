@@ -50,7 +50,7 @@ func (e *experiment) replaceZone() (zone string) {
 	e.expectWithin(convergenceTimeout, "R19: copies in three zones", e.isZoneTolerant)
 	zone = e.drawNode().zone
 	e.crashZoneUntilAvailable(zone)
-	e.expectWithin(20*e.lease, "R7: the replacement of a zone's voters", func() bool { return placement.CountPartitions(e.invariants.newest).IsSettled })
+	e.expectWithin(20*e.lease, "R21: the replacement of a zone's voters", func() bool { return placement.CountPartitions(e.invariants.newest).IsSettled })
 	if placement.CountPartitions(e.invariants.newest).ZoneDependentPartitions == 0 {
 		e.fail("R19: no partition counts as dependent on one zone while %s is down", zone)
 	}

@@ -109,17 +109,9 @@ func runFaultPair(c *cluster) {
 	r.history.check()
 }
 
-// hasLostQuorum reports whether partition has lost two voters at once (R8).
-func (r *faultPairRun) hasLostQuorum(partition *clustermap.Partition) bool {
-	return len(slices.DeleteFunc(slices.Clone(partition.Voters), func(voter clustermap.Replica) bool { return r.invariants.newest.IsMember(voter.Incarnation) })) >= 2
-}
-
 func (r *faultPairRun) moveRecordToEveryMember() {
 	newest := r.invariants.newest
-	id := slices.IndexFunc(newest.Partitions, func(partition *clustermap.Partition) bool { return !r.hasLostQuorum(partition) })
-	if id < 0 {
-		r.fail("R8: every partition has lost two voters")
-	}
+	id := r.random.IntN(len(newest.Partitions))
 	for _, n := range r.shuffleNodes(func(n *node) bool { return newest.FindMemberByName(n.name) == nil }) {
 		r.takeOver(n.process, r.listKeysOf(clustermap.PartitionID(id), 1)[0])
 	}
@@ -201,7 +193,7 @@ func (r *faultPairRun) checkRequests() {
 		}
 	}
 	for _, timed := range r.requests {
-		isServable := newest.FindMemberByName(timed.source.name) != nil && !r.hasLostQuorum(newest.Partitions[newest.HashKey(timed.key)])
+		isServable := newest.FindMemberByName(timed.source.name) != nil
 		if isServable && timed.startedAt > recoveredAt && (timed.endedAt == 0 || timed.endedAt > timed.startedAt+timeout) {
 			r.fail("M15: the write of %s on %s at %v did not succeed within %v, after %q at %v", timed.key, timed.source.name, timed.startedAt, timeout, r.faultNames, r.injectedAt)
 		}

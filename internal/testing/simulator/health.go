@@ -32,8 +32,7 @@ func (c *cluster) checkHealth() error {
 		return fmt.Errorf("the map has %d members, expected %d", len(newest.Members), memberCount)
 	}
 	for id, partition := range newest.Partitions {
-		isExpelled := func(replica clustermap.Replica) bool { return !newest.IsMember(replica.Incarnation) }
-		if len(partition.Voters) < min(fullCopyCount, memberCount) || slices.ContainsFunc(partition.Voters, isExpelled) {
+		if !partition.IsPlaced() || countLiveCopies(newest, partition) < min(fullCopyCount, memberCount) {
 			return fmt.Errorf("a partition is degraded: %d is %+v", id, *partition)
 		}
 	}

@@ -16,11 +16,12 @@ type configurationID struct {
 }
 
 // logExclusionReasons are the demotions that end a member's part in logs.
-const logExclusionReasons = clustermap.Slow | clustermap.SlowDisk | clustermap.FailedDisk | clustermap.Saturated
+const logExclusionReasons = clustermap.Slow | clustermap.SlowDisk | clustermap.FailedDisk | clustermap.Saturated | clustermap.Late
 
 // checkMapRules runs once for each epoch, of which p has seen the first map.
 func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
 	v.checkTermCeiling(p, current)
+	checkOpenSets(p, current)
 	hasPreferredHome := false
 	for index, member := range current.Members {
 		hasPreferredHome = hasPreferredHome || isPreferredHome(&member)
@@ -62,8 +63,8 @@ func isPreferredHome(member *clustermap.Member) bool {
 func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) {
 	v.checkExpulsionTimes(p, previous.Epoch)
 	for id, partition := range next.Partitions {
-		if len(partition.Voters) < min(2, len(previous.Partitions[id].Voters)) {
-			p.failRule("R7", "has a map in which partition %d fell to %+v", id, partition.Voters)
+		if previous.Partitions[id].IsPlaced() && len(partition.Voters) < min(2, len(previous.Partitions[id].Voters)) {
+			p.failRule("R20", "has a map in which partition %d fell to %+v", id, partition.Voters)
 		}
 		if next.Epoch == previous.Epoch+1 && countZones(partition.Voters) == 1 && !isZoneGivenUp(next, partition.Voters[0].Zone) && slices.ContainsFunc(previous.Partitions[id].Voters, func(voter clustermap.Replica) bool {
 			return voter.Zone != partition.Voters[0].Zone && isExpectedInZone(previous, voter) && isExpectedInZone(next, voter)
@@ -105,9 +106,11 @@ func findCountedZones(m *clustermap.Map) map[string]bool {
 		}
 	}
 	for _, partition := range m.Partitions {
-		for _, voter := range partition.Voters {
-			if !memberNames[voter.Name] && !voter.DiskLost {
-				zones[voter.Zone] = true
+		for _, set := range partition.ListSets() {
+			for _, voter := range set.Members {
+				if !memberNames[voter.Name] && !voter.DiskLost {
+					zones[voter.Zone] = true
+				}
 			}
 		}
 	}

@@ -1,0 +1,56 @@
+package simulator
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// This file checks the leader's choice of replica sets (R20, R21).
+
+// checkOpenSets asserts that no write waits for a failed, draining or slow member while others could replace it.
+func checkOpenSets(p *process, current *clustermap.Map) {
+	var healthy []clustermap.Replica
+	for _, member := range current.Members {
+		if !member.Draining && member.Demotion == 0 {
+			healthy = append(healthy, member.MakeReplica())
+		}
+	}
+	if len(healthy) < 2 || countZones(healthy) < min(2, len(findCountedZones(current))) {
+		return
+	}
+	isUnfit := func(voter clustermap.Replica) bool {
+		member := current.FindMember(voter.Incarnation)
+		return member == nil || member.Draining || member.Demotion.Has(clustermap.Slow|clustermap.SlowDisk|clustermap.FailedDisk)
+	}
+	for id, partition := range current.Partitions {
+		if !partition.HasSets || !partition.IsPlaced() || !current.CanRead(partition) {
+			continue
+		}
+		if slices.ContainsFunc(partition.Voters, isUnfit) || len(partition.Voters) < min(fullCopyCount, len(healthy)) {
+			p.failRule("R20", "has a map in which partition %d has the open set %+v, although %+v are healthy", id, partition.Voters, healthy)
+		}
+	}
+}
+
+// hasAllCopies reports whether every set of every partition has three live members.
+func (c *cluster) hasAllCopies() bool {
+	newest := c.invariants.newest
+	return !slices.ContainsFunc(newest.Partitions, func(partition *clustermap.Partition) bool { return countLiveCopies(newest, partition) < fullCopyCount })
+}
+
+// countLiveCopies returns the fewest members of m in any set of partition.
+func countLiveCopies(m *clustermap.Map, partition *clustermap.Partition) int {
+	count := fullCopyCount
+	for _, set := range partition.ListSets() {
+		count = min(count, len(slices.DeleteFunc(slices.Clone(set.Members), func(replica clustermap.Replica) bool { return !m.IsMember(replica.Incarnation) })))
+	}
+	return count
+}
+
+// hasReplicas reports whether n takes the writes of a partition.
+func (c *cluster) hasReplicas(n *node) bool {
+	return slices.ContainsFunc(c.invariants.newest.Partitions, func(partition *clustermap.Partition) bool {
+		return clustermap.HasReplica(slices.Concat(partition.Voters, partition.Next), n.process.core.Self())
+	})
+}
