@@ -34,6 +34,9 @@ type Status struct {
 	// UnavailablePartitions those that cannot be written.
 	DegradedPartitions    int
 	UnavailablePartitions int
+	// ToleratedFailures is how many nodes can now fail at once, with their disks,
+	// without the loss of an acknowledged write. It is 2 in a healthy cluster.
+	ToleratedFailures int
 	// Warnings says what needs an operator's attention.
 	Warnings []string
 }
@@ -74,7 +77,7 @@ func (n *Node) Status() Status {
 		})
 		status.Members = append(status.Members, Member{member.Name, member.Zone, member.Address, isCoordinator, member.Draining, member.Demotion != 0})
 	}
-	status.Settled = health.IsSettled
+	status.Settled, status.ToleratedFailures = health.IsSettled, health.ToleratedFailures
 	status.DegradedPartitions, status.UnavailablePartitions = health.DegradedPartitions, health.UnavailablePartitions
 	return status
 }

@@ -91,6 +91,7 @@ func addSummary(rows table, overview *admin.Overview) {
 		rows.addRow("Nodes:", fmt.Sprintf("%d answer, %d down", totals.ReportingNodes, len(status.Absent)))
 		rows.addRow("Partitions:", fmt.Sprintf("%d (%d unavailable, %d degraded, %d moving)",
 			status.Partitions, max(status.FailingPartitions, health.UnavailablePartitions), health.DegradedPartitions, health.ReconfiguringPartitions))
+		rows.addRow("Redundancy:", describeRedundancy(health.ToleratedFailures))
 		if voters := slices.DeleteFunc(slices.Clone(status.Nodes), func(member admin.Member) bool { return member.Replicas == 0 }); len(voters) < len(status.Nodes) {
 			rows.addRow("Voters:", fmt.Sprintf("%d of the nodes store copies", len(voters)))
 		}
@@ -104,6 +105,17 @@ func addSummary(rows table, overview *admin.Overview) {
 		rows.addRow("Leader:", cmp.Or(status.Leader, "none known"))
 	}
 	rows.addRow("Seen from:", status.Self.Name)
+}
+
+func describeRedundancy(toleratedFailures int) string {
+	switch toleratedFailures {
+	case 0:
+		return "the loss of one more node can lose acknowledged writes"
+	case 1:
+		return "the data survives the loss of any 1 node"
+	default:
+		return fmt.Sprintf("the data survives the loss of any %d nodes at once", toleratedFailures)
+	}
 }
 
 // addSection adds a table with the headings, which spaces separate, unless it has no elements.

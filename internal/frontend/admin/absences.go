@@ -22,8 +22,8 @@ func listAbsences(recorded []Absence, view *monitor.ClusterView, coordinators []
 		}
 	}
 	for _, partition := range view.Map.Partitions {
-		for _, voter := range partition.Voters {
-			addReplica(voter)
+		for replica := range partition.ListReplicas() {
+			addReplica(*replica)
 		}
 	}
 	for _, log := range view.Map.ListSealedLogs() {
@@ -70,7 +70,7 @@ func describeAbsences(absences []Absence, health node.Health) monitor.Problem {
 		}
 	}
 	if len(awaitedNames) > 0 {
-		problem.Repair += ", with --disk-lost for " + monitor.FormatNames(awaitedNames)
+		problem.Repair += ", with --disk-lost for " + monitor.FormatNames(awaitedNames) + ", whose risk the problem above states"
 	}
 	problem.Cause = "not running: " + monitor.FormatNames(problem.Nodes)
 	return problem

@@ -91,6 +91,7 @@ func (m metricSink) addCluster(status Status, stats monitor.Stats) {
 	m.addGauge("partitions_unavailable", status.Health.UnavailablePartitions, "Partitions without a write quorum.")
 	m.addGauge("partitions_degraded", status.Health.DegradedPartitions, "Partitions that lack a copy.")
 	m.addGauge("partitions_reconfiguring", status.Health.ReconfiguringPartitions, "Partitions that are changing their voters.")
+	m.addGauge("tolerated_failures", status.Health.ToleratedFailures, "Nodes that can now fail at once without the loss of an acknowledged write.")
 	m.addGauge("owner_logs", status.Health.Logs, "Owner logs of the cluster.")
 	m.addGauge("owner_logs_sealed", status.Health.SealedLogs, "Logs of expelled owners that are being recovered.")
 	m.addGauge("owner_logs_blocked", status.Health.BlockedLogs, "Sealed logs whose records wait for a holder's node.")

@@ -245,12 +245,12 @@ func (o *Overview) addReports(reports map[string]*monitor.Report, firstEpoch uin
 	o.HotKeys, o.FlappingKeys, o.FailingKeys = mergeHotKeys(o.HotKeys), selectMostFrequent(o.FlappingKeys), selectMostFrequent(o.FailingKeys)
 }
 
-// estimateRecordCount matches voters by name, because the disk of a restarted node also
-// has the partitions that still list its previous incarnation.
+// estimateRecordCount uses the sets that have copied their partitions. It matches their members by name,
+// because the disk of a restarted node also has the partitions that still list its previous incarnation.
 func estimateRecordCount(current *clustermap.Map, reports map[string]*monitor.Report) int {
 	replicaCounts := map[string]int{}
 	for _, partition := range current.Partitions {
-		for _, voter := range partition.Voters {
+		for _, voter := range partition.GetCopiedSet() {
 			replicaCounts[voter.Name]++
 		}
 	}

@@ -102,7 +102,7 @@ func countAffectedPartitions(previous *clustermap.Map, failed []clustermap.Membe
 
 func countVoters(m *clustermap.Map) (count int) {
 	for _, partition := range m.Partitions {
-		count += len(partition.Voters)
+		count += len(partition.GetCopiedSet())
 	}
 	return count
 }

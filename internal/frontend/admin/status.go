@@ -18,7 +18,7 @@ type State string
 // The states.
 const (
 	// StateHealthy means that no copy or coordinator is missing or moving, that no zone's loss would stop
-	// a cluster of three zones (R19), that no member drains, that no problem is critical, and that most coordinators' clocks are within maxHealthyClockOffset.
+	// a cluster of three zones, nor any member's a cluster of three members (R19), that no member drains, that no problem is critical, and that most coordinators' clocks are within maxHealthyClockOffset.
 	StateHealthy State = "healthy"
 	// StateAwaitingRestore is StateHealthy, except that no client is served until a backup is restored.
 	StateAwaitingRestore State = "awaiting_restore"
@@ -216,7 +216,13 @@ func listDegradations(view *monitor.ClusterView, coordinators []clustermap.Coord
 	addProblem(len(running) < expectedCount, "stop no coordinator until the cluster has replaced the others", "only %d of %d coordinators vote", len(running), expectedCount)
 	// The map of a cluster that has lost one of three nodes settles on two copies.
 	addProblem(memberCount < faultTolerantNodeCount && memberCount != int(view.Map.Settings.InitialNodeCount), "", "with fewer than %d members, the cluster tolerates no failure", faultTolerantNodeCount)
-	addProblem(health.ReconfiguringPartitions > 0, "", "%d partitions are being copied to other nodes", health.ReconfiguringPartitions)
+	if names := node.ListIndispensableMembers(view.Map); len(names) > 0 && memberCount >= faultTolerantNodeCount {
+		problems = append(problems, monitor.Problem{
+			Nodes: names, Cause: "no write can commit without " + monitor.FormatNames(names) + ", because a write needs two disks, in two zones if the cluster has several",
+			Repair: "add a node in another zone than that of most members, and stop none of these nodes until then",
+		})
+	}
+	addProblem(health.ReconfiguringPartitions > 0, "", "%d partitions are being copied to their voters", health.ReconfiguringPartitions)
 	addProblem(!health.IsSettled && health.DegradedPartitions+health.ReconfiguringPartitions+health.SealedLogs+health.ZoneDependentPartitions == 0, "", "a draining node still stores copies")
 	const zoneRepair = "stop no node until every zone has a healthy node, and the cluster has used it"
 	addProblem(health.ZoneDependentPartitions > 0, zoneRepair, "%d partitions depend on one zone", health.ZoneDependentPartitions)

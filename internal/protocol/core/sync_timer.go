@@ -26,7 +26,7 @@ func (c *Core) measureSyncDelay(now time.Duration) time.Duration {
 		return max(timer.lastDelay, now-timer.startedAt)
 	}
 	if now-timer.endedAt > c.config.Membership.Health.PingInterval {
-		if voter.view.getDemotion().Has(clustermap.SlowDisk) {
+		if voter.view.getDemotion().Has(clustermap.SlowDisk | clustermap.Late) {
 			// A disk without replicas must still show whether it has recovered.
 			c.store.SetSyncMark(0, c.store.GetSyncMark(0))
 		} else {

@@ -44,6 +44,8 @@ type memberState struct {
 	report      Report
 
 	hasRenewed, hasWatcher, isSuspected bool
+	// isInherited is set if it joined under an earlier leader.
+	isInherited bool
 	// isSlow omits a demotion that came during an excused silence, because it may be an effect of that.
 	isSlow bool
 	// confirmedAt is the last renewal which showed that the member also receives grants.
@@ -76,6 +78,7 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 		state := previous[member.Incarnation]
 		if state == nil {
 			state = &memberState{incarnation: member.Incarnation, confirmedAt: now + gracePeriod, report: Report{IsDiskFailed: member.Demotion.Has(clustermap.FailedDisk)}}
+			state.isInherited = gracePeriod == 0
 			if member.Demotion.Has(clustermap.Saturated) {
 				state.saturation.endsAt = now + d.config.SaturationHold // An earlier leader's hold begins anew.
 			}
@@ -92,6 +95,16 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 		state.isSlow = member.Demotion.Has(clustermap.Slow) && (state.isSlow || state.excusedUntil <= state.confirmedAt)
 		d.members, d.byIncarnation[member.Incarnation] = append(d.members, state), state
 	}
+}
+
+// ListUnconfirmed returns the members of which this leader has no sign of life.
+func (d *Detector) ListUnconfirmed() (incarnations []clustermap.Incarnation) {
+	for _, state := range d.members {
+		if state.isInherited && !state.hasRenewed {
+			incarnations = append(incarnations, state.incarnation)
+		}
+	}
+	return incarnations
 }
 
 // Renewal is what the leader learns from a member's request for a lease.

@@ -79,7 +79,7 @@ func TestExcusedSilenceMakesMemberLate(t *testing.T) {
 		test := newLatenessTest(6)
 		test.silent, test.isStarved, test.roundTrips[2] = 2, isStarved, time.Millisecond
 		require.Empty(t, test.run(testLease*3/4))
-		require.Equal(t, isStarved, test.run(testLease/2)[2])
+		require.Equal(t, isStarved, test.run(testLease / 2)[2])
 	}
 }
 

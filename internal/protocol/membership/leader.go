@@ -135,6 +135,8 @@ func (d *leader) proposeMapChange() {
 	}
 	input.Joiners, input.IsOverloaded = d.listJoiners(), d.isOverloaded()
 	input.LostDisks, input.Demotions = d.listLostDisks(), d.listDemotionChanges()
+	input.Unconfirmed = d.leases.detector.ListUnconfirmed()
+	input.RaftQuorumSize = clustermap.WriteQuorumSize(len(d.coordinator.state.Coordinators.Current.listRaftVoters()))
 	for _, entry := range d.coordinator.state.Coordinators.Current {
 		input.Coordinators = append(input.Coordinators, entry.Name)
 	}

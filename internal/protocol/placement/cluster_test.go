@@ -129,8 +129,9 @@ func (c *testCluster) apply(input Input) {
 	}
 	next, err := c.current.Apply(delta)
 	require.NoError(c.t, err)
+	usable := findUsableMembers(next, input)
 	for id := range next.Partitions {
-		if rule := c.findBrokenRule(next, id); rule != "" {
+		if rule := c.findBrokenRule(next, id, usable); rule != "" {
 			require.Failf(c.t, rule, "partition %d went from %+v to %+v", id, c.current.Partitions[id], next.Partitions[id])
 		}
 	}

@@ -155,7 +155,7 @@ func CountCopiesWithout(m *clustermap.Map, name string) int {
 	others.Members = slices.DeleteFunc(slices.Clone(m.Members), func(member clustermap.Member) bool { return member.Name == name })
 	copyCount := replicaCount
 	for _, partition := range m.Partitions {
-		copyCount = min(copyCount, countCopies(&others, partition))
+		copyCount = min(copyCount, CountCopies(&others, partition))
 	}
 	return copyCount
 }

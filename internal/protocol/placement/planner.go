@@ -97,6 +97,10 @@ type Input struct {
 	AbsentNodes []clustermap.Member
 	// Coordinators names the nodes that are the last choice for replicas (R12).
 	Coordinators []string
+	// RaftQuorumSize coordinators run, since the leader does.
+	RaftQuorumSize int
+	// Unconfirmed lists the members that joined under an earlier leader, and have not renewed with this one.
+	Unconfirmed []clustermap.Incarnation
 	// IsOverloaded postpones the copies that no failure requires (D4).
 	IsOverloaded bool
 	// ElapsedReplacementDelay comes from a ReplacementTimer. It shortens the
@@ -114,12 +118,19 @@ type Planner struct {
 
 	rebalanceAt, repairAt time.Duration
 	repairStep            int
-	wasOverloaded         bool
+	// conditions are those of the last call.
+	conditions conditions
 
 	// plannedEpoch is the epoch that the last full pass examined. That pass
 	// holds until wakeAt. No other epoch is examined before batchEndsAt.
 	plannedEpoch        uint64
 	wakeAt, batchEndsAt time.Duration
+}
+
+// conditions summarizes the input that can postpone a change, so that a new plan follows when it ends.
+type conditions struct {
+	isOverloaded                     bool
+	raftQuorumSize, unconfirmedCount int
 }
 
 // NewPlanner returns a planner for one leader term.
@@ -151,8 +162,9 @@ func (p *Planner) RecordLogReport(from clustermap.Incarnation, report *clusterma
 
 // SetMinLogMemberCount replaces that field of the planner's Config.
 func (p *Planner) SetMinLogMemberCount(count int) {
-	p.config.MinLogMemberCount = count
-	p.logs = newLogPlanner(p.config)
+	config := p.config
+	config.MinLogMemberCount = count
+	p.logs = newLogPlanner(config)
 }
 
 // Plan returns the next change to current, or nil if there is none. If the
@@ -162,10 +174,9 @@ func (p *Planner) Plan(current *clustermap.Map, input Input) *clustermap.Delta {
 }
 
 func (p *Planner) planMembersAndPartitions(current *clustermap.Map, input Input) *clustermap.Delta {
-	if p.wasOverloaded && !input.IsOverloaded {
-		p.wakeAt = 0
+	if observed := (conditions{input.IsOverloaded, input.RaftQuorumSize, len(input.Unconfirmed)}); observed != p.conditions {
+		p.conditions, p.wakeAt = observed, 0
 	}
-	p.wasOverloaded = input.IsOverloaded
 	delta := planMembers(current, input)
 	if delta == nil {
 		if len(input.LostDisks) == 0 && !p.isDue(current.Epoch, input.Now) {
@@ -287,7 +298,7 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 		}
 	}
 	for id := range draft.Partitions {
-		draft.Partitions[id] = p.layout.reviseSets(draft, id, now)
+		draft.Partitions[id] = p.layout.reviseSets(draft, id, &input)
 	}
 	if !input.IsOverloaded {
 		p.layout.startMoves(draft)

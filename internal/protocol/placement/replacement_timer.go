@@ -28,7 +28,7 @@ func (t *ReplacementTimer) Advance(current *clustermap.Map, now time.Duration, h
 	}
 	t.epoch, t.hasDrainingMember = current.Epoch, countServingMembers(current) < len(current.Members)
 	t.lacksReplica = isPlaced(current) && slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
-		return isCopyDeferred(partition) && countCopies(current, partition) < replicaCount
+		return isCopyDeferred(partition) && CountCopies(current, partition) < replicaCount
 	})
 	if !t.lacksReplica {
 		t.elapsed = 0

@@ -29,8 +29,8 @@ func countWritableReplicas(m *clustermap.Map, replicas []clustermap.Replica) (co
 	return count
 }
 
-// countCopies returns the fewest members of any set of partition whose disks are known to be current.
-func countCopies(m *clustermap.Map, partition *clustermap.Partition) int {
+// CountCopies returns the fewest members of any set of partition whose disks are known to be current.
+func CountCopies(m *clustermap.Map, partition *clustermap.Partition) int {
 	count := replicaCount
 	for _, set := range partition.ListSets() {
 		count = min(count, countWritableReplicas(m, set.Members))

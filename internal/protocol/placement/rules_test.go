@@ -6,8 +6,24 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
+// usableMembers has what the rules need to know about the members of a map.
+type usableMembers struct {
+	zoneRule     clustermap.ZoneRule
+	canFormSet   bool
+	healthyCount int
+}
+
+func findUsableMembers(m *clustermap.Map, input Input) usableMembers {
+	successors, usable := listSuccessors(m), usableMembers{zoneRule: m.GetZoneRule()}
+	usable.canFormSet = len(successors) >= max(minVoterCount, input.RaftQuorumSize) && usable.zoneRule.SurvivesZoneLoss(successors) && len(input.Unconfirmed) == 0
+	for index := range m.Members {
+		usable.healthyCount += countIf(canJoinSet(&m.Members[index]))
+	}
+	return usable
+}
+
 // findBrokenRule checks the change of one partition from c.current to next.
-func (c *testCluster) findBrokenRule(next *clustermap.Map, id int) string {
+func (c *testCluster) findBrokenRule(next *clustermap.Map, id int, usable usableMembers) string {
 	before, after := c.current.Partitions[id], next.Partitions[id]
 	isUnchanged := slices.Equal(before.Voters, after.Voters) && slices.Equal(before.Next, after.Next) && slices.Equal(before.RecoverySources, after.RecoverySources) &&
 		slices.EqualFunc(before.ClosedSets, after.ClosedSets, func(a, b clustermap.ReplicaSet) bool { return slices.Equal(a.Members, b.Members) })
@@ -31,13 +47,13 @@ func (c *testCluster) findBrokenRule(next *clustermap.Map, id int) string {
 	case after.HasSets != next.HasReplicaSets() && after != before:
 		return "R7: the partition is not in the format of the map"
 	case after.HasSets:
-		return c.findBrokenSetRule(next, before, after)
+		return c.findBrokenSetRule(next, before, after, usable)
 	default:
 		return findBrokenMajorityRule(next, before, after)
 	}
 }
 
-func (c *testCluster) findBrokenSetRule(next *clustermap.Map, before, after *clustermap.Partition) string {
+func (c *testCluster) findBrokenSetRule(next *clustermap.Map, before, after *clustermap.Partition, usable usableMembers) string {
 	for index, set := range before.ListSets() {
 		isListed := false
 		for _, later := range after.ListSets() {
@@ -48,21 +64,19 @@ func (c *testCluster) findBrokenSetRule(next *clustermap.Map, before, after *clu
 			return "R5: a set went before it was copied"
 		}
 	}
-	successors, isOpened := listSuccessors(next), !haveSameMembers(before.Voters, after.Voters)
-	canFormSet := len(successors) >= minVoterCount && next.GetZoneRule().SurvivesZoneLoss(successors)
-	healthyCount := len(slices.DeleteFunc(slices.Clone(next.Members), func(member clustermap.Member) bool { return !canJoinSet(&member) }))
-	switch isReadable := next.CanRead(after); {
+	isOpened := !haveSameMembers(before.Voters, after.Voters)
+	switch mustCommit := usable.canFormSet && after.IsPlaced() && next.CanRead(after); {
 	case len(after.Voters) > replicaCount || len(slices.Compact(listReplicaNames(after.Voters))) != len(after.Voters):
 		return "R20: the open set has duplicate or surplus members"
 	case isOpened && countWritableReplicas(next, after.Voters) < len(after.Voters):
 		return "R20: a new set has an expelled member or a failed disk"
 	case isOpened && len(after.Voters) == 1 && (len(before.Voters) > 1 || next.Settings.InitialNodeCount > 1):
 		return "R20: fewer than two voters"
-	case isOpened && !next.GetZoneRule().SurvivesZoneLoss(after.Voters) && !c.current.GetZoneRule().SurvivesZoneLoss(after.Voters):
+	case isOpened && !usable.zoneRule.SurvivesZoneLoss(after.Voters) && !c.current.GetZoneRule().SurvivesZoneLoss(after.Voters):
 		return "R19: a new set is in one zone"
-	case isReadable && canFormSet && after.IsPlaced() && !next.CanCommit(next.GetZoneRule(), after, next.IsWritable):
+	case mustCommit && !next.CanCommit(usable.zoneRule, after, next.IsWritable):
 		return "R20: writes wait, although the members can form a set"
-	case isReadable && canFormSet && after.IsPlaced() && len(after.Voters) < min(replicaCount, healthyCount):
+	case mustCommit && len(after.Voters) < min(replicaCount, usable.healthyCount):
 		return "R20: the open set is not full"
 	}
 	return ""

@@ -35,8 +35,8 @@ func recordFacts(draft *clustermap.Map, partition *clustermap.Partition, report 
 
 // reviseSets makes the changes to a partition that cannot wait for their turn. While it lacks
 // sources it makes none, because each node that starts after an outage would add a set.
-func (l *layout) reviseSets(draft *clustermap.Map, id int, now time.Duration) *clustermap.Partition {
-	partition, assigned := draft.Partitions[id], &l.assignments[id]
+func (l *layout) reviseSets(draft *clustermap.Map, id int, input *Input) *clustermap.Partition {
+	partition, assigned, now := draft.Partitions[id], &l.assignments[id], input.Now
 	if !partition.HasSets {
 		return l.reviseMajorityConfiguration(draft, assigned, partition, now)
 	}
@@ -44,7 +44,7 @@ func (l *layout) reviseSets(draft *clustermap.Map, id int, now time.Duration) *c
 		return partition
 	}
 	members := l.chooseMembers(draft, assigned.getMembers(), partition)
-	if members != nil && !haveSameMembers(members, partition.Voters) && l.needsNewSet(draft, partition, members) {
+	if members != nil && !haveSameMembers(members, partition.Voters) && l.needsNewSet(draft, partition, members) && !mayHaveStopped(draft, members, input) {
 		partition = draft.OpenSet(partition, members)
 	}
 	if isCopyDeferred(partition) && !awaitsConversion(draft, partition) && !mayDeferCopy(draft, assigned, partition, now) {
@@ -102,6 +102,13 @@ func computeMinVoterCount(m *clustermap.Map, partition *clustermap.Partition) in
 	return minVoterCount
 }
 
+// mayHaveStopped reports whether members are a set of fewer than three that may be dying in a power cut,
+// or dead since one. Afterwards it would need every one of its disks, although it never took a write.
+func mayHaveStopped(draft *clustermap.Map, members []clustermap.Replica, input *Input) bool {
+	isUnconfirmed := func(replica clustermap.Replica) bool { return slices.Contains(input.Unconfirmed, replica.Incarnation) }
+	return len(members) < replicaCount && (len(draft.Members) < input.RaftQuorumSize || slices.ContainsFunc(members, isUnconfirmed))
+}
+
 // needsNewSet reports whether members must replace the open set now. Otherwise that is a move, which is paced.
 func (l *layout) needsNewSet(draft *clustermap.Map, partition *clustermap.Partition, members []clustermap.Replica) bool {
 	replacesFaultyVoter := slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool {
@@ -136,7 +143,7 @@ func mayDeferCopy(draft *clustermap.Map, assigned *assignment, partition *cluste
 		return false
 	}
 	// The reservation of a node that is only late is long, because no write lacks a copy meanwhile.
-	if assigned.countAvailable() == replicaCount && countCopies(draft, partition) < replicaCount {
+	if assigned.countAvailable() == replicaCount && CountCopies(draft, partition) < replicaCount {
 		return false
 	}
 	return !slices.ContainsFunc(partition.ClosedSets, func(set clustermap.ReplicaSet) bool {

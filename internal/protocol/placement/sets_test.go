@@ -246,3 +246,17 @@ func TestOverloadPostponesMoves(t *testing.T) {
 	c.runUntilStable()
 	requireBalanced(t, c, "after the overload")
 }
+
+// Either member could stay down after the power cut.
+func TestPowerCutOpensNoSetOfTwo(t *testing.T) {
+	c := newClusterWithSpares(t, 2)
+	c.apply(Input{Removed: c.findIncarnations("n2", "n3", "n4"), RaftQuorumSize: 3})
+	c.requireSets("n0 n1 n2")
+
+	c = newClusterWithSpares(t, 0)
+	c.apply(Input{Removed: c.findIncarnations("n2"), Unconfirmed: c.findIncarnations("n1")})
+	c.apply(Input{Unconfirmed: c.findIncarnations("n1")})
+	c.requireSets("n0 n1 n2")
+	c.run(time.Second)
+	c.requireSets("n0 n1")
+}

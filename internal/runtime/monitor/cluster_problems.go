@@ -101,7 +101,7 @@ func listPartitionProblems(view *ClusterView) []Problem {
 	health := &view.Health
 	problems := describeWaits(slices.DeleteFunc(slices.Clone(health.Waiting), func(waiting placement.Waiting) bool { return view.IsRejoining(waiting.Node) }))
 	if len(problems) == 0 && health.IsPlaced && health.UnavailablePartitions > 0 && view.LeaseLostAt.IsZero() {
-		repair := "they recover once they are copied to two working disks, so stop no node"
+		repair := "they recover once the leader has given them working voters, so stop no node"
 		if len(view.SilentSince) > 0 {
 			repair = "start the nodes that are not running, or repair the network to them"
 		}

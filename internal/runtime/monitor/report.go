@@ -60,7 +60,7 @@ type Report struct {
 	ServerReport
 	Usage
 	Traffic
-	// FormerRecords is the part of ReplicaRecords in partitions of which the node is no voter.
+	// FormerRecords is the part of ReplicaRecords in partitions whose last copy the node did not take part in.
 	FormerRecords int `json:"former_records"`
 	// CopyingPartitions and UnsyncedBytes show how far its disk lags.
 	CopyingPartitions int   `json:"copying_partitions"`
@@ -176,7 +176,7 @@ func (r *Reporter) countVoterRecords() (count int) {
 		return 0
 	}
 	for id, partition := range current.Partitions {
-		if slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool { return voter.Name == r.source.Name }) {
+		if slices.ContainsFunc(partition.GetCopiedSet(), func(voter clustermap.Replica) bool { return voter.Name == r.source.Name }) {
 			count += r.source.CountStoredKeys(uint32(id))
 		}
 	}

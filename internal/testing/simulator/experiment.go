@@ -32,6 +32,7 @@ var experimentPlans = slices.Concat(
 	planExperiments(func(*settings, *rand.Rand) {}, silenceExperiments, demotionExperiments, operatorExperiments, overloadExperiments, timeExperiments,
 		eventExperiments, sessionExperiments, linkExperiments, resignationExperiments, queueExperiments),
 	planExperiments(narrowWindows, windowExperiments),
+	planExperiments(narrowWindowsBesideVoters, []experimentKind{{"backlog of loads", 4, 4, (*experiment).delayLoads}}),
 	planExperiments(lowerMemoryLimit, []experimentKind{{"acquires at the memory limit", 3, 3, (*experiment).fillMemory}}),
 	planExperiments(makeDrainsAbrupt, drainExperiments),
 	planExperiments(separateVotersFromCoordinators, graceExperiments, recoveryExperiments),

@@ -18,7 +18,6 @@ import (
 
 var windowExperiments = []experimentKind{
 	{"acquires beside a backlog of writes", 3, 4, (*experiment).acquireBesideWrites},
-	{"backlog of loads", 3, 4, (*experiment).delayLoads},
 	{"writes to congested voters", 3, 4, (*experiment).congestVoters},
 	{"burst of scans", 3, 4, (*experiment).overloadWithScans},
 }
@@ -26,6 +25,11 @@ var windowExperiments = []experimentKind{
 func narrowWindows(s *settings, random *rand.Rand) {
 	disableLogs(s, random)
 	s.config.Ownership.MaxLookups, s.config.Ownership.MaxLocalWrites, s.config.Replication.WorkPerTick = 2, 8, 64
+}
+
+func narrowWindowsBesideVoters(s *settings, random *rand.Rand) {
+	narrowWindows(s, random)
+	separateVotersFromCoordinators(s, random)
 }
 
 // submitBacklog submits an increment for each of keyCount keys, starting at firstIndex.
@@ -83,7 +87,9 @@ func (e *experiment) acquireBesideWrites() {
 // delayLoads expects lookups to continue until four windows of loads wait, and then to stop.
 func (e *experiment) delayLoads() {
 	e.network.lastArrivalTimes = map[connection]time.Duration{} // A lookup that another overtakes is lost (O10).
-	p, window := e.drawIdleProcess(), e.settings.config.Ownership.MaxLookups
+	e.drawIdleProcess()
+	// A voter would load from its own disk.
+	p, window := e.shuffleNodes(e.hasReplicas)[0].process, e.settings.config.Ownership.MaxLookups
 	deliverReplies := e.delayKindTo(p.node, replication.KindLoadReply)
 	isLookedUp, isLoading := e.watchBurstKeys()
 	await := e.submitBacklog(p, clientapi.Acquire, 0, 25*window)

@@ -8,9 +8,10 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
-// This file checks that requests avoid demoted members (D1, B10, R17).
+// This file checks that requests avoid demoted members (D1, B10).
 
-// checkDemotedVoters asserts that a demoted voter is the spare of a write, and sends no value in a load.
+// checkDemotedVoters asserts that a demoted voter is the spare of a write in format 5, and sends no value in a load
+// unless a closed set needs it.
 func (r *flowRules) checkDemotedVoters(s *step) {
 	isDemoted := func(voter clustermap.Replica) bool {
 		member := s.after.installed.FindMember(voter.Incarnation)
@@ -37,19 +38,19 @@ func (r *flowRules) checkDemotedVoters(s *step) {
 			sources = append(sources, getVoter(sent))
 		}
 	}
-	if len(sources) == 1 && isDemoted(sources[0]) && slices.ContainsFunc(s.after.getPartition(grant.Key).Voters, isPrompt) {
+	if len(sources) == 1 && len(s.after.getPartition(grant.Key).ClosedSets) == 0 && isDemoted(sources[0]) && slices.ContainsFunc(s.after.getPartition(grant.Key).Voters, isPrompt) {
 		r.failRule("B10", "loads the value of %q from the demoted incarnation %d", grant.Key, sources[0].Incarnation)
 	}
 }
 
-// slowMemberRules asserts that a slow member keeps its reports to new homes small (R17).
+// slowMemberRules asserts that a slow member keeps its reports to new homes small (D1).
 type slowMemberRules struct{ *process }
 
 func (r slowMemberRules) checkStep(s *step) {
 	for sent, report := range listSent[*lookup.Report](s) {
 		member := s.after.installed.FindMember(sent.getSender())
 		if !s.installsMap() && member.Demotion.Has(clustermap.Slow|clustermap.Saturated) && !report.IsCompressed {
-			r.failRule("R17", "is demoted as %v, but sent an uncompressed report", member.Demotion)
+			r.failRule("D1", "is demoted as %v, but sent an uncompressed report", member.Demotion)
 		}
 	}
 }

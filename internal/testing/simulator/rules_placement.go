@@ -16,7 +16,8 @@ func checkOpenSets(p *process, current *clustermap.Map) {
 			healthy = append(healthy, member.MakeReplica())
 		}
 	}
-	if len(healthy) < 2 || countZones(healthy) < min(2, len(findCountedZones(current))) {
+	// A smaller set waits for signs of life, which the map does not show.
+	if len(healthy) < fullCopyCount || countZones(healthy) < min(2, len(findCountedZones(current))) {
 		return
 	}
 	isUnfit := func(voter clustermap.Replica) bool {
@@ -27,7 +28,7 @@ func checkOpenSets(p *process, current *clustermap.Map) {
 		if !partition.HasSets || !partition.IsPlaced() || !current.CanRead(partition) {
 			continue
 		}
-		if slices.ContainsFunc(partition.Voters, isUnfit) || len(partition.Voters) < min(fullCopyCount, len(healthy)) {
+		if slices.ContainsFunc(partition.Voters, isUnfit) || len(partition.Voters) < fullCopyCount {
 			p.failRule("R20", "has a map in which partition %d has the open set %+v, although %+v are healthy", id, partition.Voters, healthy)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -55,7 +56,7 @@ func (o *observer) GetHealth() target.Health {
 	if current := o.internal.Map(); current != nil && current.Epoch != o.health.Epoch {
 		o.health.Epoch = current.Epoch
 		o.health.IsDegraded = slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
-			return countLiveVoters(current, partition) < o.copyCount
+			return placement.CountCopies(current, partition) < o.copyCount
 		})
 		self := o.internal.Self()
 		o.health.IsVoter = slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
@@ -65,15 +66,6 @@ func (o *observer) GetHealth() target.Health {
 	o.health.Incarnation, o.health.IsLeader = uint64(o.internal.Self()), o.internal.Status().IsLeader
 	o.health.WatcherPID = o.internal.GetExitWatcherPID()
 	return o.health
-}
-
-func countLiveVoters(current *clustermap.Map, partition *clustermap.Partition) (count int) {
-	for _, replica := range partition.Voters {
-		if current.IsMember(replica.Incarnation) {
-			count++
-		}
-	}
-	return count
 }
 
 func (o *observer) GetCounters() target.Counters {

@@ -55,6 +55,7 @@ function renderTotals({ status: { nodes, absent, partitions, failing_partitions:
     createTotal("Unavailable", failingCount, `of ${formatCount(partitions)} partitions`, "unavailable"),
     ...(health.blocked_logs > 0 ? [createTotal("Blocked logs", health.blocked_logs, "their records wait", "unavailable")] : []),
     createTotal("Degraded", health.degraded_partitions, `${formatCount(health.reconfiguring_partitions)} moving`, "degraded"),
+    createTotal("Tolerated failures", health.tolerated_failures, "at once, with no loss"),
     createTotal("Records", totals.records, "with recent deletions"),
     createTotal("In memory", totals.owned_records, `${formatBytes(totals.owned_bytes)}, ${formatRate(totals.handles)} held`),
     createTotal("Failures/s", totals.failures_per_s, "timeouts and refusals", "unavailable"));
