@@ -1,6 +1,6 @@
 # K23: a partition waits for all three voters
 
-State: open
+State: fixed
 
 - **Found by:** models that reviewed the project, in its journal or manual.
 - **Symptom:** two voters crash together, and one returns. Their partitions stay blocked although two of three disks run.
@@ -15,4 +15,5 @@ State: open
   - A safe form would publish each synced end and then check the revocation before every acknowledgement, store each process's end on the disk, and commit the notice in the map. That changes the write path, the page, the directory's format and R8, and any mistake loses writes silently.
     It would cover no lost machine or power failure. The bug only delays.
 - **Tried:** [A recovery from too few disks needs a declaration](../design/lost-disks.md) has the options. `roamkv remove --disk-lost` ends the wait.
-- **Test:** `TestPartitionRecoversOnceTwoOfThreeVotersRun`, an expected failure.
+- **Final fix:** the proof assumes a write on two disks. It is now on all three members of a [replica set](../design/replica-sets.md), so one member that kept running, or two restarted disks, have it (R4). Data of format 5 waits as before until its first copy (R7).
+- **Tests:** `TestPartitionRecoversOnceTwoOfThreeVotersRun`, `TestAnyTwoNodesFailPermanently`, `TestAllNodesLosePowerAndOneStaysDown`.

@@ -179,18 +179,18 @@ func (p *Partition) GetCopiedSet() []Replica {
 	return p.Voters
 }
 
-// isAbandoned reports whether readers skip the set with the given index, because an operator has
-// accepted the loss of all its disks and none has returned. The oldest set is never skipped.
-func (m *Map) isAbandoned(index int, set ReplicaSet) bool {
-	return index > 0 && !slices.ContainsFunc(set.Members, func(replica Replica) bool {
+// isAbandoned reports whether readers skip set, because an operator has accepted the loss of all its disks and
+// none has returned. A majority set is never skipped, since a declaration of format 5 accepted no such loss.
+func (m *Map) isAbandoned(set ReplicaSet) bool {
+	return !set.IsMajority && !slices.ContainsFunc(set.Members, func(replica Replica) bool {
 		return !replica.DiskLost || m.predictState(&replica, nil) >= SourceCurrent
 	})
 }
 
 // ListAwaitedReplicas is ListAwaited for all sets of p.
 func (m *Map) ListAwaitedReplicas(p *Partition, isStopping map[string]bool) (awaited []Replica) {
-	for index, set := range p.ListSets() {
-		if !m.isAbandoned(index, set) {
+	for _, set := range p.ListSets() {
+		if !m.isAbandoned(set) {
 			awaited = append(awaited, m.ListAwaited(set, isStopping)...)
 		}
 	}

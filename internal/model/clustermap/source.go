@@ -53,8 +53,8 @@ func (m *Map) CanReadFrom(p *Partition, sources []Source) bool {
 		}
 		return min(m.predictState(replica, nil), SourcePending)
 	}
-	for index, set := range p.ListSets() {
-		if !m.CanReadSet(set, getState) && !m.isAbandoned(index, set) {
+	for _, set := range p.ListSets() {
+		if !m.CanReadSet(set, getState) && !m.isAbandoned(set) {
 			return false
 		}
 	}

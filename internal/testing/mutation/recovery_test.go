@@ -23,11 +23,11 @@ var recoveryMutations = []mutation{
 		skipStatement("protocol/membership", "l.repeatDeclaration()"),
 	},
 	{
-		"R8 a voter that only rejoined counts as restarted", "simulator.TestRecoveryWithoutCrashedVoterNeedsProcessesThatKeptRunning",
+		"R8 a voter that only rejoined counts as restarted", "simulator.TestRecoveryWithoutCrashedVotersNeedsProcessThatKeptRunning",
 		replaceText("protocol/placement", "known.process <=", "known.incarnation <="),
 	},
 	{
-		"R8 a restarted voter counts as continuous", "simulator.TestRecoveryWithoutCrashedVoterNeedsProcessesThatKeptRunning",
+		"R8 a restarted voter counts as continuous", "simulator.TestRecoveryWithoutCrashedVotersNeedsProcessThatKeptRunning",
 		forceTrue("protocol/placement", "known.process <= replica.Incarnation"),
 	},
 }

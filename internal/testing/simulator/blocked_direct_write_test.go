@@ -9,7 +9,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // requireDirectWriteCommitsInLog increments the clean record s.key, whose value is 1 and whose
@@ -127,8 +126,20 @@ func TestLargeRecordOutlastsFailureOfVoters(t *testing.T) {
 	require.NoError(t, writeLargeRecordWithoutVoters(t, 1<<10))
 }
 
-// L2: the record exceeds its share of MaxLogBytes.
-func TestOversizedRecordOutlastsFailureOfVoters(t *testing.T) {
-	err := writeLargeRecordWithoutVoters(t, 256)
-	knownissue.ExpectFailure(t, "K415", func(t knownissue.T) { require.NoError(t, err) })
+// K415: the record exceeds its share of MaxLogBytes, so its writes need the new set.
+func TestOversizedRecordOutlastsFailureOfTwoVoters(t *testing.T) {
+	chosen := newStaticSettings(9)
+	chosen.config.Membership.Placement.MinLogMemberCount = fullCopyCount
+	chosen.config.Commit.MaxRecordBytes, chosen.config.OwnerLog.MaxLogBytes = 64, 256
+	runWithPlainVoters(t, chosen, func(s *script, key string, voters []*node) {
+		owner := s.findLeader()
+		token := s.acquireAndIncrement(owner, key)
+		s.execute(owner.process, &operation{key: key, action: actionLock, token: token, holderWidth: 120, timeToLive: time.Hour})
+		s.cutPower(voters[:2]...)
+		startedAt := s.now
+
+		s.execute(owner.process, &operation{key: key, action: actionIncrement, token: token})
+
+		require.Less(t, s.now-startedAt, 3*chosen.leaseDuration)
+	})
 }

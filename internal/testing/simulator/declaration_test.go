@@ -45,13 +45,9 @@ func (s *script) requireNoCommitAfterDeclaration(group []*node, key string, toke
 
 // M20
 func TestCutOffVotersCommitNothingAfterDeclaration(t *testing.T) {
-	chosen := newStaticSettings(9)
-	chosen.partitionCount = 16
-	runOnHealthyCluster(t, chosen, func(s *script) {
-		key, voters := s.findKeyWithTwoPlainVoters()
-		token := s.acquireAndIncrement(voters[0], key)
-		s.runFor(s.settings.leaseDuration) // The spare gets its copy.
-		s.requireNoCommitAfterDeclaration(voters[:2], key, token)
+	runWithPlainVoters(t, newStaticSettings(9), func(s *script, key string, voters []*node) {
+		token := s.execute(voters[0].process, &operation{key: key, action: actionAcquire}).token
+		s.requireNoCommitAfterDeclaration(voters, key, token)
 	})
 }
 
@@ -66,15 +62,12 @@ func TestCutOffHoldersCommitNothingAfterDeclaration(t *testing.T) {
 
 // M20: most members keep serving without a leader, so the others must not declare them lost.
 func TestMostMembersKeepCommittingAndCannotBeDeclaredLost(t *testing.T) {
-	chosen := newStaticSettings(11)
-	chosen.partitionCount = 16
-	runOnHealthyCluster(t, chosen, func(s *script) {
-		key, voters := s.findKeyWithTwoPlainVoters()
+	runWithPlainVoters(t, newStaticSettings(11), func(s *script, key string, voters []*node) {
 		token := s.acquireAndIncrement(voters[0], key)
 		group := s.shuffleNodes(s.isCoordinator)
 		require.Greater(t, 2*len(group), len(s.nodes))
 		others, heal := s.splitOff(group)
-		s.runFor(3 * chosen.config.Membership.ContactTimeout)
+		s.runFor(3 * s.settings.config.Membership.ContactTimeout)
 
 		require.ErrorIs(t, s.declareDiskLost(others[0], voters[0]), clientapi.ErrNodeMayRun)
 		s.execute(voters[0].process, &operation{key: key, action: actionIncrement, token: token})

@@ -70,7 +70,9 @@ func (e *experiment) restartAllButOne() {
 	}
 	currentDisk, emptyDisk := others[0].disk, newEmptyDisk()
 	others[0].disk = drawOne(e.random, currentDisk, oldDisk, emptyDisk)
-	keys = slices.DeleteFunc(keys, func(key string) bool { return others[0].disk != currentDisk && e.countVotersAmong(key, missing, others[0]) == 2 })
+	keys = slices.DeleteFunc(keys, func(key string) bool {
+		return others[0].disk != currentDisk && e.countVotersAmong(key, missing, others[0]) == 2
+	})
 	lacksSecondDisk := others[0].disk == emptyDisk && slices.ContainsFunc(e.invariants.newest.Logs, func(log clustermap.Log) bool {
 		return log.FindHolder(missing.name) != nil && log.FindHolder(others[0].name) != nil
 	})

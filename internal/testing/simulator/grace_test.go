@@ -53,12 +53,8 @@ func (s *script) restartInTurn(nodes []*node) {
 
 func TestGracePeriodsOutlastOutages(t *testing.T) {
 	for name, listStopped := range map[string]func(*script) []*node{
-		"all nodes": func(s *script) []*node { return s.nodes },
-		"two voters": func(s *script) []*node {
-			voters := s.listVoterNodes("key")
-			slices.SortFunc(voters, func(a, b *node) int { return slices.Index(s.nodes, b) - slices.Index(s.nodes, a) })
-			return voters[:2]
-		},
+		"all nodes":  func(s *script) []*node { return s.nodes },
+		"all voters": func(s *script) []*node { return s.listVoterNodes("key") },
 	} {
 		for _, isCrashed := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {

@@ -11,23 +11,6 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
-func TestPartitionRecoversOnceTwoOfThreeVotersRun(t *testing.T) {
-	runOnHealthyCluster(t, newStaticSettings(9), func(s *script) {
-		voters := s.listVoterNodes("key")
-		slices.SortFunc(voters, func(a, b *node) int { return slices.Index(s.nodes, b) - slices.Index(s.nodes, a) })
-		s.stopNode(voters[0], false)
-		s.stopNode(voters[1], false)
-		s.runFor(10 * s.settings.leaseDuration)
-		s.startNode(voters[0])
-		s.runFor(20 * s.settings.leaseDuration)
-
-		err := s.awaitResult(s.startOperation(voters[2], &operation{key: "key"}))
-		s.startNode(voters[1])
-		s.awaitHealth()
-		s.readValue(voters[2], "key")
-		knownissue.ExpectFailure(t, "K23", func(t knownissue.T) { require.NoError(t, err) })
-	})
-}
 
 func TestCrashBesideSlowVoterStallsNoRecordForLong(t *testing.T) {
 	if testing.Short() {

@@ -10,6 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
 // emptyDiskScenario is a key whose last write is only on two disks that are not mounted.
@@ -20,18 +21,14 @@ type emptyDiskScenario struct {
 	lagging   *node
 }
 
-// runWithTwoEmptyDisks runs steps once the emptied nodes have restarted. In a
-// cluster of three they are coordinators too, and the lagging node may also have
-// missed its own expulsion.
+// runWithTwoEmptyDisks runs steps once the emptied nodes have restarted. They are coordinators too,
+// and have formed a set of two. The lagging node may also have missed its own expulsion.
 func runWithTwoEmptyDisks(t *testing.T, steps func(s *script, scenario emptyDiskScenario)) {
-	for _, variant := range []struct {
-		nodeCount  int
-		isExpelled bool
-	}{{3, false}, {3, true}, {8, false}} {
-		t.Run(fmt.Sprintf("%+v", variant), func(t *testing.T) {
-			chosen := newQuietSettings(variant.nodeCount)
+	for _, isExpelled := range []bool{false, true} {
+		t.Run(fmt.Sprint("isExpelled ", isExpelled), func(t *testing.T) {
+			chosen := newQuietSettings(fullCopyCount)
 			chosen.partitionCount = 32
-			runOnHealthyCluster(t, chosen, func(s *script) { steps(s, s.restartOnTwoEmptyDisks(variant.isExpelled)) })
+			runOnHealthyCluster(t, chosen, func(s *script) { steps(s, s.restartOnTwoEmptyDisks(isExpelled)) })
 		})
 	}
 }
@@ -39,11 +36,8 @@ func runWithTwoEmptyDisks(t *testing.T, steps func(s *script, scenario emptyDisk
 func (s *script) restartOnTwoEmptyDisks(isExpelled bool) (scenario emptyDiskScenario) {
 	lease := s.settings.leaseDuration
 	s.runFor(5 * lease)
-	scenario.key = s.findKeyWhere(func(partition *clustermap.Partition) bool {
-		scenario.emptied = []*node{s.findNode(partition.Voters[0].Incarnation), s.findNode(partition.Voters[1].Incarnation)}
-		scenario.lagging = s.findNode(partition.Voters[2].Incarnation)
-		return len(s.nodes) == 3 || !slices.ContainsFunc(scenario.emptied, s.isCoordinator)
-	})
+	voters := s.listVoters("key")
+	scenario.key, scenario.emptied, scenario.lagging = "key", voters[:2], voters[2]
 	owner := scenario.emptied[0]
 	token := s.acquireAndIncrement(owner, scenario.key)
 	s.runFor(lease)
@@ -120,22 +114,52 @@ func TestEachEmptyDiskNeedsDeclaration(t *testing.T) {
 	})
 }
 
-func TestEmptiedNodeIsNotReadyWhileItsPartitionsWait(t *testing.T) {
-	runOnHealthyCluster(t, newQuietSettings(8), func(s *script) {
-		var emptied, absent *node
-		s.findKeyWhere(func(partition *clustermap.Partition) bool {
-			emptied, absent = s.findNode(partition.Voters[0].Incarnation), s.findNode(partition.Voters[1].Incarnation)
-			return !s.isCoordinator(absent)
+// runWithPlainVoters gives steps a key whose voters are no coordinators.
+func runWithPlainVoters(t *testing.T, chosen settings, steps func(s *script, key string, voters []*node)) {
+	chosen.partitionCount, chosen.nodesPerVoter, chosen.config.Membership.Placement.MinVoterNodeCount = 16, 4, fullCopyCount
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		key := s.findKeyWhere(func(partition *clustermap.Partition) bool {
+			return !slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool { return s.isCoordinator(s.findNode(voter.Incarnation)) })
 		})
-		s.stopNode(emptied, false)
-		s.stopNode(absent, false)
+		steps(s, key, s.listVoters(key))
+	})
+}
+
+func TestEmptiedNodeIsNotReadyWhileItsPartitionsWait(t *testing.T) {
+	runWithPlainVoters(t, newStaticSettings(9), func(s *script, _ string, voters []*node) {
+		emptied, absent := voters[0], voters[1]
+		s.cutPower(voters...)
 		emptied.disk = newEmptyDisk()
 		s.startNode(emptied)
+		s.startNode(voters[2])
 		s.runFor(20 * s.settings.leaseDuration)
 		require.True(t, emptied.process.core.HasLease())
 		require.False(t, emptied.process.core.IsReady())
 		s.startNode(absent)
 		s.awaitHealth()
+	})
+}
+
+func TestThreeEmptyDisksWaitForOneThatReturns(t *testing.T) {
+	runWithPlainVoters(t, newStaticSettings(9), func(s *script, key string, voters []*node) {
+		s.acquireAndIncrement(voters[0], key)
+		s.cutPower(voters...)
+		clear(s.invariants.commits) // The check of the voters' disks assumes that one has each write.
+		unmounted := voters[0].disk
+		for _, n := range voters {
+			n.disk = newEmptyDisk()
+		}
+		s.startNodes()
+		read := s.startOperation(s.findLeader(), &operation{key: key})
+		s.runFor(20 * s.settings.leaseDuration)
+		require.False(t, read.isDone)
+		s.requireAwaitedDisks(s.findLeader(), voters...)
+
+		s.stopNode(voters[0], false)
+		voters[0].disk = unmounted
+		s.startNodes()
+		s.awaitHealth()
+		require.EqualValues(t, 1, s.readValue(s.findLeader(), key))
 	})
 }
 
@@ -173,24 +197,24 @@ func (s *script) findKeyWithTwoPlainVoters() (key string, voters []*node) {
 	return key, voters
 }
 
-func TestRecoveryWithoutCrashedVoterNeedsProcessesThatKeptRunning(t *testing.T) {
+func TestRecoveryWithoutCrashedVotersNeedsProcessThatKeptRunning(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
-		t.Run(fmt.Sprint("the second voter restarts: ", restarts), func(t *testing.T) {
-			chosen := newStaticSettings(7)
-			chosen.partitionCount = 16
-			runOnHealthyCluster(t, chosen, func(s *script) {
-				key, voters := s.findKeyWithTwoPlainVoters()
-				crashed, second := voters[0], voters[1]
-				s.acquireAndIncrement(crashed, key)
-				resume := second.process.beginStall(&second.process.paused)
-				s.stopNode(crashed, true)
-				s.await("both expulsions", func() bool { return s.invariants.expulsionCount == 2 })
+		t.Run(fmt.Sprint("the third voter restarts: ", restarts), func(t *testing.T) {
+			runWithPlainVoters(t, newStaticSettings(9), func(s *script, key string, voters []*node) {
+				crashed, third := voters[:2], voters[2]
+				s.acquireAndIncrement(crashed[0], key)
+				resumeCopies := s.network.addCut(&cut{sources: s.nodes, targets: s.nodes, kind: replication.KindCompareReply})
+				s.cutPower(crashed...)
+				s.await("two expulsions", func() bool { return s.invariants.expulsionCount == 2 })
+				resume := third.process.beginStall(&third.process.paused)
+				s.awaitExpulsion(third)
+				resumeCopies()
 				if resume(); restarts {
-					s.stopNode(second, false)
-					s.startNode(second)
+					s.stopNode(third, false)
+					s.startNode(third)
 					s.runFor(10 * s.settings.leaseDuration)
-					require.Contains(t, fmt.Sprint(placement.Diagnose(s.invariants.newest).Waiting), "start "+crashed.name)
-					s.startNode(crashed)
+					require.Contains(t, fmt.Sprint(placement.Diagnose(s.invariants.newest).Waiting), "start "+crashed[0].name)
+					s.startNode(crashed[0])
 				}
 				require.EqualValues(t, 1, s.readValue(s.findLeader(), key))
 			})
@@ -215,5 +239,18 @@ func TestRaceReplacedVoterSeemsContinuous(t *testing.T) {
 		s.startNode(crashed)
 		s.awaitHealth()
 		require.EqualValues(t, 1, s.readValue(replaced, key))
+	})
+}
+
+// K23: all voters restart, and one stays down.
+func TestPartitionRecoversOnceTwoOfThreeVotersRun(t *testing.T) {
+	runWithPlainVoters(t, newStaticSettings(9), func(s *script, key string, voters []*node) {
+		s.acquireAndIncrement(voters[0], key)
+		s.cutPower(voters...)
+		s.runFor(10 * s.settings.leaseDuration)
+		s.startNode(voters[1])
+		s.startNode(voters[2])
+
+		require.EqualValues(t, 1, s.readValue(s.findLeader(), key))
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
 // listKeyVoters returns the voters of key, and the nodes that have no role for it.
@@ -33,8 +35,12 @@ func TestRaceMissesFollowWriteOnOneVoter(t *testing.T) {
 		s.await("the expulsion", func() bool { return s.invariants.expulsionCount > 0 })
 
 		for index, expected := range []int64{0, 1, 1} {
-			reader, unreachable := others[1+index], voters[(holderIndex+index%2)%len(voters)]
-			endCut := s.cutBothWays([]*node{reader}, []*node{unreachable})
+			// Only the second read reaches the voter with the write.
+			reader, unreachable := others[1+index], voters[holderIndex:holderIndex+1]
+			if index == 1 {
+				unreachable = slices.Delete(slices.Clone(voters), holderIndex, holderIndex+1)
+			}
+			endCut := s.network.addCut(&cut{sources: []*node{reader}, targets: unreachable, kind: replication.KindLoadRequest})
 			require.Equal(t, expected, s.readValue(reader, key))
 			endCut()
 		}
@@ -49,7 +55,7 @@ func TestRaceMissArrivesAfterExpulsion(t *testing.T) {
 		reader := others[0]
 		replies := s.holdMessages("replication.LoadReply")
 		s.startOperation(reader, &operation{key: key})
-		s.await("a read quorum", func() bool { return len(*replies) > 1 })
+		s.await("a read quorum", func() bool { return len(*replies) > 0 })
 		s.network.intercept = nil
 		endCut := s.cutBothWays([]*node{reader}, slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == reader }))
 		s.acquireAndIncrement(others[1], key)

@@ -75,7 +75,7 @@ func TestRaceWriteBackOfUncommittedVersionIsLogged(t *testing.T) {
 		s.runFor(2 * s.lease)
 		s.cutPower(s.owner)
 
-		endCut := s.dropMessagesTo(replication.KindLoadRequest, s.voters[1])
+		endCut := s.dropMessagesTo(replication.KindLoadRequest, s.voters[1:]...)
 		s.execute(s.successors[0].process, &operation{key: s.key, action: actionAcquire})
 		require.True(t, s.isDirty())
 		s.cutPower(s.successors[0])

@@ -34,7 +34,7 @@ func (s *script) repeatOperation(n *node, o *operation) error {
 func TestRequestIDOutlastsOutage(t *testing.T) {
 	const key = "retried"
 	for name, listStopped := range map[string]func(*script) []*node{
-		"two voters": func(s *script) []*node { return s.listVoters(key)[:2] },
+		"all voters": func(s *script) []*node { return s.listVoters(key) },
 		"all nodes":  func(s *script) []*node { return s.nodes },
 	} {
 		for _, write := range []action{actionIncrement, actionDelete} {

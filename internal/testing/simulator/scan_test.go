@@ -65,13 +65,12 @@ func TestScanReadsDoubtfulKeyWithoutMovingIt(t *testing.T) {
 		const key = "key"
 		voters := s.listVoters(key)
 		owner := s.listOthers(voters...)[0]
-		s.network.intercept = func(sent *packet) bool {
-			return sent.getKind() == replication.KindWriteRequest && sent.getRecipient() == voters[0].process.core.Self() ||
-				sent.getKind() == replication.KindScanReply && sent.source == voters[2]
-		}
 		s.execute(owner.process, &operation{key: key, action: actionIncrement})
+		s.schedule(s.settings.leaseDuration/4, s.network.addCut(&cut{sources: s.nodes, targets: voters[:1], kind: replication.KindWriteRequest, isDelay: true}))
+		s.startOperation(owner, &operation{key: key, action: actionIncrement})
+		s.runFor(tickInterval)
 
-		require.EqualValues(t, 1, s.scanValue(s.findLeader(), key))
+		require.EqualValues(t, 2, s.scanValue(s.findLeader(), key))
 		require.Len(t, owner.process.core.ListOwned(), 1)
 	})
 }
@@ -115,11 +114,8 @@ func TestRaceScanFollowsRepairAndPrecedesFlushOfWriteBack(t *testing.T) {
 		s.awaitExpulsion(former)
 		s.await("the barrier", s.startBarrier(scanner))
 		s.acquireAndIncrement(s.owner, s.key)
-		s.network.intercept = func(sent *packet) bool {
-			return sent.getKind() == replication.KindWriteRequest ||
-				sent.getKind() == replication.KindCompareReply && sent.source != s.voters[0] && sent.getRecipient() != s.voters[0].process.core.Self()
-		}
-		copiedNumber := s.getPartition(s.key).ConfigNumber
+		s.network.intercept = func(sent *packet) bool { return sent.getKind() == replication.KindWriteRequest }
+		copiedNumber := s.getPartition(s.key).CopiedConfigNumber
 		s.await("a repair", func() bool { return s.getPartition(s.key).CopiedConfigNumber > copiedNumber })
 		s.runFor(s.lease / 4)
 		s.schedule(s.lease, func() { s.network.intercept = nil })

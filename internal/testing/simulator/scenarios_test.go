@@ -117,7 +117,15 @@ func TestFleetFormsAndRecovers(t *testing.T) {
 }
 
 func TestOwnerIsUndisturbedByLossOfHomeOrVoter(t *testing.T) {
-	runOnHealthyCluster(t, newProductionSettings(7), func(s *script) {
+	t.Run("crash", func(t *testing.T) { requireWritesDespiteLosses(t, 1, 0) })
+	// Without an exit notice or an owner log, a write waits until the leader opens a set without the voter (R3).
+	t.Run("lost machine", func(t *testing.T) { requireWritesDespiteLosses(t, 0, clustermap.DefaultParameters.LeaseDuration) })
+}
+
+func requireWritesDespiteLosses(t *testing.T, immediateNoticeRate float64, maxVoterDelay time.Duration) {
+	chosen := newProductionSettings(7)
+	chosen.immediateNoticeRate = immediateNoticeRate
+	runOnHealthyCluster(t, chosen, func(s *script) {
 		key := s.findKey()
 		owner := s.findLeader()
 		token := s.acquireAndIncrement(owner, key)
@@ -128,12 +136,16 @@ func TestOwnerIsUndisturbedByLossOfHomeOrVoter(t *testing.T) {
 					faultyNode = voter
 				}
 			}
+			maxLatency := 50 * time.Millisecond
+			if slices.Contains(s.listVoters(key), faultyNode) {
+				maxLatency += maxVoterDelay
+			}
 			s.stopNode(faultyNode, true)
 			faultyNode.isRemoved = true
 			for deadline := s.now + 10*time.Second; s.now < deadline; s.runFor(20 * time.Millisecond) {
 				startedAt := s.now
 				s.execute(owner.process, &operation{key: key, action: actionIncrement, token: token})
-				require.Less(t, s.now-startedAt, 50*time.Millisecond, "simulated time")
+				require.Less(t, s.now-startedAt, maxLatency, "simulated time")
 			}
 			require.NoError(t, s.checkHealth())
 		}
@@ -152,7 +164,7 @@ func TestRecordsMoveWithoutCoordinators(t *testing.T) {
 			return slices.ContainsFunc(faultyNodes, func(entry clustermap.Coordinator) bool { return entry.Name == name })
 		}
 		key := s.findKeyWhere(func(partition *clustermap.Partition) bool {
-			return !isFaultyNode(partition.Home) && !isFaultyNode(partition.Voters[0].Incarnation) && !isFaultyNode(partition.Voters[1].Incarnation)
+			return !isFaultyNode(partition.Home) && !slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool { return isFaultyNode(voter.Incarnation) })
 		})
 		for _, p := range s.listProcesses() {
 			if isFaultyNode(p.core.Self()) {
