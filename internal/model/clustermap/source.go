@@ -33,10 +33,10 @@ func (p *Partition) ClassifySource(replica *Replica, source Source) SourceState 
 	if replica.IsContinuous(source.Member) {
 		return SourceContinuous
 	}
-	// A member that has not copied the partition can only show that its disk is not a new one.
-	isCurrent := source.Marks.FirstProcess != 0 && source.Marks.FirstProcess <= replica.Incarnation
-	if HasReplica(p.GetCopiedSet(), replica.Incarnation) {
-		isCurrent = source.Marks.SyncMark > 0 && source.Marks.SyncMark >= p.CopiedConfigNumber
+	isCurrent := source.Marks.SyncMark > 0 && source.Marks.SyncMark >= p.CopiedConfigNumber
+	if !isCurrent && !HasReplica(p.GetCopiedSet(), replica.Incarnation) {
+		// A member that has not copied the partition can only show that its disk is not a new one.
+		isCurrent = source.Marks.FirstProcess != 0 && source.Marks.FirstProcess <= replica.Incarnation
 	}
 	// A process that precedes the member's was paused meanwhile, and has another disk.
 	if isCurrent && source.Member.GetProcess() >= replica.Process {

@@ -55,11 +55,11 @@ var ownerLogMutations = []mutation{
 		append(forceTrue("protocol/commit#Confirm", "r.host.HasLease(now)"), skipStatement("protocol/commit", "r.logBlockedConfirmations()")...),
 	},
 	{
-		"L2 a record at its limit waits for failed voters", "simulator.TestHandleOutlastsFailureOfTwoVoters",
+		"L2 a record at its limit waits for failed voters", "simulator.TestHandleOutlastsFailureOfAllVoters",
 		forceFalse("protocol/commit", "r.mayLogBeyondLimit(record.Key, copied)"),
 	},
 	{
-		"L2 a direct write in flight waits for failed voters", "simulator.TestHandleOutlastsFailureOfTwoVoters",
+		"L2 a direct write in flight waits for failed voters", "simulator.TestHandleOutlastsFailureOfAllVoters",
 		replaceText("protocol/commit", "\tr.logBlockedWrites()\n", ""),
 	},
 	{
@@ -75,7 +75,7 @@ var ownerLogMutations = []mutation{
 		skipStatement("protocol/replication#RequireSync", "write.replied = tally{}"),
 	},
 	{
-		"L2 a confirmation in flight waits for failed voters", "simulator.TestReadInFlightOutlastsFailureOfTwoVoters",
+		"L2 a confirmation in flight waits for failed voters", "simulator.TestReadInFlightOutlastsFailureOfAllVoters",
 		skipStatement("protocol/commit", "r.logBlockedConfirmations()"),
 	},
 	{
@@ -83,7 +83,7 @@ var ownerLogMutations = []mutation{
 		forceFalse("protocol/commit", "!r.host.HasLease(r.host.Now())"),
 	},
 	{
-		"L2 a large record waits for failed voters", "simulator.TestRequestIDsOutlastFailureOfTwoVoters",
+		"L2 a large record waits for failed voters", "simulator.TestRequestIDsOutlastFailureOfAllVoters",
 		forceFalse("protocol/commit", "copied.CountBytes() <= r.logConfig.MaxLogBytes/largeCopyDivisor"),
 	},
 	{

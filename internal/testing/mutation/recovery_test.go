@@ -7,7 +7,7 @@ var recoveryMutations = []mutation{
 		forceFalse("protocol/placement", "len(partition.BlockingSources) > 0"),
 	},
 	{
-		"R8 an empty disk needs no declaration", "replication.TestRecoveryFromTooFewDisksNeedsEveryDeclaration simulator.TestReturningDisksRecoverEveryWrite",
+		"R7 an empty disk needs no declaration", "replication.TestRecoveryFromTooFewDisksNeedsEveryDeclaration",
 		forceFalse("protocol/replication", "!replica.DiskLost"),
 	},
 	{
@@ -24,7 +24,7 @@ var recoveryMutations = []mutation{
 	},
 	{
 		"R8 a voter that only rejoined counts as restarted", "simulator.TestRecoveryWithoutCrashedVotersNeedsProcessThatKeptRunning",
-		replaceText("protocol/placement", "known.process <=", "known.incarnation <="),
+		forceFalse("model/clustermap", "member.GetProcess() == r.Process"),
 	},
 	{
 		"R8 a restarted voter counts as continuous", "simulator.TestRecoveryWithoutCrashedVotersNeedsProcessThatKeptRunning",

@@ -292,8 +292,8 @@ var replicationMutations = []mutation{
 		forceTrue("protocol/replication", "syncMark >= configuration.CopiedConfigNumber"),
 	},
 	{
-		"R8 the first voters write no sync mark", "replication.TestRaceFirstFullRestartBeforeAnyReconfiguration simulator.TestRacePowerLossBeforeAnyReconfiguration",
-		replaceText("protocol/replication", "v.store.SetSyncMark(uint32(task.partition), number)", "v.store.SetSyncMark(uint32(task.partition), number*uint64(min(1, len(task.configuration.Voters))))"),
+		"R8 a copy writes no sync mark", "replication.TestRaceFirstFullRestartBeforeAnyReconfiguration simulator.TestRacePowerLossBeforeAnyReconfiguration",
+		skipStatement("protocol/replication#writeSyncMark", "v.store.SetSyncMark(uint32(task.partition), number)"),
 	},
 	{
 		"R7 a recovery without a qualified disk starts empty", "replication.TestRecoveryIsBlockedWithoutQualifiedDisk",

@@ -12,14 +12,14 @@ import (
 
 const blockedHandleKey = "key"
 
-// runWithLoggingHolder gives steps the holder of a record, and two voters of it that hold no copy of its log.
+// runWithLoggingHolder gives steps the holder of a record, and its voters, which hold no copy of its log.
 func runWithLoggingHolder(t *testing.T, steps func(s *script, owner *node, token uint64, voters []*node)) {
-	chosen := newQuietSettings(9)
-	chosen.config.Membership.Placement.MinLogMemberCount, chosen.nodesPerVoter, chosen.immediateNoticeRate = fullCopyCount, 4, 0
+	chosen := newQuietSettings(12)
+	chosen.config.Membership.Placement.MinLogMemberCount = fullCopyCount
 	chosen.config.Commit.MaxRecordBytes = 1 << 10
-	runOnHealthyCluster(t, chosen, func(s *script) {
+	runWithPlainVoters(t, chosen, func(s *script, _ string, _ []*node) {
 		s.runFor(5 * chosen.leaseDuration)
-		voters := s.listVoters(blockedHandleKey)[:2]
+		voters := s.listVoters(blockedHandleKey)
 		owner := s.shuffleNodes(func(n *node) bool {
 			return slices.ContainsFunc(voters, func(voter *node) bool { return s.listLogs(n)[0].FindHolder(voter.name) != nil })
 		})[0]
@@ -27,20 +27,41 @@ func runWithLoggingHolder(t *testing.T, steps func(s *script, owner *node, token
 	})
 }
 
+// L2: the record's entries reach their limit before and after a map shows the failure.
+func TestHandleOutlastsFailureOfAllVoters(t *testing.T) {
+	const writeCount = 100
+	runWithLoggingHolder(t, func(s *script, owner *node, token uint64, voters []*node) {
+		s.cutPower(voters...)
+		for range writeCount {
+			s.execute(owner.process, &operation{key: blockedHandleKey, action: actionIncrement, token: token})
+		}
+		require.EqualValues(t, 1+writeCount, s.execute(owner.process, &operation{key: blockedHandleKey, token: token, confirmRead: true}).observed.value)
+
+		s.cutPower(owner)
+		s.startNodes()
+		s.awaitHealth()
+		require.EqualValues(t, 1+writeCount, s.readValue(voters[0], blockedHandleKey))
+	})
+}
+
 // L2: the first confirmation goes to the voters before any map shows their failure.
-func TestReadInFlightOutlastsFailureOfTwoVoters(t *testing.T) {
+func TestReadInFlightOutlastsFailureOfAllVoters(t *testing.T) {
 	runWithLoggingHolder(t, func(s *script, owner *node, token uint64, voters []*node) {
 		s.runFor(5 * s.settings.leaseDuration)
+		// Voters that are only late would all be replaced, and the new set would confirm the read.
+		s.settings.immediateNoticeRate = 1
 		s.cutPower(voters...)
-		s.startOperation(owner, &operation{key: blockedHandleKey, token: token, confirmRead: true})
+		inFlight := s.startOperation(owner, &operation{key: blockedHandleKey, token: token, confirmRead: true})
 		s.runFor(10 * s.settings.leaseDuration)
 
+		require.True(t, inFlight.isDone)
+		require.NoError(t, inFlight.operation.err)
 		require.EqualValues(t, 1, s.execute(owner.process, &operation{key: blockedHandleKey, token: token, confirmRead: true}).observed.value)
 	})
 }
 
 // L2: the write of a large record goes to the voters before any map shows their failure.
-func TestDirectWriteInFlightOutlastsFailureOfTwoVoters(t *testing.T) {
+func TestDirectWriteInFlightOutlastsFailureOfAllVoters(t *testing.T) {
 	runWithLoggingHolder(t, func(s *script, owner *node, token uint64, voters []*node) {
 		// The request ids take the record beyond MaxRecordBytes.
 		for range 100 {
@@ -61,7 +82,7 @@ func TestDirectWriteInFlightOutlastsFailureOfTwoVoters(t *testing.T) {
 }
 
 // L2: the request log soon exceeds MaxRecordBytes, since no id expires during an outage.
-func TestRequestIDsOutlastFailureOfTwoVoters(t *testing.T) {
+func TestRequestIDsOutlastFailureOfAllVoters(t *testing.T) {
 	const writeCount = 200
 	runWithLoggingHolder(t, func(s *script, owner *node, token uint64, voters []*node) {
 		s.cutPower(voters...)

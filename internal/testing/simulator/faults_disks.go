@@ -15,7 +15,7 @@ func (j *injector) damageTwoDisks(*node) {
 	voters := slices.Clone(drawOne(j.random, j.invariants.newest.Partitions...).Voters)
 	j.random.Shuffle(len(voters), func(a, b int) { voters[a], voters[b] = voters[b], voters[a] })
 	first, second := j.findNode(voters[0].Incarnation), j.findNode(voters[1].Incarnation)
-	if first.process == nil || second.process == nil {
+	if first == nil || second == nil || first.process == nil || second.process == nil {
 		return
 	}
 	j.stopNode(first, true)

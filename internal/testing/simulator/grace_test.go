@@ -58,7 +58,7 @@ func TestGracePeriodsOutlastOutages(t *testing.T) {
 	} {
 		for _, isCrashed := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
-				runOnHealthyCluster(t, newStaticSettings(9), func(s *script) {
+				runWithPlainVoters(t, newStaticSettings(9), func(s *script, _ string, _ []*node) {
 					period, lease := s.settings.config.Ownership.GracePeriod, s.settings.leaseDuration
 					lost := s.loseHolder(s.nodes[8], "key", isCrashed)
 					s.startNode(s.nodes[8])

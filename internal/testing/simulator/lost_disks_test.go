@@ -9,6 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -164,9 +165,17 @@ func TestThreeEmptyDisksWaitForOneThatReturns(t *testing.T) {
 }
 
 // The leader logs the join of an emptied node just before it notices the loss of its
-// majority. That entry commits only after the declarations.
+// majority. That entry commits only after the declarations. In format 5, the partitions need them too (R7).
 func TestRaceJoinIsLoggedBeforeDeclaration(t *testing.T) {
-	runOnHealthyCluster(t, newQuietSettings(3), func(s *script) {
+	for _, format := range []uint32{5, wire.Version} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { runJoinBeforeDeclaration(t, format) })
+	}
+}
+
+func runJoinBeforeDeclaration(t *testing.T, format uint32) {
+	chosen := newQuietSettings(3)
+	chosen.config.Membership.MaxFormatVersion = format
+	runOnHealthyCluster(t, chosen, func(s *script) {
 		lease := s.settings.leaseDuration
 		s.runFor(5 * lease)
 		leader := s.findLeader()

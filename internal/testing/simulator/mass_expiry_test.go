@@ -42,7 +42,9 @@ func TestMassExpiryDoesNotKeepSealedLog(t *testing.T) {
 		for index := range keyCount {
 			key := fmt.Sprint(index)
 			header, _ := s.listVoters(key)[0].disk.replicas.GetHeader(uint32(s.invariants.newest.HashKey(key)), key)
-			expiredCount += countIf(header.Tombstone)
+			if header.Tombstone {
+				expiredCount++
+			}
 		}
 		require.Less(t, expiredCount, keyCount/2)
 	})

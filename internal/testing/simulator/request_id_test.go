@@ -16,6 +16,8 @@ const shortRetryWindow = 8 * time.Second
 func runWithShortRetryWindow(t *testing.T, steps func(s *script)) {
 	t.Helper()
 	chosen := newStaticSettings(7)
+	chosen.partitionCount, chosen.nodesPerVoter, chosen.config.Membership.Placement.MinVoterNodeCount = 1, 4, fullCopyCount
+	chosen.keepThreeCoordinators()
 	chosen.config.Ownership.RetryWindow, chosen.config.Membership.Placement.RepairInterval = shortRetryWindow, 15*shortRetryWindow
 	runOnHealthyCluster(t, chosen, func(s *script) {
 		s.runFor(2 * shortRetryWindow)
@@ -51,11 +53,10 @@ func TestRequestIDOutlastsOutage(t *testing.T) {
 						s.runFor(2 * shortRetryWindow)
 						s.startNodes()
 						s.awaitHealth()
-						// The restart of one voter causes reconfigurations, which purge.
-						s.stopNode(s.listVoters(key)[0], false)
-						s.runFor(shortRetryWindow / 8)
-						s.startNodes()
-						s.awaitHealth()
+						// Each new leader begins a repair, which purges.
+						for purged := s.getPartition(key).PurgedConfigNumber; s.getPartition(key).PurgedConfigNumber == purged; s.runFor(s.settings.leaseDuration) {
+							s.restartInTurn([]*node{s.findLeader()})
+						}
 						s.readValue(stopped[0], key)
 					}
 

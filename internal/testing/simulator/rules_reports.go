@@ -79,6 +79,9 @@ func (r *reportRules) recordLoad(s *step) {
 			r.loadedHolders[keySequence{message.Key, message.Sequence}] = 0
 		}
 	case *replication.LoadReply:
+		if _, isLoading := r.loadedHolders[keySequence{message.Key, message.Sequence}]; message.OmitsValue && !isLoading {
+			break // It answers a fence (R2).
+		}
 		id, holder := keySequence{message.Key, message.Sequence}, (&recordVersion{Copy: message.Copy}).getHolder()
 		if storeIfAbsent(r.loadedHolders, id, holder) != holder {
 			r.loadedHolders[id] = 0
