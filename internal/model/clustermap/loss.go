@@ -29,7 +29,7 @@ func (m *Map) AssessLoss(p *Partition, names []string) (risk LossRisk) {
 // already declared or known to be empty. It counts on the disks of all other absent nodes.
 func (m *Map) AssessSetLoss(set ReplicaSet, names []string) LossRisk {
 	isDeclared := map[string]bool{}
-	var remaining []Replica
+	remaining := make([]Replica, 0, ReplicaCount)
 	for _, replica := range set.Members {
 		switch state := m.predictState(&replica, nil); {
 		case slices.Contains(names, replica.Name):

@@ -59,8 +59,8 @@ func (d *Detector) showsLateness(state *memberState, shown clustermap.Demotion, 
 		current.signalSince = 0
 	}
 	if silence := now - state.confirmedAt; silence >= lease/2 {
-		// Without an excuse it is about to be expelled, which must not wait for another map.
-		return silence >= lease && state.excusedUntil >= state.confirmedAt+lease/2
+		// Without an excuse of its own it is about to be expelled, and after a power cut so are its substitutes.
+		return silence >= lease && state.hasRenewed && !state.isInWidespreadSilence && state.excusedUntil >= state.confirmedAt+lease/2
 	}
 	return shown != 0 && now >= current.signalSince+d.config.LatenessDelay
 }

@@ -165,3 +165,14 @@ func TestFailureDuringConversionIsCopiedAtOnce(t *testing.T) {
 		require.True(t, partition.IsCopying || !partition.NamesNode("n0"))
 	}
 }
+
+// A process seems continuous even if another has run in its place, and its disk is then outdated.
+func TestFormat5BlockedRecoveryTakesFurtherSource(t *testing.T) {
+	c := newFormat5Cluster(t, 3, 1)
+	processes := c.findIncarnations("n0", "n1")
+	c.expel(threeNodes...)
+	c.apply(Input{Joiners: []Joiner{{Name: "n0", Zone: "z0", Process: processes[0]}, {Name: "n1", Zone: "z1", Process: processes[1]}}})
+	c.reportSync("n1", true)
+	c.join("n2")
+	require.Len(t, c.current.Partitions[0].RecoverySources, 3)
+}

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestPartitionWithOnlyEmptyDisksAdvisesBackup(t *testing.T) {
-	c := newSettledCluster(t, 3, 1, 1)
+func TestFormat5PartitionWithOnlyEmptyDisksAdvisesBackup(t *testing.T) {
+	c := newFormat5Cluster(t, 3, 1)
 	c.expel(threeNodes...)
 	c.join(threeNodes...)
 	c.apply(Input{LostDisks: threeNodes})

@@ -69,8 +69,8 @@ func TestPartitionInOneZoneKeepsTwoVoters(t *testing.T) {
 	c.requireSets("n0 n1")
 }
 
-func TestPartitionWaitsIfEveryDiskIsLost(t *testing.T) {
-	c := newSettledCluster(t, 3, 1, 1)
+func TestFormat5PartitionWaitsIfEveryDiskIsLost(t *testing.T) {
+	c := newFormat5Cluster(t, 3, 1)
 	c.apply(Input{Removed: c.findIncarnations(threeNodes...), LostDisks: threeNodes, Joiners: makeJoiners(3, 3, 1)})
 	c.runUntilStable()
 	c.requireSets("n0 n1 n2")

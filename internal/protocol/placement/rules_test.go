@@ -84,6 +84,7 @@ func (c *testCluster) findBrokenSetRule(next *clustermap.Map, before, after *clu
 
 func findBrokenMajorityRule(next *clustermap.Map, before, after *clustermap.Partition) string {
 	isCommitted := after.CopiedConfigNumber != before.CopiedConfigNumber
+	isContinuous := func(source clustermap.Incarnation) bool { return next.IsMember(source) && next.FindMember(source).Process != 0 }
 	lacksSource := func(replica clustermap.Replica) bool {
 		member := next.FindMemberByName(replica.Name)
 		return !replica.DiskLost && (member == nil || !slices.Contains(after.RecoverySources, member.Incarnation))
@@ -105,7 +106,7 @@ func findBrokenMajorityRule(next *clustermap.Map, before, after *clustermap.Part
 		return "R19: writes wait, although another zone can store a copy"
 	case (len(after.RecoverySources) > 0) != (len(after.Next) > 0 && needsRecovery(next, after)):
 		return "R7: sources do not match the need for recovery"
-	case len(after.RecoverySources) > 0 && slices.ContainsFunc(after.Voters, lacksSource):
+	case len(after.RecoverySources) > 0 && slices.ContainsFunc(after.Voters, lacksSource) && !slices.ContainsFunc(after.RecoverySources, isContinuous):
 		return "R7: recovery without a voter's disk"
 	case slices.ContainsFunc(after.RecoverySources, func(source clustermap.Incarnation) bool { return !next.IsMember(source) }):
 		return "R7: expelled source"

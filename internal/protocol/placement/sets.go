@@ -119,7 +119,7 @@ func (l *layout) needsNewSet(draft *clustermap.Map, partition *clustermap.Partit
 	}
 	// A node that returns has only the differences to copy, and its substitute everything.
 	return len(partition.ClosedSets) > 0 && len(partition.ClosedSets) < maxOptionalSetCount &&
-		countNewcomers(partition, members) < countNewcomers(partition, partition.Voters)
+		(isCopyDeferred(partition) && !awaitsConversion(draft, partition) || countNewcomers(partition, members) < countNewcomers(partition, partition.Voters))
 }
 
 // countNewcomers returns how many of replicas are on nodes that did not take part in the last copy of partition.

@@ -120,7 +120,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B10 a saturated member holds logs", "simulator.TestSaturatedMemberShedsWorkWithinOneSecondInOverload",
-		forceFalse("model/clustermap", "d.Has(Saturated)"),
+		replaceText("model/clustermap", "d.Has(Saturated|Late)", "d.Has(Late)"),
 	},
 	{
 		"B10 any number of members shed work", "membership.TestOnlySlowestQuarterShedsWork",

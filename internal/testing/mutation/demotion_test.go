@@ -1,7 +1,5 @@
 package mutation
 
-import "slices"
-
 // demotionMutations remove rules D1 to D5.
 var demotionMutations = []mutation{
 	{
@@ -9,40 +7,12 @@ var demotionMutations = []mutation{
 		forceFalse("protocol/placement", "member.Demotion.ExcludesHomes()"),
 	},
 	{
-		"R17 a partition shrinks onto a slow voter", "placement.TestPartitionDoesNotShrinkOntoSlowVoter",
-		forceTrue("protocol/placement", "findPairAcrossZones(candidates) != nil"),
-	},
-	{
-		"R17 a slow voter stays until its successor has copied", "placement.TestReplacedSlowVoterLeavesBeforeItsSuccessorCopies",
-		forceTrue("protocol/placement", "!l.hasReplacedReplica(id, voters)"),
-	},
-	{
-		"R17 two voters of one zone replace a slow one", "placement.TestHealthyVotersOfOneZoneDoNotReplaceSlowOne",
-		replaceText("protocol/placement", "second.Zone != replicas[0].Zone", "second != replicas[0]"),
-	},
-	{
-		"R17 a copy fetches from a slow source what another has", "replication.TestEqualVersionsComeFromSourceThatAnsweredFirst",
+		"R5 a copy fetches from a slow source what another has", "replication.TestEqualVersionsComeFromSourceThatAnsweredFirst",
 		replaceText("protocol/replication", "slices.SortStableFunc(listed,", "slices.SortFunc(listed,"),
 	},
 	{
 		"R5 unanswered renewals repeat sync reports", "membership.TestUnansweredRenewalsDoNotRepeatSyncReports",
 		forceFalse("protocol/membership", "m.answeredAt < m.reportedAt"),
-	},
-	{
-		"R17 a stop beside a slow voter is safe", "placement.TestStopBesideDemotedVoterIsNotSafe",
-		replaceText("protocol/placement", "CheckHealthyQuorums(m, names)", "nil"),
-	},
-	{
-		"D1 the first slow member keeps its replicas", "membership.TestSlowMembersLoseReplicasInTurn simulator.TestEveryExperiment",
-		forceFalse("protocol/membership", "now >= d.demotions.nextReplacementAt"),
-	},
-	{
-		"D1 all slow members lose their replicas at once", "membership.TestSlowMembersLoseReplicasInTurn",
-		forceTrue("protocol/membership", "now >= d.demotions.nextReplacementAt"),
-	},
-	{
-		"D1 a reconfiguration waits for a demoted receiver", "placement.TestReconfigurationDoesNotWaitForDemotedMember",
-		forceFalse("protocol/placement", "l.hasReplacedReplica(id, partition.Next)"),
 	},
 	{
 		"D1 a slow coordinator is removed without a successor", "membership.TestSlowLeaderOfThreeHandsOverAndStaysCoordinator",
@@ -81,17 +51,6 @@ var demotionMutations = []mutation{
 		forceFalse("protocol/membership", "!request.IsRejoin"),
 	},
 	{
-		"M9 the replicas of a decommissioning member stay reserved", "placement.TestDecommissionKeepsThreeCopies",
-		slices.Concat(
-			replaceText("protocol/placement", "|| member.Decommissioning", ""),
-			replaceText("protocol/placement", "g.needsThirdCopy ||", ""),
-		),
-	},
-	{
-		"M9 a decommissioning member's partitions reserve the slots of other nodes", "placement.TestDecommissionKeepsThreeCopiesDespiteReservations",
-		replaceText("protocol/placement", "g.needsThirdCopy ||", ""),
-	},
-	{
 		"D5 a crash loop regains its roles at once", "membership.TestCrashLoopRegainsRolesOnlyAfterBackoff",
 		forceFalse("protocol/membership", "record.restartCount >= crashLoopRestartCount"),
 	},
@@ -102,9 +61,5 @@ var demotionMutations = []mutation{
 	{
 		"M18 a third Raft voter is removed in each pause", "membership.TestPausedThirdCoordinatorFormsQuorumAfterCrashOfAnother",
 		forceTrue("protocol/membership", "d.mustRemoveThird(*dead)"),
-	},
-	{
-		"D1 a demoted node fills no empty slot", "placement.TestDemotedMemberOfThreeRegainsItsReplicas",
-		skipStatement("protocol/placement", "replacement = l.chooseDemotedNode(g)"),
 	},
 }

@@ -3,10 +3,6 @@ package mutation
 // recoveryMutations remove the checks that a recovery has enough disks.
 var recoveryMutations = []mutation{
 	{
-		"R8 a blocked recovery ignores a voter that returns", "simulator.TestRaceReplacedVoterSeemsContinuous",
-		forceFalse("protocol/placement", "len(partition.BlockingSources) > 0"),
-	},
-	{
 		"R7 an empty disk needs no declaration", "replication.TestRecoveryFromTooFewDisksNeedsEveryDeclaration",
 		forceFalse("protocol/replication", "!replica.DiskLost"),
 	},
@@ -25,9 +21,5 @@ var recoveryMutations = []mutation{
 	{
 		"R8 a voter that only rejoined counts as restarted", "simulator.TestRecoveryWithoutCrashedVotersNeedsProcessThatKeptRunning",
 		forceFalse("model/clustermap", "member.GetProcess() == r.Process"),
-	},
-	{
-		"R8 a restarted voter counts as continuous", "simulator.TestRecoveryWithoutCrashedVotersNeedsProcessThatKeptRunning",
-		forceTrue("protocol/placement", "known.process <= replica.Incarnation"),
 	},
 }

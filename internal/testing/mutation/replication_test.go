@@ -84,10 +84,6 @@ var replicationMutations = []mutation{
 		),
 	},
 	{
-		"R2 a sync report under another number counts", "placement.TestStaleAndBlockedReportsDoNotCommit",
-		replaceText("protocol/placement", "if number != state.ConfigNumber ||", "if number = state.ConfigNumber;"),
-	},
-	{
 		"R2 a former owner keeps retransmitting", "ownership.TestReleaseCancelsQuorumRequests",
 		skipStatement("protocol/ownership", "l.replicator.Cancel(e.key)"),
 	},
@@ -232,18 +228,6 @@ var replicationMutations = []mutation{
 		forceTrue("protocol/replication", "v.copies.unsynced[0].position <= v.syncedPosition"),
 	},
 	{
-		"R5 one report commits a reconfiguration", "placement.TestStaleAndBlockedReportsDoNotCommit",
-		replaceText("protocol/placement", "len(report.synced) == len(partition.Next)", "len(report.synced) > 0"),
-	},
-	{
-		"R5 a commit keeps the number", "placement.TestRandomFaultsKeepRulesAndConverge",
-		replaceText("protocol/placement", "partition.ConfigNumber = number + 1", "committed := partition; draft.Partitions[id] = &committed"),
-	},
-	{
-		"R5 a next with an expelled member is kept", "placement.TestRandomFaultsKeepRulesAndConverge",
-		forceFalse("protocol/placement", "!areAllLive(draft, partition.Next)"),
-	},
-	{
 		"R7 a key that no source holds is kept", "replication.TestRaceAbandonedMemberReturnsAfterDeleteAndPurge",
 		skipStatement("protocol/replication", "v.removeUnlistedKeys(task, highest, keepsLocal)"),
 	},
@@ -262,26 +246,6 @@ var replicationMutations = []mutation{
 	{
 		"R7 a next voter clears its disk first", "replication.TestRacePowerLossDuringCopyWithOneOldDisk",
 		replaceText("protocol/replication#newCopyTask", "v.planMajorityCopy(task)", "if v.planMajorityCopy(task); task.distrustsLocal { v.discardBatch(partition, new(unlimitedBudget)) }"),
-	},
-	{
-		"R7 a partition falls to one voter", "placement.TestPartitionInOneZoneKeepsTwoVoters",
-		replaceText("protocol/placement", "\treturn minVoterCount", "\treturn 1"),
-	},
-	{
-		"R7 each leader restarts the replacement delay", "membership.TestNewLeaderContinuesReplacementDelay",
-		replaceText("protocol/placement", "reservedUntil - input.ElapsedReplacementDelay", "reservedUntil"),
-	},
-	{
-		"R7 the replacement delay passes without a leader", "membership.TestReplacementDelayExcludesTimeWithoutLeader",
-		replaceText("protocol/placement", " && hasLeader {", " {"),
-	},
-	{
-		"R7 the survivors do not first become the voters", "placement.TestTwoFailuresInSuccession",
-		replaceText("protocol/placement", "case !areAllLive(draft, partition.Voters):", "case needsShrink(draft, partition): return nil, nil; case !areAllLive(draft, partition.Voters):"),
-	},
-	{
-		"R8 a recovery starts before every disk is back", "placement.TestRecoveryWaitsForEveryDisk",
-		forceFalse("protocol/placement#listRecoverySources", "!replica.DiskLost"),
 	},
 	{
 		"R7 a recovery reads only a read quorum", "replication.TestRaceRecoveryWhileOnlyGoodCopyIsSlow",

@@ -8,7 +8,7 @@ var voterSelectionMutations = []mutation{
 	},
 	{
 		"R12 a coordinator is selected like any node", "placement.TestSelectionAvoidsCoordinators",
-		forceFalse("protocol/placement", "slices.Contains(input.Coordinators, known.name)"),
+		forceFalse("protocol/placement", "slices.Contains(input.Coordinators, member.Name)"),
 	},
 	{
 		"R15 several nodes share the replicas of a lost voter", "placement.TestTriplesSurviveSimultaneousReplacements",

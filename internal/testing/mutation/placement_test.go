@@ -1,0 +1,153 @@
+package mutation
+
+// placementMutations remove the rules by which the leader chooses replica sets.
+var placementMutations = []mutation{
+	{
+		"R2 a sync report under another number counts", "placement.TestClosedSetStaysUntilEveryVoterHasCopied",
+		replaceText("protocol/placement", "if number != state.ConfigNumber ||", "if number = state.ConfigNumber;"),
+	},
+	{
+		"R5 closed sets go after one member has copied them", "placement.TestClosedSetStaysUntilEveryVoterHasCopied",
+		replaceText("protocol/placement", "len(copying) > 0 && !slices.ContainsFunc(copying,", "len(copying) > 0 && len(r.synced) > 0 || false && !slices.ContainsFunc(copying,"),
+	},
+	{
+		"R20 a new set replaces an unfinished one", "placement.TestNewSetReplacesNoOther",
+		replaceText("protocol/placement", "partition = draft.OpenSet(partition, members)", "partition = draft.OpenSet(partition, members); partition.ClosedSets = partition.ClosedSets[:min(1, len(partition.ClosedSets))]"),
+	},
+	{
+		"R20 a new set with a continuous member replaces the others", "placement.TestNewSetReplacesNoOther",
+		replaceText("protocol/placement", "partition = draft.OpenSet(partition, members)", "isShared := len(listReceivers(partition.Voters, members)) < len(members); partition = draft.OpenSet(partition, members); if isShared { partition.ClosedSets = nil }"),
+	},
+	{
+		"R20 an expelled voter stays in the open set", "placement.TestExpulsionOpensFullSetAndDefersItsCopy",
+		forceFalse("protocol/placement", "replacesFaultyVoter || len(members) > len(partition.Voters)"),
+	},
+	{
+		"R20 a set of two is not completed", "placement.TestFlappingMemberOfThreeRegainsItsReplicas placement.TestRandomFaultsKeepRulesAndConverge",
+		forceFalse("protocol/placement", "len(members) > len(partition.Voters)"),
+	},
+	{
+		"R20 a partition falls to one voter", "placement.TestPartitionInOneZoneKeepsTwoVoters",
+		replaceText("protocol/placement", "\treturn minVoterCount", "\treturn 1"),
+	},
+	{
+		"R20 a power cut opens a set of two", "placement.TestPowerCutOpensNoSetOfTwo",
+		forceFalse("protocol/placement", "len(draft.Members) < input.RaftQuorumSize"),
+	},
+	{
+		"R20 a new leader opens a set of two that may be dead", "placement.TestPowerCutOpensNoSetOfTwo",
+		forceFalse("protocol/placement", "slices.ContainsFunc(members, isUnconfirmed)"),
+	},
+	{
+		"R20 sets open while a partition lacks sources", "placement.TestRestartOfAllNeedsTwoDisks",
+		forceFalse("protocol/placement#reviseSets", "assigned.isFrozen"),
+	},
+	{
+		"R20 a slow member stays in the sets of a cluster of three", "placement.TestOnlySlowMemberIsWorthCopyOrZone",
+		forceTrue("protocol/placement", "!isSlow(n.demotion)"),
+	},
+	{
+		"R20 a late member is worth a zone", "placement.TestOnlySlowMemberIsWorthCopyOrZone",
+		forceFalse("protocol/placement", "holder.isTolerable()"),
+	},
+	{
+		"R21 a substitute copies at once", "placement.TestExpulsionOpensFullSetAndDefersItsCopy",
+		forceFalse("protocol/placement", "mayDeferCopy(draft, assigned, partition, now)"),
+	},
+	{
+		"R21 the copy of a single running disk is deferred", "placement.TestLastCopyIsCopiedAtOnce",
+		forceFalse("protocol/placement", "countRunningNodes(draft, set.Members) < minVoterCount"),
+	},
+	{
+		"R21 a late voter defers the copy that a failure needs", "placement.TestFailedSubstituteOfLateVoterEndsDeferral",
+		forceFalse("protocol/placement", "assigned.countAvailable() == replicaCount"),
+	},
+	{
+		"R21 a returning node waits for the copy to its substitute", "placement.TestLastCopyIsCopiedAtOnce",
+		forceFalse("protocol/placement", "countNewcomers(partition, members) < countNewcomers(partition, partition.Voters)"),
+	},
+	{
+		"R21 each return adds a set", "placement.TestRepeatedFaultsOfOneNodeKeepListShort",
+		forceTrue("protocol/placement", "len(partition.ClosedSets) < maxOptionalSetCount"),
+	},
+	{
+		"R21 each leader restarts the replacement delay", "membership.TestNewLeaderContinuesReplacementDelay",
+		replaceText("protocol/placement", " - input.ElapsedReplacementDelay", ""),
+	},
+	{
+		"R21 the replacement delay passes without a leader", "membership.TestReplacementDelayExcludesTimeWithoutLeader",
+		replaceText("protocol/placement", " && hasLeader {", " {"),
+	},
+	{
+		"R21 moves begin in an overload", "placement.TestOverloadPostponesMoves",
+		forceTrue("protocol/placement", "!input.IsOverloaded"),
+	},
+	{
+		"R15 substitutes split a triple", "placement.TestSubstitutesKeepTriplesDisjoint",
+		forceFalse("protocol/placement#addSubstitutes", "substitute.isIdle()"),
+	},
+	{
+		"R7 all partitions leave format 5 at once", "placement.TestConversionIsPacedAndPrecedesNewGuarantee",
+		skipStatement("protocol/placement", "converted.IsCopying = converted.IsNew"),
+	},
+	{
+		"R7 a majority set counts as three copies", "placement.TestConversionIsPacedAndPrecedesNewGuarantee",
+		forceFalse("protocol/placement#countToleratedFailures", "set.IsMajority"),
+	},
+	{
+		"R7 the copy of a majority set is deferred after a failure", "placement.TestFailureDuringConversionIsCopiedAtOnce",
+		forceFalse("protocol/placement#mayDeferCopy", "set.IsMajority"),
+	},
+	{
+		"R7 next voters with an expelled member are kept", "placement.TestRandomFaultsKeepRulesAndConverge",
+		forceTrue("protocol/placement", "countWritableReplicas(m, next) == len(next)"),
+	},
+	{
+		"R7 a recovery starts before every disk is back", "placement.TestFormat5RecoveryWaitsForEveryDisk",
+		forceFalse("protocol/placement#listRecoverySources", "!voter.DiskLost"),
+	},
+	{
+		"R7 a restarted voter counts as continuous", "placement.TestFormat5RecoveryWaitsForEveryDisk",
+		forceTrue("protocol/placement", "known.process <= voter.Incarnation"),
+	},
+	{
+		"R7 a blocked recovery ignores a voter that returns", "placement.TestFormat5BlockedRecoveryTakesFurtherSource",
+		forceTrue("protocol/placement", "len(sources) <= len(partition.RecoverySources)"),
+	},
+	{
+		"M9 a draining member leaves although a closed set needs it", "placement.TestDrainLeavesWithoutCopyUnlessItIsNeededAsSource",
+		forceFalse("protocol/placement", "otherCount < minVoterCount"),
+	},
+	{
+		"M9 the replicas of a decommissioning member stay reserved", "placement.TestDecommissionKeepsThreeCopies placement.TestDecommissionKeepsThreeCopiesDespiteReservations",
+		replaceText("protocol/placement", "return member.Decommissioning || set.IsMajority", "return set.IsMajority"),
+	},
+	{
+		"D1 a stop beside a slow voter is safe", "placement.TestStopBesideDemotedVoterIsNotSafe",
+		replaceText("protocol/placement", "err := CheckHealthyQuorums(m, names)", "err := error(nil)"),
+	},
+	{
+		"D1 brief slowness causes a copy", "membership.TestOnlyLastingSlownessCausesCopy",
+		forceTrue("protocol/membership", "r.slowTime >= maxSlowTime"),
+	},
+	{
+		"D6 a late member stays in its sets", "placement.TestDemotedMemberLosesOnlyAffectedRoles",
+		replaceText("model/clustermap", "d.Has(Saturated|Late)", "d.Has(Saturated)"),
+	},
+	{
+		"D6 one fault signal makes a member late", "health.TestOnlyLastingFaultSignalMakesMemberLate",
+		forceTrue("protocol/health", "now >= current.signalSince+d.config.LatenessDelay"),
+	},
+	{
+		"D6 an excused silence delays writes", "health.TestExcusedSilenceMakesMemberLate",
+		forceFalse("protocol/health#showsLateness", "state.excusedUntil >= state.confirmedAt+lease/2"),
+	},
+	{
+		"D6 the hold does not grow", "health.TestLatenessLastsLongerAfterEachRelapse",
+		replaceText("protocol/health", "latenessRelapseFactor*l.hold", "l.hold"),
+	},
+	{
+		"D6 any number of members is late", "health.TestAtMostOneThirdOfMembersIsLate",
+		replaceText("protocol/health", "len(d.members) / latenessDivisor", "len(d.members)"),
+	},
+}
