@@ -56,8 +56,7 @@ func (d *leader) updatePeakMemberCount(next *clustermap.Settings, planned *clust
 	current := d.getMap()
 	memberCount := len(current.Members)
 	switch {
-	case planned == nil:
-	case len(planned.Removed) > 0:
+	case planned != nil && len(planned.Removed) > 0:
 		next.PeakMemberCount = max(next.PeakMemberCount, uint32(memberCount))
 	case int(next.PeakMemberCount) > memberCount && d.countMembersWithEpoch(current.Epoch) == memberCount && !hasExpelledReplica(current):
 		next.PeakMemberCount = 0

@@ -40,7 +40,7 @@ func TestSlowReadsDemoteOnlyAnOutlier(t *testing.T) {
 	}
 }
 
-// R17: Raft's log would fill its link just when the copies need that.
+// D1: Raft's log would fill its link just when the copies need that.
 func TestSaturatedMemberDoesNotBecomeFifthCoordinator(t *testing.T) {
 	c := startZonedCluster(t, "abcabc")
 	late := c.listPlainMembers()[0]

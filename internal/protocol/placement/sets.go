@@ -136,10 +136,11 @@ func isCopyDeferred(partition *clustermap.Partition) bool {
 	return len(partition.ClosedSets) > 0 && !partition.IsCopying
 }
 
-// mayDeferCopy reports whether a substitute should not copy the partition yet, because the node
-// that it replaces may return. That leaves every write on at least two running nodes.
+// mayDeferCopy reports whether the open set should not copy the partition yet, because a node
+// that it lacks may return. That leaves every write on at least two running nodes.
 func mayDeferCopy(draft *clustermap.Map, assigned *assignment, partition *clustermap.Partition, now time.Duration) bool {
-	if !assigned.awaitsReturn(now) || countNewcomers(partition, partition.Voters) == 0 || len(partition.ClosedSets) >= maxOptionalSetCount {
+	isReplaced := func(replica clustermap.Replica) bool { return !hasNode(partition.Voters, replica.Name) }
+	if !assigned.awaitsReturn(now) || !slices.ContainsFunc(partition.GetCopiedSet(), isReplaced) || len(partition.ClosedSets) >= maxOptionalSetCount {
 		return false
 	}
 	// The reservation of a node that is only late is long, because no write lacks a copy meanwhile.

@@ -258,5 +258,5 @@ func TestPowerCutOpensNoSetOfTwo(t *testing.T) {
 	c.apply(Input{Unconfirmed: c.findIncarnations("n1")})
 	c.requireSets("n0 n1 n2")
 	c.run(time.Second)
-	c.requireSets("n0 n1")
+	c.requireSets("n0 n1 n2", "n0 n1")
 }

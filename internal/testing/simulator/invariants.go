@@ -178,8 +178,11 @@ func (v *invariants) advanceMap(next *clustermap.Map) {
 		isNew := func(reasons clustermap.Demotion) bool {
 			return member.Demotion.Has(reasons) && (before == nil || !before.Demotion.Has(reasons))
 		}
-		if isNew(^clustermap.Saturated) {
+		if isNew(^(clustermap.Saturated | clustermap.Late)) {
 			v.cluster.counters["demotions"]++
+		}
+		if isNew(clustermap.Late) {
+			v.cluster.counters["late members"]++
 		}
 		if isNew(clustermap.Saturated) {
 			v.cluster.counters["saturations"]++

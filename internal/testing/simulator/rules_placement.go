@@ -25,6 +25,10 @@ func checkOpenSets(p *process, current *clustermap.Map) {
 		return member == nil || member.Draining || member.Demotion.Has(clustermap.Slow|clustermap.SlowDisk|clustermap.FailedDisk)
 	}
 	for id, partition := range current.Partitions {
+		// The removal of a zone changes the sets only in the next map.
+		if countZones(healthy) < min(2, countZones(partition.Voters)) {
+			continue
+		}
 		if !partition.HasSets || !partition.IsPlaced() || !current.CanRead(partition) {
 			continue
 		}

@@ -34,6 +34,9 @@ func TestSaturatedMemberShedsWorkWithinOneSecondInOverload(t *testing.T) {
 		require.False(t, holdsOpenLog())
 		s.runTakeovers(others, 2*time.Second)
 		require.Less(t, s.runTakeovers(others, 3*time.Second), 200*time.Millisecond, "one round trip to it, in simulated time")
-		require.True(t, s.hasReplicas(saturated))
+		require.False(t, s.hasReplicas(saturated))
+		require.False(t, slices.ContainsFunc(s.invariants.newest.Partitions, func(partition *clustermap.Partition) bool {
+			return partition.IsCopying && !partition.IsRepairing()
+		}))
 	})
 }

@@ -131,7 +131,7 @@ func TestShortPauseDemotesNobody(t *testing.T) {
 			s.schedule(250*time.Millisecond, n.process.beginStall(&n.process.paused))
 			s.runTakeovers(s.nodes, time.Second)
 		}
-		require.Zero(t, s.counters["demotions"]+s.counters["saturations"])
+		require.Zero(t, s.counters["demotions"]+s.counters["saturations"]+s.counters["late members"])
 	})
 }
 
