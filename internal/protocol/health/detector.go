@@ -289,6 +289,12 @@ func (d *Detector) LacksMostLinks(incarnation clustermap.Incarnation) bool {
 	return state != nil && 2*state.report.FailingLinkCount > len(d.members)
 }
 
+// HasFailedDisk reports whether a member says so or is demoted for that, which follows later.
+func (d *Detector) HasFailedDisk(incarnation clustermap.Incarnation) bool {
+	state := d.byIncarnation[incarnation]
+	return state != nil && (state.report.IsDiskFailed || state.demotion.Has(clustermap.FailedDisk))
+}
+
 // Assess returns what a grant tells the member.
 func (d *Detector) Assess(incarnation clustermap.Incarnation, now time.Duration) Assessment {
 	state := d.byIncarnation[incarnation]

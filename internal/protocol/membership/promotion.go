@@ -230,7 +230,7 @@ func (d *leader) mustRemoveThird(dead clustermap.Coordinator) bool {
 		return false
 	}
 	// A member that has lost its log can succeed itself only under a new Raft ID.
-	if member := d.getMap().FindMemberByName(dead.Name); member != nil && d.isRenewing(member.Incarnation) && !member.Demotion.Has(clustermap.FailedDisk) {
+	if member := d.getMap().FindMemberByName(dead.Name); member != nil && d.isRenewing(member.Incarnation) && !d.leases.detector.HasFailedDisk(member.Incarnation) {
 		return true
 	}
 	return d.hasStopped(dead) && d.getMinRaftVoterCount(dead) == minRaftVoterCount

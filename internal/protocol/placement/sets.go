@@ -143,12 +143,10 @@ func mayDeferCopy(draft *clustermap.Map, assigned *assignment, partition *cluste
 	if !assigned.awaitsReturn(now) || !slices.ContainsFunc(partition.GetCopiedSet(), isReplaced) || len(partition.ClosedSets) >= maxOptionalSetCount {
 		return false
 	}
-	// The reservation of a node that is only late is long, because no write lacks a copy meanwhile.
-	if assigned.countAvailable() == replicaCount && CountCopies(draft, partition) < replicaCount {
-		return false
-	}
+	// The reservation of a node that is only late is long, so it must not postpone the repair of a failure.
+	isOnlyLate := assigned.countAvailable() == replicaCount
 	return !slices.ContainsFunc(partition.ClosedSets, func(set clustermap.ReplicaSet) bool {
-		return set.IsMajority || countRunningNodes(draft, set.Members) < minVoterCount ||
+		return set.IsMajority || countRunningNodes(draft, set.Members) < minVoterCount || isOnlyLate && countWritableReplicas(draft, set.Members) < len(set.Members) ||
 			hasReplicaWhere(draft, set.Members, func(member *clustermap.Member) bool { return member.Draining && isNeededAsSource(draft, set, member) })
 	})
 }
