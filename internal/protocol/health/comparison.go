@@ -67,7 +67,8 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 			signals[state.incarnation] |= clustermap.SlowDisk
 		}
 		if state.report.IsDiskFailed {
-			signals[state.incarnation] |= clustermap.FailedDisk
+			// Its last sync must not demote it as slow once it works again.
+			signals[state.incarnation] = signals[state.incarnation]&^clustermap.SlowDisk | clustermap.FailedDisk
 		}
 	}
 	d.updateSaturation(observations, usualRoundTrip, now, lease)
