@@ -84,7 +84,9 @@ func (c *testCluster) findBrokenSetRule(next *clustermap.Map, before, after *clu
 
 func findBrokenMajorityRule(next *clustermap.Map, before, after *clustermap.Partition) string {
 	isCommitted := after.CopiedConfigNumber != before.CopiedConfigNumber
-	isContinuous := func(source clustermap.Incarnation) bool { return next.IsMember(source) && next.FindMember(source).Process != 0 }
+	isContinuous := func(source clustermap.Incarnation) bool {
+		return next.IsMember(source) && next.FindMember(source).Process != 0
+	}
 	lacksSource := func(replica clustermap.Replica) bool {
 		member := next.FindMemberByName(replica.Name)
 		return !replica.DiskLost && (member == nil || !slices.Contains(after.RecoverySources, member.Incarnation))

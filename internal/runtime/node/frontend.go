@@ -64,7 +64,9 @@ func CheckSafeToRestart(m *clustermap.Map, names []string) error {
 }
 
 // ListIndispensableMembers is placement.ListIndispensableMembers.
-func ListIndispensableMembers(m *clustermap.Map) []string { return placement.ListIndispensableMembers(m) }
+func ListIndispensableMembers(m *clustermap.Map) []string {
+	return placement.ListIndispensableMembers(m)
+}
 
 // CanDecommission is CanHandOver for a node that will not return.
 func CanDecommission(m *clustermap.Map, name string) bool { return placement.CanDecommission(m, name) }

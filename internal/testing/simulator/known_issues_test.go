@@ -11,7 +11,6 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
-
 func TestCrashBesideSlowVoterStallsNoRecordForLong(t *testing.T) {
 	if testing.Short() {
 		t.Skip("is slow under the race detector")
