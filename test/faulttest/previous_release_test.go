@@ -36,12 +36,36 @@ func TestRollFromPreviousRelease(t *testing.T) {
 		"without logs": {previousDirectory, binaryDirectory},
 		"with logs":    {loggingPreviousDirectory, loggingBinaryDirectory},
 	} {
+		options := clusterOptions{binaryDirectory: roll.fromDirectory, isPreviousRelease: true, timeout: retryWindow / 2}
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, clusterOptions{binaryDirectory: roll.fromDirectory, isPreviousRelease: true, timeout: retryWindow / 2}, func(c *cluster) {
-				c.rollFromPreviousRelease(roll.toDirectory)
-			})
+			runScenario(t, options, func(c *cluster) { c.rollFromPreviousRelease(roll.toDirectory) })
+		})
+		t.Run(name+", after a crash of all nodes", func(t *testing.T) {
+			runScenario(t, options, func(c *cluster) { c.upgradeAfterCrash(roll.toDirectory) })
 		})
 	}
+}
+
+// upgradeAfterCrash kills the previous release under load, while a node with outdated copies is rejoining.
+func (c *cluster) upgradeAfterCrash(directory string) {
+	u := startUpgrade(c)
+	outdated := c.pickNode()
+	outdated.kill()
+	c.waitUntilExpelled(outdated)
+	c.waitForProgress()
+	u.stopSessions()
+	outdated.start()
+	c.waitUntil("the node has joined", func() bool { return getIncarnation(c.pickNode(outdated).getStatus(), outdated) != 0 })
+	c.killAll()
+	for _, n := range c.nodes {
+		n.binaryDirectory = directory
+	}
+	u.repairAll()
+	c.waitUntil("the format rises", func() bool { return c.waitUntilHealthy().FormatVersion == wire.Version })
+	u.crashNode(c.pickNode())
+	u.wills.requireEvents()
+	u.stopClients()
+	u.queue.requireAllEntries(c, c.listRedisNodes()[0])
 }
 
 // rollFromPreviousRelease begins with the previous release, and ends with the executables in directory on every node.
