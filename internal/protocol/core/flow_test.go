@@ -38,7 +38,7 @@ func TestPeerHasConsumedOnlyWhatPrecededAnAnsweredMarker(t *testing.T) {
 func TestPeerIsCongestedUntilItAnswersARepeatedMarker(t *testing.T) {
 	n, flow := newProbingNode(t)
 	for range markerSpacing {
-		flow.send(n.Self(), wire.BackgroundLane, &replication.StaleNumber{})
+		flow.send(n.Self(), wire.DataLane, &replication.StaleNumber{})
 	}
 	n.frames.takeAll()
 	require.False(t, flow.IsCongested(n.Self()))

@@ -62,6 +62,9 @@ func (p *Ping) Code(c *wire.Codec) {
 // IsTest reports whether the ping tests a path.
 func (p *Ping) IsTest() bool { return p.TestedAt != 0 }
 
+// spareLane is how a node of format 5 names the data lane for the third copy of a write.
+const spareLane wire.Lane = 3
+
 // Envelope carries a frame through one relay (M15).
 type Envelope struct {
 	Lane wire.Lane
@@ -80,8 +83,11 @@ func (e *Envelope) Code(c *wire.Codec) {
 	wire.String(c, &e.Address)
 	wire.Bool(c, &e.IsForwarded)
 	wire.Remainder(c, &e.Frame)
-	if e.Lane > wire.BackgroundLane || len(e.Frame) == 0 || IsEnvelope(e.Frame) {
-		c.Fail("envelope has lane %d and %d frame bytes, expected a lane up to %d and a frame that is no envelope", e.Lane, len(e.Frame), wire.BackgroundLane)
+	if e.Lane == spareLane {
+		e.Lane = wire.DataLane
+	}
+	if e.Lane >= wire.LaneCount || len(e.Frame) == 0 || IsEnvelope(e.Frame) {
+		c.Fail("envelope has lane %d and %d frame bytes, expected a lane below %d and a frame that is no envelope", e.Lane, len(e.Frame), wire.LaneCount)
 	}
 }
 

@@ -176,3 +176,14 @@ func TestInvalidEnvelopeIsRejected(t *testing.T) {
 		require.ErrorIs(t, err, wire.ErrMalformed)
 	}
 }
+
+func TestSpareCopyOfFormat5IsRelayedOnDataLane(t *testing.T) {
+	frame := wire.AppendFrame(nil, wire.Header{}, &Envelope{Lane: wire.DataLane, Frame: []byte{requestKind}})
+	_, body, err := wire.SplitFrame(frame)
+	require.NoError(t, err)
+	body[0] = byte(spareLane)
+
+	var envelope Envelope
+	require.NoError(t, wire.Decode(body, &envelope))
+	require.Equal(t, wire.DataLane, envelope.Lane)
+}

@@ -13,7 +13,7 @@ import (
 
 const (
 	idleTickInterval = watchdog.MaxCheckInterval / 2
-	// activeTickCount outlasts a first retransmission and the wait of a background frame.
+	// activeTickCount outlasts a first retransmission.
 	activeTickCount = 20
 )
 

@@ -23,6 +23,6 @@ func (t *Transport) ReportFullQueue(address string, lane wire.Lane) {
 	droppedCount := t.counters.framesDropped.Add(1)
 	t.fullQueueLog.Do(func() {
 		t.config.Logger.Warn("dropped a frame because its queue is full; it will be retransmitted",
-			"peer", address, "lane", laneProtocols[lane.GetConnectionLane()], "dropped_frames", droppedCount)
+			"peer", address, "lane", laneProtocols[lane], "dropped_frames", droppedCount)
 	})
 }

@@ -151,6 +151,6 @@ func (c *connection) sendOwnFrame(frame string) {
 		return
 	}
 	c.link.mutex.Lock()
-	c.link.enqueueFrame([]byte(frame), c.link.lane) // The frames of a full queue show the same liveness.
+	c.link.enqueueFrame([]byte(frame)) // The frames of a full queue show the same liveness.
 	c.link.flushAndUnlock()
 }

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 // measurePacedShare runs a minute of traffic with the given frames per
@@ -29,22 +27,4 @@ func TestPacerPacesOnlyDenseTrafficThatKeepsItsRate(t *testing.T) {
 	require.Zero(t, measurePacedShare(0, 0), "idle")
 	require.Greater(t, measurePacedShare(5, 5), 0.98, "independent devices")
 	require.Less(t, measurePacedShare(10, 2), 0.03, "clients that wait for each reply")
-}
-
-func TestBackgroundFrameLeavesWithNextFrameOrAfterTicks(t *testing.T) {
-	directory := createCredentials(t)
-	sender, receiver := startPeer(t, directory), startPeer(t, directory)
-	sender.Send(receiver.Address(), wire.BackgroundLane, []byte("background"))
-	sender.Send(receiver.Address(), wire.DataLane, []byte("urgent"))
-	sender.Flush()
-	require.Equal(t, "background", receiver.receiveFrame(t).frame)
-	require.Equal(t, "urgent", receiver.receiveFrame(t).frame)
-
-	sender.Send(receiver.Address(), wire.BackgroundLane, []byte("alone"))
-	sender.Flush()
-	require.Equal(t, uint64(2), sender.Stats().FramesSent)
-	for range maxBackgroundTicks {
-		sender.TickBackground()
-	}
-	require.Equal(t, "alone", receiver.receiveFrame(t).frame)
 }
