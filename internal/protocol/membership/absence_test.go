@@ -12,6 +12,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
@@ -50,7 +51,7 @@ func (c *cluster) stopAndSuspend(node *testNode) {
 func (c *cluster) waitUntilSuspended(node *testNode) {
 	c.waitUntil("the node is suspended", func() bool {
 		leader := c.findLeader()
-		return leader != nil && leader.layer.coordinator.identity.Starts.isSuspended(*leader.layer.coordinator.state.Coordinators.Marked.Coordinators.findByName(node.name))
+		return leader != nil && leader.layer.coordinator.Identity.Starts.IsSuspended(*leader.layer.coordinator.State.Coordinators.Marked.Coordinators.FindByName(node.name))
 	})
 	c.run(100 * time.Millisecond)
 }
@@ -136,15 +137,15 @@ func runRejectedLinksThenCrash(t *testing.T, hasExitWatchers bool) *cluster {
 	c := startZonedCluster(t, "abc")
 	isolated, crashed := c.listFollowers()[0], c.listFollowers()[1]
 	for _, node := range c.nodes {
-		node.layer.config.HasExitWatcher = hasExitWatchers
-		node.layer.config.IsRefused = func(address string) bool { return (node == isolated) != (address == isolated.address) }
+		node.layer.Config.HasExitWatcher = hasExitWatchers
+		node.layer.Config.IsRefused = func(address string) bool { return (node == isolated) != (address == isolated.address) }
 	}
 	c.isolate(isolated)
 	c.run(2 * time.Second)
 	crashed.crash()
 	c.heal()
 	for _, node := range c.listRunning() {
-		node.layer.config.IsRefused = func(address string) bool { return address == crashed.address }
+		node.layer.Config.IsRefused = func(address string) bool { return address == crashed.address }
 	}
 	c.run(5 * time.Second)
 	return c
@@ -166,7 +167,7 @@ func TestThirdCoordinatorIsRemovedAfterItsSuccessorVotes(t *testing.T) {
 	c.listFollowers()[0].crash()
 	c.waitUntil("the coordinator is replaced", func() bool {
 		for _, node := range c.listRunning() {
-			require.GreaterOrEqual(t, len(node.layer.discovery.registry.Coordinators.listRaftVoters()), defaultRaftVoterCount)
+			require.GreaterOrEqual(t, len(node.layer.GetRegistry().Coordinators.ListRaftVoters()), messages.DefaultRaftVoterCount)
 		}
 		return c.isStable()
 	})
@@ -183,7 +184,7 @@ func TestRestartDoesNotAwaitSuspendedCoordinator(t *testing.T) {
 		"refused connection": func(c *cluster, node *testNode) {
 			node.crash()
 			for _, other := range c.listRunning() {
-				other.layer.config.IsRefused = func(address string) bool { return address == node.address }
+				other.layer.Config.IsRefused = func(address string) bool { return address == node.address }
 			}
 			c.waitUntilSuspended(node)
 		},
@@ -207,7 +208,7 @@ func TestRestartDoesNotAwaitSuspendedCoordinator(t *testing.T) {
 			c.waitUntilStable()
 			c.startAll()
 			c.waitUntilStable()
-			require.Len(t, c.findLeader().layer.Status().Coordinators, defaultRaftVoterCount)
+			require.Len(t, c.findLeader().layer.Status().Coordinators, messages.DefaultRaftVoterCount)
 		})
 	}
 }
@@ -221,7 +222,7 @@ func TestRaceOldDiskPrecedesEndOfSuspension(t *testing.T) {
 	oldDisk, incarnation := restored.disk, lagging.self
 	returned.start()
 	c.shouldDrop = func(sent *packet) bool { return sent.to == lagging && c.isRaftMessage(sent, raftpb.MsgApp) }
-	c.waitUntil("it has recovered", func() bool { return returned.layer.coordinator.recovery == nil })
+	c.waitUntil("it has recovered", func() bool { return !returned.layer.coordinator.IsRecovering() })
 	c.heal()
 	lagging.crash()
 	c.waitUntilExpelled(incarnation)
@@ -241,15 +242,15 @@ func TestRaceFenceIsNotCommitted(t *testing.T) {
 	c.waitUntilPlacedAndStable()
 	leader, fenced, restored := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
 	c.isolate(fenced)
-	own, fencedID := leader.layer.coordinator, fenced.layer.coordinator.identity.ID
-	c.waitUntil("the leader has a fence", func() bool { return own.identity.Starts.getStart(fencedID).isFence() })
+	own, fencedID := leader.layer.coordinator, fenced.layer.coordinator.Identity.ID
+	c.waitUntil("the leader has a fence", func() bool { return own.Identity.Starts.GetStart(fencedID).IsFence() })
 	c.isolate(leader)
 	oldDisk, incarnation := restored.disk, leader.self
 	c.waitUntil("the former leader is expelled", func() bool { return !c.latestMap.IsMember(incarnation) })
 	c.isolate(fenced)
 	restored.restartWithDisk(oldDisk)
 	c.run(3 * time.Second)
-	require.NotNil(t, restored.layer.coordinator.recovery)
+	require.True(t, restored.layer.coordinator.IsRecovering())
 	c.heal()
 	c.waitUntilStable()
 }
@@ -313,8 +314,8 @@ func TestDeclarationsMakeNoSecondLeader(t *testing.T) {
 	for _, name := range []string{leader.name, replaced.name, leader.name} {
 		_ = removeNode(c, restarted, name, clientapi.DeclareDiskLost)
 	}
-	require.NotNil(t, restarted.layer.coordinator.recovery)
-	require.NotNil(t, replacement.layer.coordinator.recovery)
+	require.True(t, restarted.layer.coordinator.IsRecovering())
+	require.True(t, replacement.layer.coordinator.IsRecovering())
 }
 
 // M19.
@@ -323,7 +324,7 @@ func TestRaceDeclarationArrivesInLaterRecovery(t *testing.T) {
 	absent := c.nodes[1]
 	var delayed []*packet
 	c.shouldDrop = func(sent *packet) bool {
-		if message, isValid := sent.decode(t).(*coordinatorMessage); sent.kind == removalRequestKind || isValid && message.PayloadKind == declarationPayload {
+		if message, isValid := sent.decode(t).(*messages.CoordinatorMessage); sent.kind == messages.RemovalRequestKind || isValid && message.PayloadKind == messages.DeclarationPayload {
 			delayed = append(delayed, sent)
 		}
 		return false
@@ -350,12 +351,12 @@ func TestDeclarationAwaitsReportOfRunningCoordinator(t *testing.T) {
 	declared := c.nodes[1]
 	c.restartAllExcept()
 	c.shouldDrop = func(sent *packet) bool {
-		message, isValid := sent.decode(t).(*coordinatorMessage)
+		message, isValid := sent.decode(t).(*messages.CoordinatorMessage)
 		return isValid && sent.from == declared && message.IsLogReport()
 	}
 	c.nodes[0].layer.RemoveNode(declared.name, clientapi.DeclareDiskLost, func(error) {})
 	c.run(3 * time.Second)
-	require.NotNil(t, c.nodes[0].layer.coordinator.recovery)
+	require.True(t, c.nodes[0].layer.coordinator.IsRecovering())
 }
 
 // M18.
@@ -389,13 +390,13 @@ func TestSuspensionEndsOnlyAfterBothOthersHaveStoredThat(t *testing.T) {
 	full.diskError = syscall.ENOSPC
 	returned.start()
 	c.run(3 * time.Second)
-	require.True(t, returned.layer.coordinator.recovery != nil, "it recovered without a durable report")
+	require.True(t, returned.layer.coordinator.IsRecovering(), "it recovered without a durable report")
 	full.diskError = nil
 	c.waitUntilPlacedAndStable()
 
 	full.diskError = syscall.ENOSPC
 	returned.restartWithDisk(returned.disk)
-	c.waitUntil("it recovers, since the suspension has ended", func() bool { return returned.layer.coordinator.recovery == nil })
+	c.waitUntil("it recovers, since the suspension has ended", func() bool { return !returned.layer.coordinator.IsRecovering() })
 }
 
 // D1: without a coordinator in the slow zone, another zone would have the majority.

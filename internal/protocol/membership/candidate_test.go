@@ -11,10 +11,10 @@ import (
 // R12
 func TestCandidateForCoordinatorIsNoPresentOrNextVoter(t *testing.T) {
 	c := startSynchronizedCluster(t, 3)
-	d := c.findLeader().layer.coordinator.leader
-	draft := *d.getMap()
+	d := c.findLeader().layer.getLeader()
+	draft := *c.findLeader().layer.coordinator.State.Map
 	voter, next, other := &draft.Members[0], &draft.Members[1], &draft.Members[2]
 	draft.Partitions = []*clustermap.Partition{{Voters: []clustermap.Replica{voter.MakeReplica()}, MajorityConfiguration: clustermap.MajorityConfiguration{Next: []clustermap.Replica{next.MakeReplica()}}}}
-	d.coordinator.state.Map = &draft
-	require.Equal(t, other, d.selectCandidate([]*clustermap.Member{voter, next, other}))
+	c.findLeader().layer.coordinator.State.Map = &draft
+	require.Equal(t, other, d.SelectCandidate([]*clustermap.Member{voter, next, other}))
 }

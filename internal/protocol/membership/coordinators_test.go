@@ -10,6 +10,8 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/membership/member"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 func TestCoordinatorsSpreadOverZones(t *testing.T) {
@@ -39,7 +41,7 @@ func TestDeadCoordinatorsAreReplaced(t *testing.T) {
 	}
 	c.listFollowers()[0].crash()
 	c.run(3 * time.Second)
-	require.Len(t, c.listRunning()[0].layer.Status().Coordinators, defaultRaftVoterCount)
+	require.Len(t, c.listRunning()[0].layer.Status().Coordinators, messages.DefaultRaftVoterCount)
 	c.startAll()
 	c.waitUntilStable()
 }
@@ -138,9 +140,9 @@ func TestLogAndStartVectorStayBounded(t *testing.T) {
 		require.LessOrEqual(t, len(node.disk), 2*maxEntries)
 		require.LessOrEqual(t, node.layer.Stats().RaftLogEntries, maxEntries)
 	}
-	starts := c.findLeader().layer.coordinator.identity.Starts
+	starts := c.findLeader().layer.coordinator.Identity.Starts
 	require.NotZero(t, starts.Pruned.Index)
-	require.LessOrEqual(t, len(starts.Starts), maxRetired+defaultRaftVoterCount)
+	require.LessOrEqual(t, len(starts.Starts), maxRetired+messages.DefaultRaftVoterCount)
 }
 
 func TestRollingRestartKeepsEveryOtherLease(t *testing.T) {
@@ -159,7 +161,7 @@ func TestRollingRestartKeepsEveryOtherLease(t *testing.T) {
 			node.layer.Leave()
 			require.False(t, node.hasLease())
 			require.Less(t, waitWithLeases("the node has left", node.layer.HasLeft), 250*time.Millisecond)
-			require.Equal(t, nodeCount == defaultRaftVoterCount, node.layer.coordinator != nil, "only a third coordinator without a successor stays one")
+			require.Equal(t, nodeCount == messages.DefaultRaftVoterCount, node.layer.coordinator != nil, "only a third coordinator without a successor stays one")
 			require.False(t, node.layer.isLeader())
 			require.Equal(t, clustermap.ReasonLeft, getLastExpulsion(t, node).Reason)
 			c.run(time.Second)
@@ -226,7 +228,7 @@ func TestLostDiskUnblocksPartition(t *testing.T) {
 	}
 	c.waitUntilStable()
 	c.run(5 * time.Second)
-	hasReplica, _ := inspectReplicas(c.latestMap, &removalRequest{Name: lost.name})
+	hasReplica, _ := member.InspectReplicas(c.latestMap, &messages.RemovalRequest{Name: lost.name})
 	require.True(t, hasReplica)
 	require.NoError(t, removeNode(c, c.listRunning()[0], lost.name, clientapi.DeclareDiskLost))
 	c.waitUntilPlaced()

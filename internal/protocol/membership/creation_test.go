@@ -9,6 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/membership/coordinator"
+	"github.com/roamkv/roamkv/internal/protocol/membership/member"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 // createClusterAgain replaces the node's disk with that of a bootstrap node, whose
@@ -42,7 +45,7 @@ func TestClusterFormsOnlyWithItsFirstCoordinators(t *testing.T) {
 	require.Equal(t, []string{"node-2"}, c.nodes[0].layer.Status().AwaitedCoordinators)
 	c.startAll()
 	c.waitUntilStable()
-	require.EqualValues(t, clustermap.UsualCoordinatorCount, c.findLeader().layer.discovery.registry.LastID, "a first coordinator was replaced")
+	require.EqualValues(t, clustermap.UsualCoordinatorCount, c.findLeader().layer.GetRegistry().LastID, "a first coordinator was replaced")
 }
 
 // Nothing but their names distinguishes the new nodes from the initial ones.
@@ -102,7 +105,7 @@ func TestOneNodeClusterAdmitsNoOtherNode(t *testing.T) {
 	added.start()
 	c.run(5 * time.Second)
 	require.Len(t, c.latestMap.Members, 1)
-	require.ErrorIs(t, added.layer.Status().JoinError, ErrOneNodeCluster)
+	require.ErrorIs(t, added.layer.Status().JoinError, member.ErrOneNodeCluster)
 }
 
 func TestSoleRaftVoterWithSeedsDoesNotRunAlone(t *testing.T) {
@@ -120,7 +123,7 @@ func TestSoleRaftVoterOfSeveralNodesDoesNotRunAlone(t *testing.T) {
 	c := newCluster(t, 1, 1, nil)
 	bootstrapNode, config := c.nodes[0], c.nodes[0].newConfig()
 	settings := clustermap.Settings{ClusterID: testClusterID, PartitionCount: 4, InitialNodeCount: 3, FirstHomeTerm: 1}
-	bootstrapNode.restartWithDisk(encodeBootstrapRecords(newBootstrapState(&config, settings, nil)))
+	bootstrapNode.restartWithDisk(coordinator.EncodeBootstrapRecords(coordinator.NewBootstrapState(&config, settings, nil)))
 	c.run(5 * time.Second)
 	require.Nil(t, c.findLeader())
 }
@@ -141,11 +144,11 @@ func TestSecondBootstrapNodeCausesNoElection(t *testing.T) {
 	node, term := c.listPlainMembers()[0], c.findLeader().layer.Status().Term
 	node.createClusterAgain(3)
 	node.start()
-	for _, other := range c.nodes[:defaultRaftVoterCount] {
-		node.layer.observeAddress(other.name, other.address, node.Now().Monotonic)
+	for _, other := range c.nodes[:messages.DefaultRaftVoterCount] {
+		node.layer.ObserveAddress(other.name, other.address, node.Now().Monotonic)
 	}
 	// Discovery would otherwise end its recovery before its first request.
-	c.shouldDrop = func(sent *packet) bool { return sent.from == node && sent.kind != coordinatorKind }
+	c.shouldDrop = func(sent *packet) bool { return sent.from == node && sent.kind != messages.CoordinatorKind }
 	c.run(time.Second)
 	c.heal()
 	c.waitUntilStable()
@@ -171,7 +174,7 @@ func TestSecondCreationJoinsExistingCluster(t *testing.T) {
 				require.Len(t, node.current.Partitions, 8)
 				require.NoError(t, node.layer.Status().JoinError)
 				if coordinator := node.layer.coordinator; coordinator != nil {
-					require.Equal(t, node.name, node.layer.discovery.registry.Coordinators.findByID(coordinator.identity.ID).Name)
+					require.Equal(t, node.name, node.layer.GetRegistry().Coordinators.FindByID(coordinator.Identity.ID).Name)
 				}
 			}
 		}
@@ -187,7 +190,7 @@ func TestCreationOnEveryNodeStartsNoCluster(t *testing.T) {
 	c.run(5 * time.Second)
 	require.Nil(t, c.latestMap)
 	for _, node := range c.nodes {
-		require.ErrorIs(t, node.layer.Status().JoinError, ErrCreatedTwice)
+		require.ErrorIs(t, node.layer.Status().JoinError, coordinator.ErrCreatedTwice)
 	}
 }
 

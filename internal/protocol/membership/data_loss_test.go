@@ -11,6 +11,8 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/membership/member"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 // runWithCrashedVoters crashes all voters of a partition, in each format. The declarations of
@@ -39,7 +41,7 @@ func runWithCrashedVoters(t *testing.T, test func(t *testing.T, c *cluster, cras
 
 func (c *cluster) countDeclared(nodes []*testNode) (declaredCount int) {
 	for _, node := range nodes {
-		if hasReplica, _ := inspectReplicas(c.latestMap, &removalRequest{Name: node.name}); !hasReplica {
+		if hasReplica, _ := member.InspectReplicas(c.latestMap, &messages.RemovalRequest{Name: node.name}); !hasReplica {
 			declaredCount++
 		}
 	}
@@ -93,7 +95,7 @@ func TestConcurrentDeclarationsLoseNoDataWithoutAcceptance(t *testing.T) {
 		caller := c.listPlainMembers()[0]
 		for range 2 * DefaultConfig().ContactTimeout / tickInterval {
 			for index, node := range crashed {
-				caller.Send(c.findLeader().address, &removalRequest{ID: uint64(index), Name: node.name, DiskLost: true, LastIncarnation: c.latestMap.LastIncarnation})
+				caller.Send(c.findLeader().address, &messages.RemovalRequest{ID: uint64(index), Name: node.name, DiskLost: true, LastIncarnation: c.latestMap.LastIncarnation})
 			}
 			c.run(tickInterval)
 		}
@@ -111,7 +113,7 @@ func TestDeclarationOfEmptyCoordinatorNeedsAcceptance(t *testing.T) {
 	c.run(3 * time.Second)
 	for _, node := range emptied {
 		require.ErrorIs(t, removeNode(c, survivor, node.name, clientapi.DeclareDiskLost), clientapi.ErrDataLoss)
-		survivor.Send(node.address, &removalRequest{Name: node.name, DiskLost: true})
+		survivor.Send(node.address, &messages.RemovalRequest{Name: node.name, DiskLost: true})
 	}
 	c.run(3 * time.Second)
 	require.Nil(t, c.findLeader())
@@ -126,8 +128,8 @@ func TestDeclarationOfEmptyCoordinatorNeedsAcceptance(t *testing.T) {
 }
 
 func TestFormat5CarriesAcceptanceOfDataLoss(t *testing.T) {
-	for _, sent := range []removalRequest{{ID: 1 << 63}, {ID: markAcceptingID(1 << 63), AcceptsDataLoss: true}} {
-		var received removalRequest
+	for _, sent := range []messages.RemovalRequest{{ID: 1 << 63}, {ID: messages.MarkAcceptingID(1 << 63), AcceptsDataLoss: true}} {
+		var received messages.RemovalRequest
 		require.NoError(t, wire.DecodeVersioned(wire.EncodeVersioned(5, &sent), wire.Version, &received))
 		require.Equal(t, sent, received)
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/health"
+	"github.com/roamkv/roamkv/internal/protocol/membership/leader"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 // reportRoundTrips makes each of observers report 1 ms for every node, but 1 s for the slow ones.
@@ -27,7 +29,7 @@ func (c *cluster) reportRoundTrips(observers []*testNode, slow ...*testNode) {
 }
 
 // listDemoted omits the members that are only saturated or late.
-func (c *cluster) listDemoted() []*testNode { return c.listDemotedAs(^detectorReasons) }
+func (c *cluster) listDemoted() []*testNode { return c.listDemotedAs(^leader.DetectorReasons) }
 
 func (c *cluster) listDemotedAs(reasons clustermap.Demotion) []*testNode {
 	return c.filterNodes(func(node *testNode) bool {
@@ -110,7 +112,7 @@ func TestRelapsingMembersStopDisplacingEachOther(t *testing.T) {
 }
 
 func TestDemotionsAreLimited(t *testing.T) {
-	c := startCluster(t, 2*demotionDivisor)
+	c := startCluster(t, 2*leader.DemotionDivisor)
 	c.reportRoundTrips(c.nodes, c.listPlainMembers()[:6]...)
 	c.run(3 * time.Second)
 	require.Len(t, c.listDemoted(), 5)
@@ -149,7 +151,7 @@ func TestSlowLeaderOfThreeHandsOverAndStaysCoordinator(t *testing.T) {
 	require.Equal(t, raftID, slow.layer.Status().RaftID)
 
 	// It is also promoted again, for lack of a better third.
-	c.shouldDrop = func(sent *packet) bool { return sent.from == slow && sent.kind == coordinatorKind }
+	c.shouldDrop = func(sent *packet) bool { return sent.from == slow && sent.kind == messages.CoordinatorKind }
 	c.waitUntil("it is removed", func() bool { return slow.layer.coordinator == nil })
 	c.heal()
 	c.waitUntilStable()
@@ -189,7 +191,7 @@ func TestNodeThatNeverRenewsIsAdmittedWithBackoff(t *testing.T) {
 	c := startCluster(t, 7)
 	node := c.listPlainMembers()[0]
 	node.restartWithDisk(node.disk)
-	c.shouldDrop = func(sent *packet) bool { return sent.from == node && sent.kind == leaseRequestKind }
+	c.shouldDrop = func(sent *packet) bool { return sent.from == node && sent.kind == messages.LeaseRequestKind }
 	lastIncarnation := c.latestMap.LastIncarnation
 	c.run(25 * time.Second)
 	require.LessOrEqual(t, int(c.latestMap.LastIncarnation-lastIncarnation), 5)
@@ -278,7 +280,7 @@ func TestLeaderForgetsSlowNodeThatHasGone(t *testing.T) {
 	c.waitUntil("the member is demoted", func() bool { return len(c.listDemoted()) == 1 })
 	slow.crashWithWatcher()()
 
-	c.run((2 + demotionMemoryFactor) * DefaultConfig().DemotionBackoff)
+	c.run((2 + leader.DemotionMemoryFactor) * DefaultConfig().DemotionBackoff)
 
-	require.Empty(t, c.findLeader().layer.coordinator.leader.demotions.records)
+	require.Zero(t, c.findLeader().layer.getLeader().CountDemotionRecords())
 }

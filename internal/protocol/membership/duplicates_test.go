@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 // startDuplicate starts a second process with the name of original.
@@ -50,8 +51,8 @@ func TestDuplicateDoesNotTakeRaftIDDuringElection(t *testing.T) {
 		} {
 			forEachSeed(t, func(t *testing.T, c *cluster) {
 				original := c.listFollowers()[0]
-				id, incarnation := original.layer.coordinator.identity.ID, original.self
-				start := original.layer.coordinator.identity.Starts.getStart(id)
+				id, incarnation := original.layer.coordinator.Identity.ID, original.self
+				start := original.layer.coordinator.Identity.Starts.GetStart(id)
 				var disk [][]byte
 				if hasCopiedDisk {
 					disk = original.disk
@@ -64,7 +65,7 @@ func TestDuplicateDoesNotTakeRaftIDDuringElection(t *testing.T) {
 				c.run(3 * time.Second)
 				c.requireNoChange(5 * time.Second)
 				require.True(t, duplicate.isRefusedAsDuplicate())
-				require.Equal(t, start, original.layer.coordinator.identity.Starts.getStart(id))
+				require.Equal(t, start, original.layer.coordinator.Identity.Starts.GetStart(id))
 				require.Equal(t, incarnation, original.self)
 			})
 		}
@@ -102,7 +103,7 @@ func TestJoinWaitsForHolderOfAddress(t *testing.T) {
 	c := startCluster(t, 4)
 	sender := c.addNode("zone4")
 	for range 20 {
-		sender.Send(c.findLeader().address, &joinRequest{Token: 1, Name: sender.name, Zone: sender.zone, Address: c.nodes[3].address, MaxFormatVersion: wire.Version})
+		sender.Send(c.findLeader().address, &messages.JoinRequest{Token: 1, Name: sender.name, Zone: sender.zone, Address: c.nodes[3].address, MaxFormatVersion: wire.Version})
 		c.run(100 * time.Millisecond)
 		require.Nil(t, c.latestMap.FindMemberByName(sender.name))
 	}

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/protocol/membership/coordinator"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 // largeNodeCount has a size factor of 3.
@@ -16,17 +19,11 @@ func TestRepeatedCampaignsRaiseElectionTimeoutOnlyInLargeCluster(t *testing.T) {
 	for nodeCount, expectedFactor := range map[int]float64{5: 1, largeNodeCount: 3 * leaseScale} {
 		c := startCluster(t, nodeCount)
 		follower := c.listFollowers()[0]
-		follower.layer.coordinator.campaigns = campaignSeries{}
+		follower.layer.coordinator.ForgetCampaigns()
 		c.isolate(follower)
 		c.run(4 * time.Second)
-		require.InEpsilon(t, expectedFactor*float64(base), float64(follower.layer.coordinator.getElectionTimeout()), 0.01)
+		require.InEpsilon(t, expectedFactor*float64(base), float64(follower.layer.coordinator.GetElectionTimeout()), 0.01)
 	}
-}
-
-func TestCampaignSeriesEnds(t *testing.T) {
-	series := campaignSeries{count: 5, endsAt: time.Second}
-	require.Equal(t, 5, series.getCount(time.Second-1))
-	require.Zero(t, series.getCount(time.Second))
 }
 
 func TestLargeClusterWithoutLeaderSeldomAsksForOne(t *testing.T) {
@@ -35,7 +32,7 @@ func TestLargeClusterWithoutLeaderSeldomAsksForOne(t *testing.T) {
 	discoveryCount := 0
 	c.shouldDrop = func(sent *packet) bool {
 		isFromCoordinator := slices.Contains(coordinators, sent.from)
-		if !isFromCoordinator && sent.kind == new(discoveryMessage).Kind() {
+		if !isFromCoordinator && sent.kind == new(messages.DiscoveryMessage).Kind() {
 			discoveryCount++
 		}
 		return isFromCoordinator
@@ -53,7 +50,7 @@ func TestEveryFollowerContactsEveryMember(t *testing.T) {
 		counts[[2]*testNode{sent.from, sent.to}]++
 		return false
 	}
-	c.run((keepaliveCycleLeases + 1) * DefaultConfig().LeaseDuration)
+	c.run((coordinator.KeepaliveCycleLeases + 1) * DefaultConfig().LeaseDuration)
 	for _, follower := range c.listFollowers() {
 		for _, member := range c.listPlainMembers() {
 			require.Contains(t, []int{1, 2}, counts[[2]*testNode{follower, member}])

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 // crashWithWatcher returns the function that sends the watcher's notice.
@@ -84,7 +85,7 @@ func TestRaceHeartbeatFollowsExitOfLeader(t *testing.T) {
 	leader := c.findLeader()
 	var heartbeats []*packet
 	c.shouldDrop = func(sent *packet) bool {
-		if sent.from == leader && sent.kind == coordinatorKind {
+		if sent.from == leader && sent.kind == messages.CoordinatorKind {
 			heartbeats = append(heartbeats, sent)
 		}
 		return false
@@ -101,7 +102,7 @@ func TestRaceFirstCandidateAfterExitIsSilent(t *testing.T) {
 	c.startAll()
 	c.waitUntilPlacedAndStable()
 	slices.MinFunc(c.listFollowers(), func(a, b *testNode) int {
-		return int(a.layer.coordinator.identity.ID) - int(b.layer.coordinator.identity.ID)
+		return int(a.layer.coordinator.Identity.ID) - int(b.layer.coordinator.Identity.ID)
 	}).crash()
 	require.Less(t, c.measureExits(c.findLeader()), 70*time.Millisecond)
 }
@@ -115,9 +116,9 @@ func TestRaceLateExitNoticeMeetsRestartedLeader(t *testing.T) {
 	sendNotice := restarted.crashWithWatcher()
 	restarted.start()
 	c.waitUntil("the coordinator has recovered", func() bool {
-		return restarted.layer.coordinator.node != nil && restarted.layer.coordinator.barrierCount == 0
+		return restarted.layer.coordinator.Node != nil && !restarted.layer.coordinator.IsBlocked()
 	})
-	restarted.layer.coordinator.campaignAt = 0
+	restarted.layer.coordinator.ExpediteCampaign()
 	c.waitUntil("the restarted node leads", func() bool { return c.findLeader() == restarted })
 	require.True(t, c.latestMap.IsMember(former))
 	term := restarted.layer.Status().Term
@@ -135,7 +136,7 @@ func TestRaceExitNoticeFromEarlierCreation(t *testing.T) {
 	c := startCluster(t, 7)
 	running := c.listPlainMembers()[0]
 	incarnation := running.self
-	running.Send(c.findLeader().address, &exitNotice{Incarnation: incarnation, Token: running.layer.member.token + 1})
+	running.Send(c.findLeader().address, &messages.ExitNotice{Incarnation: incarnation, Token: running.layer.BuildExitNotice().Token + 1})
 	c.run(time.Second)
 	require.True(t, c.latestMap.IsMember(incarnation))
 }

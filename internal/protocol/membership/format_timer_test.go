@@ -8,6 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/membership/member"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
@@ -25,7 +26,7 @@ func startUpgrade(t *testing.T) (c *cluster, last *testNode, release *uint32) {
 		node.restartWithDisk(node.disk)
 		c.waitUntilStable()
 	}
-	return c, c.filterNodes(func(node *testNode) bool { return node.layer.config.MaxFormatVersion == wire.Version })[0], release
+	return c, c.filterNodes(func(node *testNode) bool { return node.layer.Config.MaxFormatVersion == wire.Version })[0], release
 }
 
 func (c *cluster) requireFormatAfter(duration time.Duration, expected uint32) {
@@ -55,7 +56,7 @@ func TestFormatRisesWithoutNodeThatWillNotReturn(t *testing.T) {
 		"removed": func(c *cluster, last *testNode) {
 			c.findLeader().layer.RemoveNode(last.name, clientapi.RemoveOnly, func(err error) { require.NoError(t, err) })
 		},
-		"absent for a day": func(c *cluster, _ *testNode) { setWallErrors(c.nodes, maxAbsenceForFormat) },
+		"absent for a day": func(c *cluster, _ *testNode) { setWallErrors(c.nodes, member.MaxAbsenceForFormat) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, last, _ := startUpgrade(t)
@@ -118,7 +119,7 @@ func TestFormatAwaitsReportedAbsence(t *testing.T) {
 			if isRemoved {
 				node.layer.ReportAbsences(nil)
 			} else {
-				node.wallError = maxAbsenceForFormat
+				node.wallError = member.MaxAbsenceForFormat
 			}
 		}
 		c.requireFormatAfter(2*testRaiseDelay, wire.Version+1)

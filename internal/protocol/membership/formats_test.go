@@ -8,6 +8,9 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/membership/coordinator"
+	"github.com/roamkv/roamkv/internal/protocol/membership/member"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 func TestNewRejectsBadConfiguration(t *testing.T) {
@@ -31,10 +34,10 @@ func TestNewRejectsBadRecords(t *testing.T) {
 	node := newCluster(t, 1, 1, nil).nodes[0]
 	for expected, record := range map[string][]byte{
 		"truncated":          {},
-		"first byte is 2":    {2, byte(registryRecord)},
+		"first byte is 2":    {2, byte(member.RegistryRecord)},
 		"kind 99 is unknown": {0, wire.Version, 99},
-		"malformed encoding": {0, wire.Version, byte(raftLogRecord), 1},
-		"commit index is 5":  encodeRecord(wire.Version, raftLogRecord, &raftLog{Commit: 5}),
+		"malformed encoding": {0, wire.Version, byte(member.RaftLogRecord), 1},
+		"commit index is 5":  member.EncodeRecord(wire.Version, member.RaftLogRecord, &coordinator.RaftLog{Commit: 5}),
 	} {
 		_, err := New(node.newConfig(), node, node, [][]byte{record})
 		require.ErrorContains(t, err, expected)
@@ -47,9 +50,9 @@ func TestLeaderIgnoresInvalidRequests(t *testing.T) {
 	sender, leader, epoch := c.listFollowers()[0], c.findLeader(), c.latestMap.Epoch
 	foreign := clustermap.New(clustermap.Settings{ClusterID: "other", PartitionCount: 1})
 	foreign.Epoch = epoch + 1
-	sender.Send(leader.address, &mapUpdate{Epoch: foreign.Epoch, FullMap: wire.EncodeVersioned(wire.Version, foreign)})
-	sender.Send(leader.address, &joinRequest{Token: 1, Zone: "zone", Address: "address:1"})
-	sender.Send(leader.address, &leaseRequest{Incarnation: sender.self, Reports: []syncReport{{Partition: 1000}}})
+	sender.Send(leader.address, &messages.MapUpdate{Epoch: foreign.Epoch, FullMap: wire.EncodeVersioned(wire.Version, foreign)})
+	sender.Send(leader.address, &messages.JoinRequest{Token: 1, Zone: "zone", Address: "address:1"})
+	sender.Send(leader.address, &messages.LeaseRequest{Incarnation: sender.self, Reports: []messages.SyncReport{{Partition: 1000}}})
 	sender.layer.ReportSync(1000, 1, false)
 	c.run(time.Second)
 	require.Equal(t, epoch, c.latestMap.Epoch)

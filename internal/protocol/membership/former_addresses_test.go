@@ -5,8 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/clustertime"
+	"github.com/roamkv/roamkv/internal/protocol/membership/coordinator"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 func TestPausedNodeRejoinsAfterAllAddressesHaveChanged(t *testing.T) {
@@ -30,7 +34,7 @@ func TestPausedNodeRejoinsAfterAllAddressesHaveChanged(t *testing.T) {
 	c.run(5 * time.Second)
 	c.heal()
 	c.waitUntilStable()
-	for _, former := range c.findLeader().layer.coordinator.state.FormerAddresses {
+	for _, former := range c.findLeader().layer.coordinator.State.FormerAddresses {
 		require.NotEqual(t, paused.address, former.Address)
 	}
 }
@@ -40,10 +44,11 @@ func TestFormerAddressesExpire(t *testing.T) {
 	crashed := c.listPlainMembers()[0]
 	crashed.crash()
 	c.waitUntilStable()
-	state := mustDecodeState(c.findLeader().layer.coordinator.state.encodeSnapshot())
-	for _, elapsed := range []time.Duration{time.Minute, formerAddressLifetime} {
+	state := coordinator.MustDecodeState(c.findLeader().layer.coordinator.State.EncodeSnapshot())
+	for _, elapsed := range []time.Duration{time.Minute, coordinator.FormerAddressLifetime} {
 		require.Len(t, state.FormerAddresses, 1)
-		_, err := state.applyEntry(&decodedEntry{command: command{Kind: timeCommand, Commit: clustertime.Commit{Time: state.Committed.Time + elapsed}}})
+		commit := &messages.Command{Kind: messages.TimeCommand, Commit: clustertime.Commit{Time: state.Committed.Time + elapsed}}
+		_, err := state.ApplyEntry(coordinator.MustDecodeEntry(&raftpb.Entry{Data: wire.EncodeVersioned(wire.Version, commit)}))
 		require.NoError(t, err)
 	}
 	require.Empty(t, state.FormerAddresses)

@@ -14,6 +14,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 const (
@@ -310,7 +311,7 @@ func (n *testNode) step() {
 		n.reportSyncs()
 	}
 	if n.layer.isLeader() {
-		term := n.layer.coordinator.log.Term
+		term := n.layer.coordinator.Log.Term
 		if c.termLeaders[term] = cmp.Or(c.termLeaders[term], n.layer); c.termLeaders[term] != n.layer {
 			c.t.Fatalf("term %d has two leaders", term)
 		}
@@ -362,13 +363,13 @@ func (c *cluster) isStable() bool {
 	if leader == nil || len(c.latestMap.Members) != len(running) {
 		return false
 	}
-	known := leader.layer.discovery.registry
+	known := leader.layer.GetRegistry()
 	for _, node := range running {
-		if !node.hasLease() || node.current.Epoch != c.latestMap.Epoch || node.layer.discovery.registry.Index != known.Index {
+		if !node.hasLease() || node.current.Epoch != c.latestMap.Epoch || node.layer.GetRegistry().Index != known.Index {
 			return false
 		}
-		entry, own := known.Coordinators.findByName(node.name), node.layer.coordinator
-		if (entry != nil) != (own != nil) || own != nil && (!own.hasLeader() || !entry.IsRaftVoter || entry.Address != node.address) {
+		entry, own := known.Coordinators.FindByName(node.name), node.layer.coordinator
+		if (entry != nil) != (own != nil) || own != nil && (!own.HasLeader() || !entry.IsRaftVoter || entry.Address != node.address) {
 			return false
 		}
 	}
@@ -379,9 +380,9 @@ func (c *cluster) isStable() bool {
 		}
 	}
 	// A third Raft voter stays until it has a successor (M18).
-	mayBeAbsent := len(running) == minRaftVoterCount && absentCount == 1
+	mayBeAbsent := len(running) == messages.MinRaftVoterCount && absentCount == 1
 	return (absentCount == 0 || mayBeAbsent) &&
-		len(known.Coordinators)-absentCount == min(len(running), leader.layer.coordinator.leader.getTargetRaftVoterCount())
+		len(known.Coordinators)-absentCount == min(len(running), leader.layer.getLeader().GetTargetRaftVoterCount())
 }
 
 func (c *cluster) filterNodes(matches func(*testNode) bool) []*testNode {
@@ -404,7 +405,7 @@ func (c *cluster) listPlainMembers() []*testNode {
 func (c *cluster) findLeader() *testNode {
 	var leader *testNode
 	for _, node := range c.nodes {
-		if node.layer != nil && node.layer.isLeader() && (leader == nil || node.layer.coordinator.log.Term > leader.layer.coordinator.log.Term) {
+		if node.layer != nil && node.layer.isLeader() && (leader == nil || node.layer.coordinator.Log.Term > leader.layer.coordinator.Log.Term) {
 			leader = node
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/health"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 func (n *testNode) crashAndMeasureExpulsion() time.Duration {
@@ -18,14 +19,14 @@ func (n *testNode) crashAndMeasureExpulsion() time.Duration {
 
 // runWithHeartbeats runs for duration or until the node's expulsion, and returns the elapsed time.
 func (n *testNode) runWithHeartbeats(duration time.Duration) time.Duration {
-	return n.runWithWatcherNotice(&watcherNotice{Incarnation: n.self, IsHeartbeat: true}, duration)
+	return n.runWithWatcherNotice(&messages.WatcherNotice{Incarnation: n.self, IsHeartbeat: true}, duration)
 }
 
-func (n *testNode) runWithWatcherNotice(notice *watcherNotice, duration time.Duration) time.Duration {
+func (n *testNode) runWithWatcherNotice(notice *messages.WatcherNotice, duration time.Duration) time.Duration {
 	c, startedAt := n.cluster, n.cluster.now
 	watcher := &testNode{cluster: c, address: "watcher:1"}
 	for c.now < startedAt+duration && c.latestMap.IsMember(n.self) {
-		for _, entry := range n.layer.discovery.registry.Coordinators {
+		for _, entry := range n.layer.GetRegistry().Coordinators {
 			watcher.Send(entry.Address, notice)
 		}
 		c.run(60 * time.Millisecond)
@@ -52,7 +53,7 @@ func TestLostMachineIsExpelledAfterOneLeaseInOverload(t *testing.T) {
 	for _, followsElection := range []bool{false, true} {
 		c, node := startOverloadedCluster(t)
 		if followsElection {
-			c.findLeader().layer.coordinator.node.TransferLeader(c.listFollowers()[0].layer.coordinator.identity.ID)
+			c.findLeader().layer.coordinator.Node.TransferLeader(c.listFollowers()[0].layer.coordinator.Identity.ID)
 			c.run(300 * time.Millisecond)
 			require.True(t, node.isClusterOverloaded())
 		}
@@ -118,7 +119,7 @@ func TestHeartbeatsExcuseNoSilenceWithoutOverload(t *testing.T) {
 func TestReceivedFramesExcuseSilenceForPeerTimeout(t *testing.T) {
 	config, node := DefaultConfig(), startCluster(t, 8).listPlainMembers()[0]
 	node.pause(time.Minute)
-	elapsed := node.runWithWatcherNotice(&watcherNotice{Incarnation: node.self, IsHeartbeat: true, IsReceiving: true}, time.Minute)
+	elapsed := node.runWithWatcherNotice(&messages.WatcherNotice{Incarnation: node.self, IsHeartbeat: true, IsReceiving: true}, time.Minute)
 	require.Greater(t, elapsed, config.Health.PeerTimeout)
 	require.Less(t, elapsed, min(config.Health.PeerTimeout+config.LeaseDuration*3/2, 3*time.Second))
 }
@@ -145,11 +146,11 @@ func TestNewLeaderInheritsOverload(t *testing.T) {
 	c, _ := startOverloadedCluster(t)
 	c.reportRoundTrips(c.nodes)
 	successor := c.listFollowers()[0]
-	c.findLeader().layer.coordinator.node.TransferLeader(successor.layer.coordinator.identity.ID)
+	c.findLeader().layer.coordinator.Node.TransferLeader(successor.layer.coordinator.Identity.ID)
 	c.run(300 * time.Millisecond)
-	require.True(t, successor.layer.coordinator.leader.isOverloaded())
+	require.True(t, successor.layer.getLeader().IsOverloaded())
 	c.run(2 * time.Second)
-	require.False(t, successor.layer.coordinator.leader.isOverloaded())
+	require.False(t, successor.layer.getLeader().IsOverloaded())
 }
 
 func TestMemberThatReceivesNothingIsExpelled(t *testing.T) {
@@ -235,7 +236,7 @@ func TestMemberStaysWhenOnlyEverySecondRenewalArrives(t *testing.T) {
 	c := startCluster(t, 7)
 	node := c.listPlainMembers()[0]
 	c.shouldDrop = func(sent *packet) bool {
-		return sent.from == node && sent.kind == leaseRequestKind && node.layer.Stats().LeaseRequests%2 != 0
+		return sent.from == node && sent.kind == messages.LeaseRequestKind && node.layer.Stats().LeaseRequests%2 != 0
 	}
 	c.requireNoChange(5 * time.Second)
 }

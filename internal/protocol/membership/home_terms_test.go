@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 func startClusterWithCeiling(t *testing.T) *cluster {
@@ -27,7 +28,7 @@ func TestTermsRiseNoFasterThanCeiling(t *testing.T) {
 		const duration = 10 * time.Second
 		for endsAt := c.now + duration; c.now < endsAt; c.step() {
 			ending := clustermap.HomeTermID{Term: c.latestMap.Partitions[0].HomeTerm}
-			c.findLeader().layer.coordinator.leader.handleTermRequest(&termRequest{Terms: []clustermap.HomeTermID{ending}})
+			c.findLeader().layer.getLeader().Receive("", &messages.TermRequest{Terms: []clustermap.HomeTermID{ending}})
 			require.Less(t, c.latestMap.FindHighestHomeTerm(), 1000+uint64(c.now/clustermap.TermInterval))
 		}
 		require.Greater(t, c.latestMap.FindHighestHomeTerm(), startTerm+uint64(duration/clustermap.TermInterval)*8/10)

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
+	"github.com/roamkv/roamkv/internal/support/find"
 )
 
 func TestClusterForms(t *testing.T) {
@@ -58,7 +60,7 @@ func TestRetransmittedJoinYieldsOneIncarnation(t *testing.T) {
 	c := startCluster(t, 5)
 	joining := c.addNode("zone5")
 	c.shouldDrop = func(sent *packet) bool {
-		return sent.kind == joinReplyKind && sent.decode(t).(*joinReply).Incarnation != 0
+		return sent.kind == messages.JoinReplyKind && sent.decode(t).(*messages.JoinReply).Incarnation != 0
 	}
 	joining.start()
 	c.waitUntil("the join commits", func() bool { return c.listFollowers()[0].current.FindMemberByName(joining.name) != nil })
@@ -126,7 +128,7 @@ func TestLaggingMemberFetchesDeltasOrFullMap(t *testing.T) {
 		c.startAll()
 		c.waitUntilStable()
 		lagging := c.listPlainMembers()[0]
-		c.shouldDrop = func(sent *packet) bool { return sent.to == lagging && sent.kind == mapUpdateKind }
+		c.shouldDrop = func(sent *packet) bool { return sent.to == lagging && sent.kind == messages.MapUpdateKind }
 		joining := c.addNode("zone5")
 		joining.start()
 		c.waitUntil("the node joins", joining.hasLease)
@@ -154,10 +156,10 @@ func TestMembersForwardMapChanges(t *testing.T) {
 	c.waitUntilPlacedAndStable()
 	leader, directCount := c.findLeader(), 0
 	c.shouldDrop = func(sent *packet) bool {
-		if sent.from == leader && sent.kind == mapUpdateKind {
+		if sent.from == leader && sent.kind == messages.MapUpdateKind {
 			directCount++
 		}
-		return sent.kind == mapRequestKind
+		return sent.kind == messages.MapRequestKind
 	}
 	epoch := c.latestMap.Epoch
 	c.listPlainMembers()[0].layer.Drain()
@@ -191,11 +193,11 @@ func TestSyncReportReachesNewLeader(t *testing.T) {
 	require.False(t, c.latestMap.Partitions[0].IsPlaced())
 
 	term := c.findLeader().layer.Status().Term
-	c.findLeader().layer.coordinator.node.TransferLeader(c.listFollowers()[0].layer.coordinator.identity.ID)
+	c.findLeader().layer.coordinator.Node.TransferLeader(c.listFollowers()[0].layer.coordinator.Identity.ID)
 	c.waitUntil("another node leads", func() bool { return reporters[0].layer.Status().Term > term })
 	reporters[0].reportSyncs()
 	c.waitUntil("the reconfiguration commits", func() bool { return reporters[0].current.Partitions[0].IsPlaced() })
-	require.Nil(t, findFunc(reporters[0].layer.member.reports, func(report syncReport) bool { return report.Partition == 0 }))
+	require.Nil(t, find.First(reporters[0].layer.GetSyncReports(), func(report messages.SyncReport) bool { return report.Partition == 0 }))
 }
 
 func TestUnansweredRenewalsDoNotRepeatSyncReports(t *testing.T) {
@@ -207,7 +209,7 @@ func TestUnansweredRenewalsDoNotRepeatSyncReports(t *testing.T) {
 	}
 	c.run(time.Second)
 	c.shouldDrop = func(sent *packet) bool {
-		if request, isRenewal := sent.decode(t).(*leaseRequest); isRenewal {
+		if request, isRenewal := sent.decode(t).(*messages.LeaseRequest); isRenewal {
 			reportCount += len(request.Reports)
 		}
 		return false
@@ -224,6 +226,6 @@ func TestOlderFullMapIsIgnored(t *testing.T) {
 	older := node.current
 	c.addNode("zone3").start()
 	c.waitUntilStable()
-	node.layer.installFullMap(older)
+	node.layer.InstallFullMap(older)
 	require.Greater(t, node.current.Epoch, older.Epoch)
 }

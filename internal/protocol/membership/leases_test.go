@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 func getLastExpulsion(t *testing.T, node *testNode) clustermap.Expulsion {
@@ -70,7 +71,7 @@ func TestStalledLeaderExpelsNobody(t *testing.T) {
 	for _, node := range append(c.listFollowers(), c.findLeader()) {
 		node.pause(3 * time.Second)
 	}
-	c.shouldDrop = func(sent *packet) bool { return sent.kind == leaseRequestKind }
+	c.shouldDrop = func(sent *packet) bool { return sent.kind == messages.LeaseRequestKind }
 	c.run(3 * time.Second)
 	c.heal()
 	c.run(3 * time.Second)
@@ -124,7 +125,7 @@ func TestDelayedGrantCountsFromRequest(t *testing.T) {
 	node := c.listPlainMembers()[0]
 	var delayed *packet
 	c.shouldDrop = func(sent *packet) bool {
-		if delayed == nil && sent.to == node && sent.kind == leaseReplyKind {
+		if delayed == nil && sent.to == node && sent.kind == messages.LeaseReplyKind {
 			delayed = sent
 		}
 		return delayed != nil && (sent.to == node || sent.from == node)
@@ -148,13 +149,13 @@ func TestReelectedLeaderHonorsLeasesOfInterveningLeader(t *testing.T) {
 	c := startCluster(t, 7)
 	c.waitUntilPlacedAndStable()
 	first, second, node := c.findLeader(), c.listFollowers()[0], c.listPlainMembers()[0]
-	first.layer.coordinator.node.TransferLeader(second.layer.coordinator.identity.ID)
+	first.layer.coordinator.Node.TransferLeader(second.layer.coordinator.Identity.ID)
 	c.run(time.Second)
 	require.Same(t, second, c.findLeader())
 	expiresAt := node.expiresAt
 	c.waitUntil("the node renews", func() bool { return node.expiresAt != expiresAt })
 	c.isolate(node)
-	second.layer.coordinator.node.TransferLeader(first.layer.coordinator.identity.ID)
+	second.layer.coordinator.Node.TransferLeader(first.layer.coordinator.Identity.ID)
 	c.waitUntil("the node is expelled", func() bool { return !c.latestMap.IsMember(node.self) })
 	require.Same(t, first, c.findLeader())
 	require.False(t, node.hasLease())
@@ -209,7 +210,7 @@ func TestLastMemberOfMassSilenceKeepsItsExtensionUnderNewLeader(t *testing.T) {
 	c.waitUntilPlacedAndStable()
 	incarnations, silent, successor := c.listIncarnations(), c.listPlainMembers()[:3], c.listFollowers()[0]
 	c.isolate(silent...)
-	c.findLeader().layer.coordinator.node.TransferLeader(successor.layer.coordinator.identity.ID)
+	c.findLeader().layer.coordinator.Node.TransferLeader(successor.layer.coordinator.Identity.ID)
 	c.run(600 * time.Millisecond)
 	require.Same(t, successor, c.findLeader())
 	requireLastToReturnStays(t, c, silent[0], incarnations)
@@ -221,7 +222,7 @@ func TestLeaseGrowsWithClusterAndNeverShrinks(t *testing.T) {
 	c.waitUntilStable()
 	c.findLeader().crash()
 	c.waitUntilStable()
-	require.Equal(t, DefaultConfig().LeaseDuration*6/4, c.listRunning()[0].layer.member.leaseDuration)
+	require.Equal(t, DefaultConfig().LeaseDuration*6/4, c.listRunning()[0].layer.GetLeaseDuration())
 }
 
 func TestFailedDiskCostsCoordinatorRoleButNotMembership(t *testing.T) {
@@ -231,7 +232,7 @@ func TestFailedDiskCostsCoordinatorRoleButNotMembership(t *testing.T) {
 	c.run(3 * time.Second)
 	require.Equal(t, incarnations, c.listIncarnations())
 	require.Equal(t, clustermap.FailedDisk, c.latestMap.FindMember(node.self).Demotion)
-	require.Nil(t, c.findLeader().layer.discovery.registry.Coordinators.findByName(node.name))
+	require.Nil(t, c.findLeader().layer.GetRegistry().Coordinators.FindByName(node.name))
 	node.layer.SetDiskFailed(false)
 	c.waitUntil("the demotion ends", func() bool { return len(c.listDemoted()) == 0 })
 	c.waitUntilStable()

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/membership/coordinator"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 const longLogEntryCount = 900
@@ -16,9 +18,9 @@ func startClusterWithLongLog(t *testing.T) *cluster {
 	c := startCluster(t, 3)
 	c.waitUntilPlacedAndStable()
 	leading := c.findLeader().layer.coordinator
-	for len(leading.log.Entries) < longLogEntryCount {
+	for len(leading.Log.Entries) < longLogEntryCount {
 		epoch := c.latestMap.Epoch
-		leading.leader.propose(&command{Kind: mapCommand, MapChange: mapChange{Delta: clustermap.Delta{BaseEpoch: epoch}}})
+		c.findLeader().layer.getLeader().Propose(&messages.Command{Kind: messages.MapCommand, MapChange: messages.MapChange{Delta: clustermap.Delta{BaseEpoch: epoch}}})
 		c.waitUntil("the change commits", func() bool { return c.latestMap.Epoch > epoch })
 	}
 	c.waitUntilStable()
@@ -31,7 +33,7 @@ func TestWaitingRecoveryDoesNotDecodeLogRepeatedly(t *testing.T) {
 	c.crashAll()
 	c.nodes[0].start()
 	config := DefaultConfig()
-	allocationCount := testing.AllocsPerRun(10, func() { c.run(config.retryInterval()) })
+	allocationCount := testing.AllocsPerRun(10, func() { c.run(config.RetryInterval()) })
 	require.Less(t, allocationCount, float64(longLogEntryCount/2))
 	c.startAll()
 	c.waitUntilStable()
@@ -41,10 +43,10 @@ func TestReportSizeDoesNotDependOnLogLength(t *testing.T) {
 	for name, restartCount := range map[string]int{"running reporters": 1, "recovering reporters": 3} {
 		t.Run(name, func(t *testing.T) {
 			c := startClusterWithLongLog(t)
-			snapshotBytes, epoch := len(c.findLeader().layer.coordinator.state.encodeSnapshot()), c.latestMap.Epoch
+			snapshotBytes, epoch := len(c.findLeader().layer.coordinator.State.EncodeSnapshot()), c.latestMap.Epoch
 			reportCount := 0
 			c.shouldDrop = func(sent *packet) bool {
-				if message, isValid := sent.decode(t).(*coordinatorMessage); isValid && message.IsLogReport() {
+				if message, isValid := sent.decode(t).(*messages.CoordinatorMessage); isValid && message.IsLogReport() {
 					reportCount++
 					require.Less(t, len(message.Payload), 2*snapshotBytes)
 				}
@@ -69,7 +71,7 @@ func TestLargeReportIsNotRepeatedWhileInTransit(t *testing.T) {
 	restarted, reporter := c.listFollowers()[0], c.listFollowers()[1]
 	var totalBytes, lastBytes int
 	c.shouldDrop = func(sent *packet) bool {
-		if sent.from != reporter || sent.kind != coordinatorKind || !sent.decode(t).(*coordinatorMessage).IsLogReport() {
+		if sent.from != reporter || sent.kind != messages.CoordinatorKind || !sent.decode(t).(*messages.CoordinatorMessage).IsLogReport() {
 			return false
 		}
 		totalBytes, lastBytes = totalBytes+len(sent.body), len(sent.body)
@@ -79,7 +81,7 @@ func TestLargeReportIsNotRepeatedWhileInTransit(t *testing.T) {
 	const duration = 400 * time.Millisecond
 	c.run(duration)
 	require.Positive(t, totalBytes)
-	require.LessOrEqual(t, totalBytes-lastBytes, int(minReportBytesPerSecond*duration.Seconds()))
+	require.LessOrEqual(t, totalBytes-lastBytes, int(coordinator.MinReportBytesPerSecond*duration.Seconds()))
 	c.heal()
 	c.waitUntilStable()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 func TestNothingCommitsBeforeMajorityHasSynced(t *testing.T) {
@@ -25,7 +26,7 @@ func TestCoordinatorIsSilentUntilStartNumberIsDurable(t *testing.T) {
 	restarted, hasSent := c.listFollowers()[0], false
 	restarted.syncLatency = 400 * time.Millisecond
 	c.shouldDrop = func(sent *packet) bool {
-		hasSent = hasSent || sent.from == restarted && sent.kind == coordinatorKind
+		hasSent = hasSent || sent.from == restarted && sent.kind == messages.CoordinatorKind
 		return false
 	}
 	restarted.restartWithDisk(restarted.disk)

@@ -12,12 +12,14 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/membership/coordinator"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 // isRaftMessage reports whether a packet carries a Raft message of one of the types.
 func (c *cluster) isRaftMessage(sent *packet, types ...raftpb.MessageType) bool {
-	envelope, isEnvelope := sent.decode(c.t).(*coordinatorMessage)
-	if !isEnvelope || envelope.PayloadKind != raftPayload {
+	envelope, isEnvelope := sent.decode(c.t).(*messages.CoordinatorMessage)
+	if !isEnvelope || envelope.PayloadKind != messages.RaftPayload {
 		return false
 	}
 	var message raftpb.Message
@@ -29,11 +31,11 @@ func (c *cluster) isRaftMessage(sent *packet, types ...raftpb.MessageType) bool 
 // after winning a pre-vote.
 func forceCampaign(c *cluster, candidate *testNode, leaderID uint64) {
 	own := candidate.layer.coordinator
-	require.NoError(c.t, own.node.Step(&raftpb.Message{
-		Type: raftpb.MsgTimeoutNow.Enum(), From: new(leaderID), To: new(own.identity.ID), Term: new(own.log.Term),
+	require.NoError(c.t, own.Node.Step(&raftpb.Message{
+		Type: raftpb.MsgTimeoutNow.Enum(), From: new(leaderID), To: new(own.Identity.ID), Term: new(own.Log.Term),
 	}))
-	own.processReady()
-	own.campaignAt = candidate.Now().Monotonic + time.Hour
+	own.ProcessReady()
+	own.CampaignAt = candidate.Now().Monotonic + time.Hour
 }
 
 // M1: two changes are decided on one map, and both enter the log. The first
@@ -49,13 +51,13 @@ func TestRaceCommitDecidedOnOldNext(t *testing.T) {
 	replaced.ConfigNumber, replaced.IsCopying = replaced.ConfigNumber+1, true
 	committed.ConfigNumber, committed.Voters = committed.ConfigNumber+1, committed.Voters[:2]
 	for _, partition := range []clustermap.Partition{replaced, committed} {
-		change := &mapChange{Delta: clustermap.Delta{BaseEpoch: decidedOn.Epoch, Partitions: []clustermap.PartitionChange{{Partition: partition}}}}
-		require.NoError(t, leader.node.Propose(wire.EncodeVersioned(wire.Version, &command{Kind: mapCommand, MapChange: *change})))
+		change := &messages.MapChange{Delta: clustermap.Delta{BaseEpoch: decidedOn.Epoch, Partitions: []clustermap.PartitionChange{{Partition: partition}}}}
+		require.NoError(t, leader.Node.Propose(wire.EncodeVersioned(wire.Version, &messages.Command{Kind: messages.MapCommand, MapChange: *change})))
 	}
-	lastIndex := leader.log.getLastIndex() + 2
-	c.waitUntil("both entries are applied", func() bool { return leader.applied >= lastIndex })
-	require.Equal(t, decidedOn.Epoch+1, leader.state.Map.Epoch)
-	require.Equal(t, replaced, *leader.state.Map.Partitions[0])
+	lastIndex := leader.Log.GetLastIndex() + 2
+	c.waitUntil("both entries are applied", func() bool { return leader.Applied >= lastIndex })
+	require.Equal(t, decidedOn.Epoch+1, leader.State.Map.Epoch)
+	require.Equal(t, replaced, *leader.State.Map.Partitions[0])
 }
 
 // M2: a leader replicates an expulsion and fails before it commits. The member
@@ -64,28 +66,28 @@ func TestRaceNewLeaderInheritsUncommittedExpulsion(t *testing.T) {
 	c := startCluster(t, 7)
 	c.waitUntilPlacedAndStable()
 	oldLeader, followers, node := c.findLeader(), c.listFollowers(), c.listPlainMembers()[0]
-	incarnation, lastIndex := node.self, oldLeader.layer.coordinator.log.getLastIndex()
+	incarnation, lastIndex := node.self, oldLeader.layer.coordinator.Log.GetLastIndex()
 	c.shouldDrop = func(sent *packet) bool { return sent.from == node || c.isRaftMessage(sent, raftpb.MsgAppResp) }
 	c.waitUntil("the followers hold the expulsion", func() bool {
-		return min(followers[0].layer.coordinator.log.getLastIndex(), followers[1].layer.coordinator.log.getLastIndex()) > lastIndex
+		return min(followers[0].layer.coordinator.Log.GetLastIndex(), followers[1].layer.coordinator.Log.GetLastIndex()) > lastIndex
 	})
 	oldLeader.crash()
 
 	// The member hears no map, so only the lease protects its reads.
 	c.shouldDrop = func(sent *packet) bool { return c.isRaftMessage(sent, raftpb.MsgAppResp) }
 	hasRaftLeader := func() bool {
-		return slices.ContainsFunc(followers, func(follower *testNode) bool { return follower.layer.coordinator.role.RaftState == raft.StateLeader })
+		return slices.ContainsFunc(followers, func(follower *testNode) bool { return follower.layer.coordinator.GetRaftState() == raft.StateLeader })
 	}
 	c.waitUntil("a follower wins the election", hasRaftLeader)
 	for range 200 {
 		for _, follower := range followers {
-			node.Send(follower.address, &leaseRequest{Incarnation: incarnation, SentAt: node.Now()})
+			node.Send(follower.address, &messages.LeaseRequest{Incarnation: incarnation, SentAt: node.Now()})
 		}
 		c.step()
 		require.True(t, c.latestMap.IsMember(incarnation))
 		require.False(t, node.hasLease())
 	}
-	c.shouldDrop = func(sent *packet) bool { return sent.to == node && sent.kind == mapUpdateKind }
+	c.shouldDrop = func(sent *packet) bool { return sent.to == node && sent.kind == messages.MapUpdateKind }
 	c.waitUntil("the expulsion commits", func() bool { return !c.latestMap.IsMember(incarnation) })
 	c.run(time.Second)
 	require.Equal(t, incarnation, node.self)
@@ -98,7 +100,7 @@ func TestRaceCoordinatorVotesTwiceAfterLosingDisk(t *testing.T) {
 	c := startCluster(t, 3)
 	c.waitUntilPlacedAndStable()
 	raftVoter, first, second := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
-	raftVoterID, oldDisk, term := raftVoter.layer.coordinator.identity.ID, raftVoter.disk, raftVoter.layer.coordinator.log.Term+1
+	raftVoterID, oldDisk, term := raftVoter.layer.coordinator.Identity.ID, raftVoter.disk, raftVoter.layer.coordinator.Log.Term+1
 
 	var delayedVote *packet
 	c.shouldDrop = func(sent *packet) bool {
@@ -115,7 +117,7 @@ func TestRaceCoordinatorVotesTwiceAfterLosingDisk(t *testing.T) {
 	raftVoter.restartWithDisk(oldDisk)
 	c.run(100 * time.Millisecond)
 	forceCampaign(c, second, raftVoterID)
-	require.Equal(t, term, second.layer.coordinator.log.Term)
+	require.Equal(t, term, second.layer.coordinator.Log.Term)
 	c.run(time.Second)
 	require.Nil(t, c.findLeader(), "the Raft voter took part without the first candidate's report")
 
@@ -124,9 +126,9 @@ func TestRaceCoordinatorVotesTwiceAfterLosingDisk(t *testing.T) {
 	c.shouldDrop = func(sent *packet) bool {
 		return c.isRaftMessage(sent, raftpb.MsgPreVote) || sent.from == second && sent.to == first
 	}
-	c.waitUntil("the Raft voter has recovered", func() bool { return raftVoter.layer.coordinator.node != nil })
-	require.Equal(t, term, raftVoter.layer.coordinator.log.Term)
-	require.Equal(t, raftVoterID, raftVoter.layer.coordinator.log.Vote)
+	c.waitUntil("the Raft voter has recovered", func() bool { return raftVoter.layer.coordinator.Node != nil })
+	require.Equal(t, term, raftVoter.layer.coordinator.Log.Term)
+	require.Equal(t, raftVoterID, raftVoter.layer.coordinator.Log.Vote)
 	c.heal()
 	c.waitUntilStable()
 }
@@ -136,7 +138,7 @@ func TestRaceVoteFromFormerStartArrivesLate(t *testing.T) {
 	c := startCluster(t, 3)
 	c.waitUntilPlacedAndStable()
 	raftVoter, candidate := c.findLeader(), c.listFollowers()[0]
-	raftVoterID := raftVoter.layer.coordinator.identity.ID
+	raftVoterID := raftVoter.layer.coordinator.Identity.ID
 	var delayedVote *packet
 	c.shouldDrop = func(sent *packet) bool {
 		if sent.from == raftVoter && c.isRaftMessage(sent, raftpb.MsgVoteResp) {
@@ -147,11 +149,11 @@ func TestRaceVoteFromFormerStartArrivesLate(t *testing.T) {
 	forceCampaign(c, candidate, raftVoterID)
 	c.waitUntil("the Raft voter votes", func() bool { return delayedVote != nil })
 	raftVoter.restartWithDisk(nil)
-	c.waitUntil("the Raft voter has recovered", func() bool { return raftVoter.layer.coordinator != nil && raftVoter.layer.coordinator.node != nil })
-	require.NotEqual(t, raft.StateCandidate, candidate.layer.coordinator.role.RaftState, "the candidate kept its tally")
+	c.waitUntil("the Raft voter has recovered", func() bool { return raftVoter.layer.coordinator != nil && raftVoter.layer.coordinator.Node != nil })
+	require.NotEqual(t, raft.StateCandidate, candidate.layer.coordinator.GetRaftState(), "the candidate kept its tally")
 	c.deliver(delayedVote, c.now)
 	c.run(100 * time.Millisecond)
-	require.NotEqual(t, raft.StateLeader, candidate.layer.coordinator.role.RaftState)
+	require.NotEqual(t, raft.StateLeader, candidate.layer.coordinator.GetRaftState())
 }
 
 // M6: an append that a leader sent before it lost its disk arrives after the
@@ -167,14 +169,14 @@ func TestRaceAppendFromFormerStartArrivesLate(t *testing.T) {
 		}
 		return c.isRaftMessage(sent, raftpb.MsgApp, raftpb.MsgPreVote)
 	}
-	lastIndex, oldDisk := follower.layer.coordinator.log.getLastIndex(), leader.disk
+	lastIndex, oldDisk := follower.layer.coordinator.Log.GetLastIndex(), leader.disk
 	follower.layer.Drain()
 	c.waitUntil("the leader proposes", func() bool { return delayedAppend != nil })
 	leader.restartWithDisk(oldDisk)
-	c.waitUntil("the former leader has recovered", func() bool { return leader.layer.coordinator.node != nil })
+	c.waitUntil("the former leader has recovered", func() bool { return leader.layer.coordinator.Node != nil })
 	c.deliver(delayedAppend, c.now)
 	c.run(100 * time.Millisecond)
-	require.Equal(t, lastIndex, follower.layer.coordinator.log.getLastIndex())
+	require.Equal(t, lastIndex, follower.layer.coordinator.Log.GetLastIndex())
 }
 
 // M6: the leader's log ends with a removal that shrinks the configuration. The
@@ -187,52 +189,33 @@ func TestRaceOldDiskWhileLeaderUsesPreviousConfiguration(t *testing.T) {
 	leading, oldDisk := leader.layer.coordinator, restarted.disk
 
 	// The other follower gets the removal of the leader, but not what follows it.
-	removal := &coordinatorChange{
-		CheckpointIndex: leading.state.Coordinators.Marked.Index, Remove: true,
-		Coordinator: *leading.state.Coordinators.Current.findByID(leading.identity.ID),
+	removal := &coordinator.Change{
+		CheckpointIndex: leading.State.Coordinators.Marked.Index, Remove: true,
+		Coordinator: *leading.State.Coordinators.Current.FindByID(leading.Identity.ID),
 	}
 	c.shouldDrop = func(sent *packet) bool { return c.isRaftMessage(sent, raftpb.MsgAppResp) }
-	require.NoError(t, leading.node.ProposeConfChange(removal.toConfChange(wire.Version)))
-	removalIndex := leading.log.getLastIndex() + 1
-	c.waitUntil("the removal is replicated", func() bool { return other.layer.coordinator.log.getLastIndex() == removalIndex })
+	require.NoError(t, leading.Node.ProposeConfChange(removal.ToConfChange(wire.Version)))
+	removalIndex := leading.Log.GetLastIndex() + 1
+	c.waitUntil("the removal is replicated", func() bool { return other.layer.coordinator.Log.GetLastIndex() == removalIndex })
 
 	// The restarted follower and the leader commit a map change under the previous configuration.
 	c.shouldDrop = func(sent *packet) bool {
 		return sent.to == other || sent.from == other || c.isRaftMessage(sent, raftpb.MsgAppResp)
 	}
-	change := &mapChange{Delta: clustermap.Delta{BaseEpoch: c.latestMap.Epoch}}
-	require.NoError(t, leading.node.Propose(wire.EncodeVersioned(wire.Version, &command{Kind: mapCommand, MapChange: *change})))
-	c.waitUntil("the change is replicated", func() bool { return restarted.layer.coordinator.log.getLastIndex() > removalIndex })
+	change := &messages.MapChange{Delta: clustermap.Delta{BaseEpoch: c.latestMap.Epoch}}
+	require.NoError(t, leading.Node.Propose(wire.EncodeVersioned(wire.Version, &messages.Command{Kind: messages.MapCommand, MapChange: *change})))
+	c.waitUntil("the change is replicated", func() bool { return restarted.layer.coordinator.Log.GetLastIndex() > removalIndex })
 	c.shouldDrop = func(sent *packet) bool { return sent.to == other || sent.from == other }
 	c.waitUntil("the change commits", func() bool { return c.latestMap.Epoch > change.Delta.BaseEpoch })
 
 	c.isolate(leader)
 	restarted.restartWithDisk(oldDisk)
 	c.run(3 * time.Second)
-	require.NotNil(t, restarted.layer.coordinator.recovery, "the report of the new configuration alone sufficed")
+	require.True(t, restarted.layer.coordinator.IsRecovering(), "the report of the new configuration alone sufficed")
 	c.heal()
-	c.waitUntil("the follower has recovered", func() bool { return restarted.layer.coordinator.node != nil })
-	require.Greater(t, restarted.layer.coordinator.log.getLastIndex(), removalIndex)
+	c.waitUntil("the follower has recovered", func() bool { return restarted.layer.coordinator.Node != nil })
+	require.Greater(t, restarted.layer.coordinator.Log.GetLastIndex(), removalIndex)
 	c.waitUntilStable()
-}
-
-// M6: a committed removal is not enough to drop the previous configuration.
-func TestRecoveryCoversConfigurationsSinceLastCommittedCheckpoint(t *testing.T) {
-	raftVoters := coordinatorList{{ID: 1, IsRaftVoter: true}, {ID: 2, IsRaftVoter: true}, {ID: 3, IsRaftVoter: true}}
-	config := DefaultConfig()
-	state := newBootstrapState(&config, clustermap.Settings{PartitionCount: 1}, nil)
-	state.Coordinators = coordinatorSet{Marked: registry{Index: 1, Term: 1, LastID: 3, Coordinators: raftVoters}, Current: raftVoters}
-	removal, err := proto.Marshal((&coordinatorChange{CheckpointIndex: 1, Coordinator: raftVoters[2], Remove: true}).toConfChange(wire.Version))
-	require.NoError(t, err)
-	log := &raftLog{SnapshotIndex: 1, SnapshotTerm: 1, Snapshot: state.encodeSnapshot(), Entries: []*raftpb.Entry{
-		{Index: new(uint64(2)), Term: new(uint64(1)), Type: raftpb.EntryConfChange.Enum(), Data: removal},
-		{Index: new(uint64(3)), Term: new(uint64(1)), Data: []byte{byte(checkpointCommand)}},
-	}}
-	for log.Commit = 1; log.Commit <= 3; log.Commit++ {
-		configurations := listConfigurations(log)
-		require.Contains(t, configurations, raftVoters[:2])
-		require.Equal(t, log.Commit < 3, slices.ContainsFunc(configurations, func(list coordinatorList) bool { return len(list) == 3 }))
-	}
 }
 
 // M2: the followers answer a round, and their answers reach the leader after it
@@ -255,12 +238,12 @@ func TestRaceRoundBeganBeforeRequest(t *testing.T) {
 	c.waitUntil("the node is expelled", func() bool { return !c.latestMap.IsMember(node.self) })
 
 	leader.pause(0)
-	leader.layer.Receive(node.address, &leaseRequest{Incarnation: node.self, SentAt: node.Now()})
-	finishedCount := leader.layer.coordinator.leader.rounds.finished
+	leader.layer.Receive(node.address, &messages.LeaseRequest{Incarnation: node.self, SentAt: node.Now()})
+	finishedCount := leader.layer.getLeader().GetFinishedRound()
 	for _, answer := range delayedAnswers {
 		leader.layer.Receive(answer.fromAddress, answer.decode(t))
 	}
-	require.Greater(t, leader.layer.coordinator.leader.rounds.finished, finishedCount)
+	require.Greater(t, leader.layer.getLeader().GetFinishedRound(), finishedCount)
 	c.run(tickInterval)
 	require.False(t, node.hasLease())
 }
@@ -272,7 +255,7 @@ func TestRaceGrantArrivesAfterLeaseIsRelinquished(t *testing.T) {
 	node := c.listPlainMembers()[0]
 	var delayedGrant *packet
 	c.shouldDrop = func(sent *packet) bool {
-		if delayedGrant == nil && sent.to == node && sent.kind == leaseReplyKind {
+		if delayedGrant == nil && sent.to == node && sent.kind == messages.LeaseReplyKind {
 			delayedGrant = sent
 		}
 		return sent.to == node
@@ -293,15 +276,15 @@ func TestRaceReporterRestartsDuringRecovery(t *testing.T) {
 	c.isolate(second)
 	restarted.restartWithDisk(restarted.disk)
 	recovering := restarted.layer.coordinator
-	c.waitUntil("the first has reported", func() bool { return len(recovering.recovery.reports) == 1 })
+	c.waitUntil("the first has reported", func() bool { return len(recovering.GetRecoveryReports()) == 1 })
 
 	c.shouldDrop = func(sent *packet) bool {
-		envelope, isEnvelope := sent.decode(t).(*coordinatorMessage)
-		return sent.from == second && sent.to == restarted || isEnvelope && envelope.PayloadKind == logReportPayload
+		envelope, isEnvelope := sent.decode(t).(*messages.CoordinatorMessage)
+		return sent.from == second && sent.to == restarted || isEnvelope && envelope.PayloadKind == messages.LogReportPayload
 	}
 	first.restartWithDisk(first.disk)
 	c.run(time.Second)
-	require.Empty(t, recovering.recovery.reports)
+	require.Empty(t, recovering.GetRecoveryReports())
 	c.heal()
 	c.waitUntilStable()
 }
@@ -312,12 +295,12 @@ func TestOldDiskGetsNewStartNumber(t *testing.T) {
 	c := startCluster(t, 3)
 	c.waitUntilPlacedAndStable()
 	node := c.listFollowers()[0]
-	id, oldDisk := node.layer.coordinator.identity.ID, node.disk
-	restartOn := func(disk [][]byte) start {
+	id, oldDisk := node.layer.coordinator.Identity.ID, node.disk
+	restartOn := func(disk [][]byte) messages.Start {
 		node.restartWithDisk(disk)
 		own := node.layer.coordinator
-		c.waitUntil("the coordinator has recovered", func() bool { return own.node != nil })
-		return own.identity.Starts.getStart(id)
+		c.waitUntil("the coordinator has recovered", func() bool { return own.Node != nil })
+		return own.Identity.Starts.GetStart(id)
 	}
 	restartOn(node.disk)
 	previous := restartOn(node.disk)

@@ -71,7 +71,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 	for _, node := range c.listRunning() {
 		node.layer.SetDiskFailed(false)
 		node.layer.SetHealth(health.Report{})
-		if node.diskError != nil || node.layer.departure.draining {
+		if node.diskError != nil || node.layer.IsDraining() {
 			node.diskError = nil
 			node.crash()
 		}
@@ -130,7 +130,7 @@ func (f *faultInjector) injectFault() {
 	default:
 		f.heal()
 		for _, node := range f.nodes {
-			if node.layer == nil || !node.layer.hasWorkingDisk() || node.layer.HasLeft() {
+			if node.layer == nil || !node.layer.HasWorkingDisk() || node.layer.HasLeft() {
 				f.restart(node)
 			}
 		}

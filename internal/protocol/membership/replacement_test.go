@@ -25,7 +25,7 @@ func (c *cluster) crashVoter() {
 
 func (c *cluster) changeLeader() {
 	successor := c.listFollowers()[0]
-	c.findLeader().layer.coordinator.node.TransferLeader(successor.layer.coordinator.identity.ID)
+	c.findLeader().layer.coordinator.Node.TransferLeader(successor.layer.coordinator.Identity.ID)
 	c.waitUntil("the successor leads", func() bool { return c.findLeader() == successor })
 }
 

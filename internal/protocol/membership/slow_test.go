@@ -8,6 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
+
+	"github.com/roamkv/roamkv/internal/protocol/membership/coordinator"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 // forEachSeed runs test on placed clusters with three and with five coordinators, and two plain members.
@@ -27,11 +30,11 @@ func forEachSeed(t *testing.T, test func(t *testing.T, c *cluster)) {
 // requireNoChange runs for duration, in which no election or expulsion may happen.
 func (c *cluster) requireNoChange(duration time.Duration) {
 	c.t.Helper()
-	term, incarnations := c.findLeader().layer.coordinator.log.Term, c.listIncarnations()
+	term, incarnations := c.findLeader().layer.coordinator.Log.Term, c.listIncarnations()
 	c.run(duration)
 	require.Equal(c.t, incarnations, c.listIncarnations())
 	require.NotNil(c.t, c.findLeader())
-	require.Equal(c.t, term, c.findLeader().layer.coordinator.log.Term)
+	require.Equal(c.t, term, c.findLeader().layer.coordinator.Log.Term)
 }
 
 func (c *cluster) setRoundTripTime(roundTripTime time.Duration) {
@@ -63,7 +66,7 @@ func TestClusterFormsOnSlowDisks(t *testing.T) {
 			c := newCluster(t, seed, 5, configure)
 			c.syncLatency = time.Duration(seed+1) * 100 * time.Millisecond
 			c.startAll()
-			if coordinatorCount > defaultRaftVoterCount {
+			if coordinatorCount > messages.DefaultRaftVoterCount {
 				// The two additions take four more changes of the Raft configuration, one after the other.
 				c.waitUntil("the last coordinator is added", func() bool { return len(c.nodes[0].layer.Status().Coordinators) == coordinatorCount })
 			}
@@ -81,8 +84,8 @@ func TestLeaderIsReplacedOverSlowLinks(t *testing.T) {
 			former, coordinatorCount := c.findLeader(), len(c.listFollowers())+1
 			former.crash()
 			c.waitUntil("a new coordinator has replaced the leader", func() bool {
-				raftVoters := c.listRunning()[0].layer.discovery.registry.Coordinators.listRaftVoters()
-				return len(raftVoters) == coordinatorCount && raftVoters.findByName(former.name) == nil && len(c.latestMap.Members) == len(c.nodes)-1
+				raftVoters := c.listRunning()[0].layer.GetRegistry().Coordinators.ListRaftVoters()
+				return len(raftVoters) == coordinatorCount && raftVoters.FindByName(former.name) == nil && len(c.latestMap.Members) == len(c.nodes)-1
 			})
 			c.run(2 * time.Second)
 			c.requireNoChange(5 * time.Second)
@@ -115,19 +118,19 @@ func TestLeaderThatCommitsNothingResetsNoBackoff(t *testing.T) {
 	t.Parallel()
 	forEachSeed(t, func(t *testing.T, c *cluster) {
 		former := c.findLeader()
-		lastTerm := former.layer.coordinator.log.Term + baseTimeoutCampaignCount + 2
+		lastTerm := former.layer.coordinator.Log.Term + coordinator.BaseTimeoutCampaignCount + 2
 		survivors := c.listFollowers()
 		former.crash()
 		c.shouldDrop = func(sent *packet) bool {
-			return slices.Contains(survivors, sent.to) && sent.to.layer.coordinator.role.RaftState == raft.StateLeader
+			return slices.Contains(survivors, sent.to) && sent.to.layer.coordinator.GetRaftState() == raft.StateLeader
 		}
 		c.waitUntil("several leaders have failed", func() bool {
 			return !slices.ContainsFunc(survivors, func(node *testNode) bool {
-				return node.layer.coordinator.log.Term < lastTerm || !node.layer.coordinator.hasLeader()
+				return node.layer.coordinator.Log.Term < lastTerm || !node.layer.coordinator.HasLeader()
 			})
 		})
 		for _, node := range survivors {
-			require.Greater(t, node.layer.coordinator.getElectionTimeout(), node.layer.config.ElectionTimeout)
+			require.Greater(t, node.layer.coordinator.GetElectionTimeout(), node.layer.Config.ElectionTimeout)
 		}
 	})
 }

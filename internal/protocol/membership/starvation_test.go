@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/protocol/health"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 // starve keeps the node from running for duration, while its watcher reports that.
@@ -15,8 +16,8 @@ func (n *testNode) starve(duration time.Duration) {
 	n.pause(duration)
 	watcher := &testNode{cluster: c, address: "watcher:1"}
 	for c.now < n.busyUntil && c.latestMap.IsMember(n.self) {
-		for _, entry := range n.layer.discovery.registry.Coordinators {
-			watcher.Send(entry.Address, &watcherNotice{Incarnation: n.self})
+		for _, entry := range n.layer.GetRegistry().Coordinators {
+			watcher.Send(entry.Address, &messages.WatcherNotice{Incarnation: n.self})
 		}
 		c.run(50 * time.Millisecond)
 	}

@@ -2,22 +2,12 @@ package membership
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
-
-// ErrNameInUse reports that another running node has this node's name (M7).
-var ErrNameInUse = errors.New("node name is in use")
-
-// ErrCreatedTwice reports that two different clusters were created with the
-// same ID (M7).
-var ErrCreatedTwice = errors.New("the cluster was created twice")
-
-// ErrOneNodeCluster reports a join of a cluster that was created with one node (M7).
-var ErrOneNodeCluster = errors.New("the cluster was created with one node")
 
 // Status is a snapshot of what a node knows about the cluster's membership.
 type Status struct {
@@ -57,46 +47,31 @@ type Status struct {
 	Expulsions []clustermap.Expulsion
 }
 
-// Stats holds counters since New, and the current size of the Raft log.
-type Stats struct {
-	Joins             uint64 // incarnations of this node
-	LeaseRequests     uint64 // renewals that this node sent
-	LeaseGrants       uint64 // leases that this node granted as leader
-	LeaderChanges     uint64
-	Expulsions        uint64 // removals of any member, except those that left
-	DeltasInstalled   uint64
-	FullMapsInstalled uint64
-	Compactions       uint64
-	RaftLogEntries    int
-}
-
 // Status returns the node's current view.
 func (l *Layer) Status() Status {
-	l.now = l.host.Now()
+	l.Now = l.Host.Now()
 	status := Status{
-		Self:         l.maps.self,
-		Term:         l.discovery.leader.Term,
+		Self:         l.GetSelf(),
+		Term:         l.GetLeaderInfo().Term,
 		IsLeader:     l.isLeader(),
-		Coordinators: slices.Clone(l.discovery.registry.Coordinators),
-		JoinError:    l.member.joinError,
-		FatalError:   l.fatalError,
-		LogError:     l.log.err,
-		Expulsions:   l.expulsions.listLatest(),
+		Coordinators: slices.Clone(l.GetRegistry().Coordinators),
+		JoinError:    l.GetJoinError(),
+		FatalError:   l.GetFatalError(),
+		LogError:     l.GetLogError(),
+		Expulsions:   l.ListLatestExpulsions(),
 	}
-	if l.hasLeader() {
-		status.Leader, status.LeaderAddress = l.discovery.leader.Name, l.discovery.leader.Address
+	if l.HasLeader() {
+		status.Leader, status.LeaderAddress = l.GetLeaderInfo().Name, l.GetLeaderInfo().Address
 	} else {
-		status.EmptyCoordinators = l.listEmptyCoordinators()
+		status.EmptyCoordinators = l.ListEmptyCoordinators()
 	}
-	if l.coordinator != nil && l.coordinator.recovery == nil {
-		status.RaftID = l.coordinator.identity.ID
-	}
-	if l.coordinator != nil && l.coordinator.recovery != nil {
-		status.AwaitedCoordinators = slices.Clone(l.coordinator.recovery.awaitedNames)
-		status.HasOutdatedLogs = l.coordinator.recovery.lacksCheckpoint
-		status.MissingWitnessCount = l.coordinator.recovery.missingWitnessCount
-		status.RefusesToRunAlone = l.coordinator.recovery.refusesToRunAlone
-		status.JoinError = cmp.Or(l.coordinator.recovery.creationError, status.JoinError)
+	if l.coordinator != nil && !l.coordinator.IsRecovering() {
+		status.RaftID = l.coordinator.Identity.ID
+	} else if l.coordinator != nil {
+		recovery := l.coordinator.DescribeRecovery()
+		status.AwaitedCoordinators, status.HasOutdatedLogs = recovery.AwaitedNames, recovery.HasOutdatedLogs
+		status.MissingWitnessCount, status.RefusesToRunAlone = recovery.MissingWitnessCount, recovery.RefusesToRunAlone
+		status.JoinError = cmp.Or(recovery.CreationError, status.JoinError)
 	}
 	return status
 }
@@ -104,7 +79,7 @@ func (l *Layer) Status() Status {
 // CheckSafeToStop returns an error if stopping the named nodes without a drain
 // would leave no majority of the coordinators among the members of current.
 func (s *Status) CheckSafeToStop(current *clustermap.Map, names []string) error {
-	raftVoters := coordinatorList(s.Coordinators).listRaftVoters()
+	raftVoters := messages.CoordinatorList(s.Coordinators).ListRaftVoters()
 	remainingCount := 0
 	for _, raftVoter := range raftVoters {
 		if current.FindMemberByName(raftVoter.Name) != nil && !slices.Contains(names, raftVoter.Name) {
@@ -119,9 +94,9 @@ func (s *Status) CheckSafeToStop(current *clustermap.Map, names []string) error 
 
 // Stats returns the layer's counters.
 func (l *Layer) Stats() Stats {
-	stats := l.stats
+	stats := l.Counters
 	if l.coordinator != nil {
-		stats.RaftLogEntries = len(l.coordinator.log.Entries)
+		stats.RaftLogEntries = len(l.coordinator.Log.Entries)
 	}
 	return stats
 }

@@ -20,11 +20,11 @@ func TestLeaderWhoseClockKeepsJumpingHandsOver(t *testing.T) {
 	c := startSynchronizedCluster(t, 5)
 	leader, incarnations := c.findLeader(), c.listIncarnations()
 
-	c.alternateWallClocks([]*testNode{leader}, 3*c.findLeader().layer.config.LeaseDuration)
+	c.alternateWallClocks([]*testNode{leader}, 3*c.findLeader().layer.Config.LeaseDuration)
 
 	successor := c.findLeader()
 	require.True(t, successor != nil && successor != leader)
-	require.True(t, successor.layer.coordinator.leader.time.GetCurrent().IsSynchronized())
+	require.True(t, successor.layer.getLeader().GetTimeSource().GetCurrent().IsSynchronized())
 	require.Less(t, successor.getTimeError().Abs(), timeTolerance)
 	require.Equal(t, incarnations, c.listIncarnations())
 }
@@ -32,24 +32,24 @@ func TestLeaderWhoseClockKeepsJumpingHandsOver(t *testing.T) {
 func TestLeaderStaysIfAllClocksKeepJumping(t *testing.T) {
 	c := startSynchronizedCluster(t, 5)
 	leader := c.findLeader()
-	term := leader.layer.coordinator.log.Term
+	term := leader.layer.coordinator.Log.Term
 
 	c.alternateWallClocks(c.nodes, 5*time.Second)
 
-	require.Equal(t, term, leader.layer.coordinator.log.Term)
+	require.Equal(t, term, leader.layer.coordinator.Log.Term)
 }
 
 func TestLeaderStaysAfterSeparateJumps(t *testing.T) {
 	c := startSynchronizedCluster(t, 5)
 	leader := c.findLeader()
-	term := leader.layer.coordinator.log.Term
+	term := leader.layer.coordinator.Log.Term
 
 	for range 20 {
 		leader.wallError += 5 * time.Second
 		c.run(time.Second)
 	}
 
-	require.Equal(t, term, leader.layer.coordinator.log.Term)
+	require.Equal(t, term, leader.layer.coordinator.Log.Term)
 }
 
 // T3, T4: a hypervisor hides the suspend from the kernel, and it ends before the lease does.

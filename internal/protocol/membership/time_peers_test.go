@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 // startClusterWithoutQuorum returns six of eleven members, none of which is a coordinator.
@@ -55,7 +57,7 @@ func TestRaceSuspendDuringPollOfPeers(t *testing.T) {
 	c, members := startClusterWithoutQuorum(t)
 	members[0].wallError = time.Minute
 	c.shouldDrop = func(sent *packet) bool {
-		if sent.to == members[0] && sent.kind == contactKind && sent.decode(t).(*contactMessage).IsReply {
+		if sent.to == members[0] && sent.kind == messages.ContactKind && sent.decode(t).(*messages.ContactMessage).IsReply {
 			members[0].suspend(5 * time.Second)
 			c.heal()
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/clustertime"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 // setUnsynchronizedErrors steps the clocks as a boot or an operator does.
@@ -102,7 +103,13 @@ func TestFullRestartWithoutTimeDaemonsWaitsIfOneClockRefutesOthers(t *testing.T)
 			c.crashAllForOutage(time.Minute)
 			setWallErrors(c.nodes, wallErrors[1])
 			c.nodes[index].wallError = wallErrors[0]
+			// Unless the node with the lower clock leads, it joins half a lease after the others.
+			c.shouldDrop = func(sent *packet) bool { return sent.from == c.nodes[index] && sent.kind == messages.JoinRequestKind }
+			formerIncarnation := c.latestMap.LastIncarnation
 			c.startAll()
+			c.waitUntil("the others have joined", func() bool { return c.latestMap.LastIncarnation >= formerIncarnation+2 })
+			c.run(DefaultConfig().LeaseDuration / 2)
+			c.heal()
 			c.requireWait(clustertime.AwaitsAgreement)
 			setWallErrors(c.nodes, 0)
 			c.requireStartWithError(0)
@@ -169,7 +176,7 @@ func TestFullRestartIgnoresLeadOfUnconfirmedClock(t *testing.T) {
 		c := startClusterWithTimeDaemons(t, 2)
 		leader, follower := c.findLeader(), c.listFollowers()[0]
 		c.shouldDrop = func(sent *packet) bool {
-			return sent.from == follower && (sent.kind == leaseRequestKind || sent.kind == joinRequestKind)
+			return sent.from == follower && (sent.kind == messages.LeaseRequestKind || sent.kind == messages.JoinRequestKind)
 		}
 		setUnsynchronizedErrors([]*testNode{leader}, time.Minute)
 		setUnsynchronizedErrors([]*testNode{follower}, followerError)
@@ -252,10 +259,10 @@ func TestRaceDaemonStepsClockDuringQuery(t *testing.T) {
 	c.startAll()
 	c.requireWait(clustertime.AwaitsSynchronization)
 	layer := c.nodes[0].layer
-	layer.config.IsWallClockSynchronized = func() bool {
+	layer.Config.IsWallClockSynchronized = func() bool {
 		setWallErrors(c.nodes, 0)
 		return true
 	}
-	layer.coordinator.leader.time.Advance(nil)
+	layer.getLeader().GetTimeSource().Advance(nil)
 	c.requireStartWithError(0)
 }

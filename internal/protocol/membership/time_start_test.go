@@ -133,7 +133,7 @@ func TestRaceOnlySuspendedMemberHasEstimate(t *testing.T) {
 			others[1].crash()
 		} else {
 			// The leader keeps committing the time, but cannot expel the member.
-			others[0].layer.config.MaxClockDrift = 1000
+			others[0].layer.Config.MaxClockDrift = 1000
 		}
 		c.run(duration - stepInterval)
 		usedTime := others[0].readClusterTime().Cluster

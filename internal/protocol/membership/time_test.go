@@ -10,6 +10,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/protocol/clustertime"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 // timeTolerance covers the latency of the test network.
@@ -124,7 +125,7 @@ func TestRaceSoleMemberHasWrongClock(t *testing.T) {
 	leader.wallError = time.Hour
 	c.run(time.Second)
 	c.shouldDrop = func(sent *packet) bool {
-		return sent.from != leader && (sent.kind == leaseRequestKind || sent.kind == joinRequestKind)
+		return sent.from != leader && (sent.kind == messages.LeaseRequestKind || sent.kind == messages.JoinRequestKind)
 	}
 	c.run(10 * time.Second)
 	require.Len(t, c.latestMap.Members, 1)
@@ -151,7 +152,7 @@ func TestRaceMostClocksStep(t *testing.T) {
 // pauseAtNextGrant pauses node while a grant is on its way to it.
 func (c *cluster) pauseAtNextGrant(node *testNode, duration time.Duration) {
 	c.shouldDrop = func(sent *packet) bool {
-		if sent.to == node && sent.kind == leaseReplyKind {
+		if sent.to == node && sent.kind == messages.LeaseReplyKind {
 			node.pause(duration)
 			c.heal()
 		}
@@ -175,7 +176,7 @@ func TestRaceGrantWaitsForPausedNode(t *testing.T) {
 		// It would discard the estimate on learning of its expulsion.
 		c.isolate(joiner)
 		c.run(4 * time.Second)
-		require.NotZero(t, joiner.layer.buildTimeReport().NewestGrant)
+		require.NotZero(t, joiner.layer.GetTimeEstimate().BuildReport(joiner.Now()).NewestGrant)
 		require.False(t, joiner.isSynchronized())
 	})
 }
@@ -209,7 +210,7 @@ func TestExpelledNodeDiscardsEstimate(t *testing.T) {
 func TestRaceSuspendedCoordinatorLeads(t *testing.T) {
 	c := startSynchronizedCluster(t, 2)
 	suspended, other := c.findLeader(), c.listFollowers()[0]
-	other.layer.config.ElectionTimeout = time.Hour
+	other.layer.Config.ElectionTimeout = time.Hour
 	c.run(time.Second)
 	suspended.suspend(10 * time.Second)
 	c.runWithTimeError(15*time.Second, 0, timeTolerance)
@@ -242,7 +243,7 @@ func TestNewLeaderOutvotesOneWrongEstimate(t *testing.T) {
 	leader.wallError = time.Minute
 	c.run(50 * time.Millisecond)
 	wrong.clockOffset, wrong.wallError = wrong.clockOffset+time.Hour, time.Hour
-	c.shouldDrop = func(sent *packet) bool { return sent.kind == leaseRequestKind && sent.from != wrong }
+	c.shouldDrop = func(sent *packet) bool { return sent.kind == messages.LeaseRequestKind && sent.from != wrong }
 	c.run(200 * time.Millisecond)
 	c.heal()
 	c.run(time.Second)
@@ -257,7 +258,7 @@ func TestRaceOldRenewalsReachUnsynchronizedLeader(t *testing.T) {
 	c.run(150 * time.Millisecond)
 	healsAt := c.now + 10*time.Second
 	c.shouldDrop = func(sent *packet) bool {
-		return sent.from == follower && sent.kind == leaseRequestKind && c.now < healsAt
+		return sent.from == follower && sent.kind == messages.LeaseRequestKind && c.now < healsAt
 	}
 	c.runWithTimeError(15*time.Second, 0, timeTolerance)
 }
@@ -328,7 +329,7 @@ func TestOperatorStepsTime(t *testing.T) {
 
 	var oldGrant *packet
 	c.shouldDrop = func(sent *packet) bool {
-		if sent.to == requester && sent.kind == leaseReplyKind && oldGrant == nil {
+		if sent.to == requester && sent.kind == messages.LeaseReplyKind && oldGrant == nil {
 			oldGrant = sent
 		}
 		return false
@@ -425,7 +426,7 @@ func (c *cluster) startTimeStep() {
 }
 
 func (c *cluster) isTimeStepPending() bool {
-	return c.findLeader().layer.coordinator.leader.time.IsStepPending()
+	return c.findLeader().layer.getLeader().GetTimeSource().IsStepPending()
 }
 
 // With right wall clocks, slow messages must not move a deadline.

@@ -43,8 +43,8 @@ func (k *toleranceChecker) runUntil(description string, condition func() bool) {
 	c := k.cluster
 	c.waitUntil(description, func() bool {
 		for _, node := range c.listRunning() {
-			if known := &node.layer.discovery.registry; known.Index > k.checkpoint {
-				raftVoters := known.Coordinators.listRaftVoters().listNames()
+			if known := node.layer.GetRegistry(); known.Index > k.checkpoint {
+				raftVoters := known.Coordinators.ListRaftVoters().ListNames()
 				require.GreaterOrEqual(c.t, k.countToleratedFailures(raftVoters), k.countToleratedFailures(k.raftVoters), "%v became %v", k.raftVoters, raftVoters)
 				k.checkpoint, k.raftVoters = known.Index, raftVoters
 			}

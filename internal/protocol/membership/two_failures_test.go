@@ -151,14 +151,14 @@ func TestEmptyCoordinatorTrustsOnlyRunningQuorum(t *testing.T) {
 	}
 	absent.crash()
 	emptied.restartWithDisk(nil)
-	c.waitUntil("three running coordinators have sufficed", func() bool { return emptied.layer.coordinator != nil && emptied.layer.coordinator.recovery == nil })
+	c.waitUntil("three running coordinators have sufficed", func() bool { return emptied.layer.coordinator != nil && !emptied.layer.coordinator.IsRecovering() })
 
 	restarted := c.filterNodes(func(node *testNode) bool { return node != emptied })[0]
 	restarted.restartWithDisk(restarted.disk)
 	emptied.restartWithDisk(nil)
 	c.run(3 * time.Second)
-	require.NotNil(t, emptied.layer.coordinator.recovery)
-	require.NotNil(t, restarted.layer.coordinator.recovery)
+	require.True(t, emptied.layer.coordinator.IsRecovering())
+	require.True(t, restarted.layer.coordinator.IsRecovering())
 }
 
 // M6 and M17.

@@ -10,34 +10,38 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/membership/coordinator"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 func TestCoordinatorStopsAtEntryThatItCannotApply(t *testing.T) {
-	for expected, propose := range map[string]func(*coordinator) error{
-		"command kind 99 is unknown": func(c *coordinator) error { return c.node.Propose([]byte{0, wire.Version, 99}) },
-		"truncated":                  func(c *coordinator) error { return c.node.Propose([]byte{0, wire.Version, byte(mapCommand)}) },
-		"upgrade roamkv": func(c *coordinator) error {
-			return c.node.Propose(wire.EncodeVersioned(wire.Version+1, &command{Kind: checkpointCommand}))
+	for expected, propose := range map[string]func(*coordinator.Coordinator) error{
+		"command kind 99 is unknown": func(c *coordinator.Coordinator) error { return c.Node.Propose([]byte{0, wire.Version, 99}) },
+		"truncated": func(c *coordinator.Coordinator) error {
+			return c.Node.Propose([]byte{0, wire.Version, byte(messages.MapCommand)})
 		},
-		"malformed encoding": func(c *coordinator) error {
-			return c.node.ProposeConfChange(&raftpb.ConfChange{NodeId: new(uint64(9)), Context: []byte{1}})
+		"upgrade roamkv": func(c *coordinator.Coordinator) error {
+			return c.Node.Propose(wire.EncodeVersioned(wire.Version+1, &messages.Command{Kind: messages.CheckpointCommand}))
 		},
-		"delta changes partition 99": func(c *coordinator) error {
-			delta := clustermap.Delta{BaseEpoch: c.state.Map.Epoch, Partitions: []clustermap.PartitionChange{{ID: 99}}}
-			return c.node.Propose(wire.EncodeVersioned(wire.Version, &command{Kind: mapCommand, MapChange: mapChange{Delta: delta}}))
+		"malformed encoding": func(c *coordinator.Coordinator) error {
+			return c.Node.ProposeConfChange(&raftpb.ConfChange{NodeId: new(uint64(9)), Context: []byte{1}})
+		},
+		"delta changes partition 99": func(c *coordinator.Coordinator) error {
+			delta := clustermap.Delta{BaseEpoch: c.State.Map.Epoch, Partitions: []clustermap.PartitionChange{{ID: 99}}}
+			return c.Node.Propose(wire.EncodeVersioned(wire.Version, &messages.Command{Kind: messages.MapCommand, MapChange: messages.MapChange{Delta: delta}}))
 		},
 	} {
 		c := startCluster(t, 3)
 		c.waitUntilPlacedAndStable()
 		leading := c.findLeader().layer.coordinator
-		applied := leading.applied
+		applied := leading.Applied
 		require.NoError(t, propose(leading))
 		c.run(3 * time.Second)
 		stopped := c.filterNodes(func(node *testNode) bool { return node.layer.Status().FatalError != nil })
 		require.GreaterOrEqual(t, len(stopped), 2, "only the last coordinator may lack a quorum to learn of the commit")
 		require.ErrorContains(t, stopped[0].layer.Status().FatalError, expected)
 		for _, node := range c.nodes {
-			require.Equal(t, applied, node.layer.coordinator.applied)
+			require.Equal(t, applied, node.layer.coordinator.Applied)
 			require.False(t, node.hasLease())
 		}
 	}
@@ -90,10 +94,10 @@ func TestSettingsAndRestoreEndOfFormat2Decode(t *testing.T) {
 		ClusterID: "id", PartitionCount: 1, InitialNodeCount: 3, MemoryDurability: true, FirstHomeTerm: 9, AwaitedBackup: "backup",
 		NodesPerVoter: 2, Inherited: clustermap.Parameters{LeaseDuration: 500 * time.Millisecond},
 	}
-	state := mustDecodeState(snapshot)
+	state := coordinator.MustDecodeState(snapshot)
 	require.Equal(t, expected, state.Map.Settings)
 
-	_, err = state.applyEntry(mustDecodeEntry(&raftpb.Entry{Data: restoreEnd}))
+	_, err = state.ApplyEntry(coordinator.MustDecodeEntry(&raftpb.Entry{Data: restoreEnd}))
 	require.NoError(t, err)
 	expected.AwaitedBackup = ""
 	require.Equal(t, expected, state.Map.Settings)
@@ -102,10 +106,10 @@ func TestSettingsAndRestoreEndOfFormat2Decode(t *testing.T) {
 // setStoredFormat gives the map the format that an earlier release would have left.
 func (c *cluster) setStoredFormat(version uint32) {
 	leading := c.findLeader().layer.coordinator
-	settings := leading.state.Map.Settings
+	settings := leading.State.Map.Settings
 	settings.FormatVersion = version
-	leading.leader.propose(&command{Kind: mapCommand, MapChange: mapChange{Delta: clustermap.Delta{BaseEpoch: leading.state.Map.Epoch, Settings: &settings}}})
-	c.waitUntil("the map has the format", func() bool { return leading.state.Map.Settings.FormatVersion == version })
+	c.findLeader().layer.getLeader().Propose(&messages.Command{Kind: messages.MapCommand, MapChange: messages.MapChange{Delta: clustermap.Delta{BaseEpoch: leading.State.Map.Epoch, Settings: &settings}}})
+	c.waitUntil("the map has the format", func() bool { return leading.State.Map.Settings.FormatVersion == version })
 }
 
 func TestMemberStopsInClusterOfOlderFormat(t *testing.T) {

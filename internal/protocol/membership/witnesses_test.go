@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/protocol/membership/member"
 )
 
 // advanceMap changes the map but no coordinator.
@@ -76,7 +78,7 @@ func TestForkedLeaderStopsWhenWitnessReturns(t *testing.T) {
 			require.NotNil(t, leader)
 			c.startAll()
 			c.run(5 * time.Second)
-			require.ErrorIs(t, leader.layer.Status().FatalError, ErrOutdatedCoordinators)
+			require.ErrorIs(t, leader.layer.Status().FatalError, member.ErrOutdatedCoordinators)
 			require.False(t, slices.ContainsFunc(c.nodes, (*testNode).hasLease))
 		})
 	}
@@ -125,7 +127,7 @@ func TestRestartOfShrunkClusterAwaitsNoFormerMember(t *testing.T) {
 func TestUnchangedMapGetsNoCheckpoint(t *testing.T) {
 	c := startCluster(t, 5)
 	c.waitUntilPlacedAndStable()
-	known, checkpointEpoch, checkpointCount := &c.nodes[4].layer.discovery.registry, uint64(0), 0
+	known, checkpointEpoch, checkpointCount := c.nodes[4].layer.GetRegistry(), uint64(0), 0
 	for index, deadline := known.Index, c.now+4*DefaultConfig().CheckpointInterval; c.now < deadline; c.step() {
 		if known.Index != index {
 			require.Greater(t, c.latestMap.Epoch, checkpointEpoch)

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/protocol/membership/member"
 )
 
 func useDefaultZone(config *Config) { config.HasDefaultZone = true }
 
 func (c *cluster) requireZoneRefusal(node *testNode) {
-	c.waitUntil("the join fails", func() bool { return errors.Is(node.layer.Status().JoinError, ErrZoneRequired) })
+	c.waitUntil("the join fails", func() bool { return errors.Is(node.layer.Status().JoinError, member.ErrZoneRequired) })
 	require.Nil(c.t, c.latestMap.FindMemberByName(node.name))
 }
 

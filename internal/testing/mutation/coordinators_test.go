@@ -4,39 +4,39 @@ package mutation
 var coordinatorMutations = []mutation{
 	{
 		"M1 a coordinator skips an entry that it cannot apply", "membership.TestCoordinatorStopsAtEntryThatItCannotApply",
-		replaceText("protocol/membership", "c.applyEntry(entry); err != nil", "c.applyEntry(entry); false && err != nil"),
+		replaceText("protocol/membership/coordinator", "c.applyEntry(entry); err != nil", "c.applyEntry(entry); false && err != nil"),
 	},
 	{
 		"M2 a round finishes before its index is applied", "membership.TestRaceLeaderGrantsBeforeItHasAppliedLoweredLease",
-		forceTrue("protocol/membership", "c.pendingReads[0].Index <= c.applied"),
+		forceTrue("protocol/membership/coordinator", "c.pendingReads[0].Index <= c.Applied"),
 	},
 	{
 		"M6 an entry is acknowledged before its sync", "membership.TestNothingCommitsBeforeMajorityHasSynced",
-		forceTrue("protocol/membership", "c.layer.log.isSynced()"),
+		forceTrue("protocol/membership/coordinator", "c.member.IsLogSynced()"),
 	},
 	{
 		"M6 a start number is used before its sync", "membership.TestCoordinatorIsSilentUntilStartNumberIsDurable",
-		replaceText("protocol/membership", "&c.identity)\n\tc.blockUntilSynced()", "&c.identity)"),
+		replaceText("protocol/membership/coordinator", "&c.Identity)\n\tc.blockUntilSynced()", "&c.Identity)"),
 	},
 	{
 		"M6 a failed term keeps the election timeout", "membership.TestLeaderIsReplacedOverSlowLinks",
-		skipStatement("protocol/membership", "c.leaderlessTermCount++"),
+		skipStatement("protocol/membership/coordinator", "c.leaderlessTermCount++"),
 	},
 	{
 		"M6 a leader that commits nothing ends the back-off", "membership.TestLeaderThatCommitsNothingResetsNoBackoff",
-		forceTrue("protocol/membership", "c.log.getTerm(c.log.Commit) == c.log.Term"),
+		forceTrue("protocol/membership/coordinator", "c.Log.getTerm(c.Log.Commit) == c.Log.Term"),
 	},
 	{
 		"M6 a leader with a slow disk stays", "membership.TestOneSlowDiskCostsNoLease",
-		skipStatement("protocol/membership", "c.transferIfDiskLags()"),
+		skipStatement("protocol/membership/coordinator", "c.transferIfDiskLags()"),
 	},
 	{
 		"M6 a report has the committed entries", "membership.TestReportSizeDoesNotDependOnLogLength",
-		replaceText("protocol/membership", "GetFormatVersion(), &report)", "GetFormatVersion(), &c.log)"),
+		replaceText("protocol/membership/coordinator", "GetFormatVersion(), &report)", "GetFormatVersion(), &c.Log)"),
 	},
 	{
 		"M6 a coordinator with a full disk reports nothing", "membership.TestCoordinatorWithFullDiskReportsItsLog",
-		skipStatement("protocol/membership", "c.answerFromMemory(message)"),
+		skipStatement("protocol/membership/coordinator", "c.answerFromMemory(message)"),
 	},
 	{
 		"M6 safe-to-stop counts a coordinator without a log", "admin.TestCoordinatorWithoutLogDoesNotMakeStopSafe",
@@ -48,7 +48,7 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M7 an expelled node is not told of the leader", "membership.TestPausedNodeRejoinsAfterAllAddressesHaveChanged",
-		skipStatement("protocol/membership", "d.announceToFormerMember()"),
+		skipStatement("protocol/membership/leader", "l.announceToFormerMember()"),
 	},
 	{
 		"M9 a node that is no member counts as drained", "simulator.TestDrainOfExpelledVoterAwaitsItsPartitions",
@@ -84,15 +84,15 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M6 an empty disk counts as present", "membership.TestRecoveryCountsEmptyDiskAsAbsent",
-		forceTrue("protocol/membership", "counts.absentCount == 0"),
+		forceTrue("protocol/membership/coordinator", "counts.absentCount == 0"),
 	},
 	{
 		"M6 a restarted coordinator counts as running", "membership.TestRecoveryCountsEmptyDiskAsAbsent",
-		replaceText("protocol/membership", "IsRunning: c.recovery == nil", "IsRunning: true"),
+		replaceText("protocol/membership/coordinator", "IsRunning: c.recovery == nil", "IsRunning: true"),
 	},
 	{
 		"M6 a running quorum does not suffice", "membership.TestEmptyCoordinatorTrustsOnlyRunningQuorum",
-		replaceText("protocol/membership", "IsRunning: c.recovery == nil", "IsRunning: false"),
+		replaceText("protocol/membership/coordinator", "IsRunning: c.recovery == nil", "IsRunning: false"),
 	},
 	{
 		"M17 three zones have five coordinators", "membership.TestZoneAndCoordinatorNeedAtMostOneToReturn",
@@ -108,79 +108,79 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M17 a running fifth Raft voter is removed", "membership.TestDemotedCoordinatorOfFiveStaysWithoutSuccessor",
-		forceTrue("protocol/membership", "len(raftVoters) != clustermap.UsualCoordinatorCount"),
+		forceTrue("protocol/membership/leader", "len(raftVoters) != clustermap.UsualCoordinatorCount"),
 	},
 	{
 		"M17 an absent fourth Raft voter stays until it is dead", "membership.TestCoordinatorChangesKeepToleranceOfFailures",
-		forceFalse("protocol/membership", "len(raftVoters)%2 == 0"),
+		forceFalse("protocol/membership/leader", "len(raftVoters)%2 == 0"),
 	},
 	{
 		"M18 a stopped Raft voter is not suspended", "membership.TestRestartDoesNotAwaitSuspendedCoordinator",
-		skipStatement("protocol/membership", "c.fenceStoppedVoter()"),
+		skipStatement("protocol/membership/coordinator", "c.fenceStoppedVoter()"),
 	},
 	{
 		"M18 a rejected link counts as a stop", "membership.TestRejectedCoordinatorFormsQuorumAfterCrashOfAnother",
-		forceTrue("protocol/membership", "!config.HasExitWatcher"),
+		forceTrue("protocol/membership/leader", "!config.HasExitWatcher"),
 	},
 	{
 		"M18 a fence counts before its commit", "membership.TestRaceFenceIsNotCommitted",
-		forceTrue("protocol/membership", "known.Counter == entry.FencedCounter"),
+		forceTrue("protocol/membership/messages", "known.Counter == entry.FencedCounter"),
 	},
 	{
 		"M18 a suspension outlasts the return", "membership.TestRaceOldDiskPrecedesEndOfSuspension",
-		replaceText("protocol/membership", "known.isFence() && known.Counter == entry.FencedCounter", "known.Counter > 0 && entry.FencedCounter > 0"),
+		replaceText("protocol/membership/messages", "known.IsFence() && known.Counter == entry.FencedCounter", "known.Counter > 0 && entry.FencedCounter > 0"),
 	},
 	{
 		"M19 a declaration replaces a majority of logs", "membership.TestDeclarationsMakeNoSecondLeader",
-		forceTrue("protocol/membership", "logCount >= clustermap.WriteQuorumSize(len(raftVoters))"),
+		forceTrue("protocol/membership/coordinator", "logCount >= clustermap.WriteQuorumSize(len(raftVoters))"),
 	},
 	{
 		"M19 a declaration counts in a later recovery", "membership.TestRaceDeclarationArrivesInLaterRecovery",
-		forceTrue("protocol/membership", "message.Starts.getStart(message.To) == c.identity.Starts.getStart(message.To)"),
+		forceTrue("protocol/membership/coordinator", "message.Starts.GetStart(message.To) == c.Identity.Starts.GetStart(message.To)"),
 	},
 	{
 		"M19 a running coordinator's report is skipped", "membership.TestDeclarationAwaitsReportOfRunningCoordinator",
-		forceTrue("protocol/membership", "declaredAt-silentSince >= c.layer.config.LeaseDuration"),
+		forceTrue("protocol/membership/coordinator", "declaredAt-silentSince >= c.member.Config.LeaseDuration"),
 	},
 	{
 		"M21 the registry does not follow the map", "membership.TestOutdatedCoordinatorsElectNoLeaderBesideWitness",
-		skipStatement("protocol/membership", "d.renewRegistry()"),
+		skipStatement("protocol/membership/leader", "l.renewRegistry()"),
 	},
 	{
 		"M21 a recovery awaits no witness", "membership.TestOutdatedCoordinatorsElectNoLeaderBesideWitness",
-		forceTrue("protocol/membership", "c.hasHeardWitnesses()"),
+		forceTrue("protocol/membership/coordinator", "c.hasHeardWitnesses()"),
 	},
 	{
 		"M21 a minority of the members suffices as witnesses", "membership.TestOutdatedCoordinatorsElectNoLeaderWithoutWitness",
-		forceTrue("protocol/membership", "r.missingWitnessCount == 0"),
+		forceTrue("protocol/membership/coordinator", "r.missingWitnessCount == 0"),
 	},
 	{
 		"M21 a change of members awaits the checkpoint interval", "membership.TestOutdatedCoordinatorsElectNoLeaderBesideWitness",
-		replaceText("protocol/membership", "elapsed >= d.layer.config.LeaseDuration*time.Duration(current.GetSizeFactor())", "elapsed >= d.layer.config.CheckpointInterval"),
+		replaceText("protocol/membership/leader", "elapsed >= l.member.Config.LeaseDuration*time.Duration(current.GetSizeFactor())", "elapsed >= l.member.Config.CheckpointInterval"),
 	},
 	{
 		"M21 a fork with a newer registry continues", "membership.TestForkedLeaderStopsWhenWitnessReturns",
-		skipStatement("protocol/membership", "l.coordinator.leader.stopIfContradicted(&message.Registry)"),
+		skipStatement("protocol/membership", "l.getLeader().StopIfContradicted(&message.Registry)"),
 	},
 	{
 		"M21 a forked leader continues", "membership.TestForkedLeaderStopsWhenWitnessReturns",
-		skipStatement("protocol/membership", "d.noteMissingCheckpoint()"),
+		skipStatement("protocol/membership/leader", "l.noteMissingCheckpoint()"),
 	},
 	{
 		"M7 a second process acts under a live Raft ID", "membership.TestCopyOfRunningNodeDisturbsNobody membership.TestDuplicateDoesNotTakeRaftIDDuringElection",
-		forceTrue("protocol/membership#admitSender", "listed == nil"),
+		forceTrue("protocol/membership/coordinator#AdmitSender", "listed == nil"),
 	},
 	{
 		"M7 two members have one address", "membership.TestJoinWaitsForHolderOfAddress",
-		forceTrue("protocol/membership", "!isAddressHeld[waiting.request.Address]"),
+		forceTrue("protocol/membership/leader", "!isAddressHeld[waiting.request.Address]"),
 	},
 	{
 		"M11 a lowered lease counts at once", "membership.TestLoweredLeaseWaitsForLongerOnes",
-		forceTrue("protocol/membership", "plan.observedAt <= d.getExpiryCutoff()"),
+		forceTrue("protocol/membership/leader", "plan.observedAt <= l.getExpiryCutoff()"),
 	},
 	{
 		"M11 a delayed request reverts a later one", "membership.TestRaceSettingsRequestArrivesAfterNextOne",
-		forceFalse("protocol/membership", "request.Epoch < next.ConfiguredEpoch"),
+		forceFalse("protocol/membership/leader", "request.Epoch < next.ConfiguredEpoch"),
 	},
 	{
 		"M11 the key limit falls", "membership.TestLeaderIgnoresUnsafeSettings",
@@ -188,7 +188,7 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M12 the format rises above that of a member", "membership.TestRollingUpgradeRaisesFormat",
-		replaceText("protocol/membership", "members[index].MaxFormatVersion)", "members[index].MaxFormatVersion+1)"),
+		replaceText("protocol/membership/coordinator", "members[index].MaxFormatVersion)", "members[index].MaxFormatVersion+1)"),
 	},
 	{
 		"M12 a release decodes a newer format", "simulator.TestMixedReleasesServeAndOldOneIsThenRefused",
@@ -196,6 +196,6 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M11 a raised lease advances table time", "membership.TestRaceRenewalWaitsForRaisedLease",
-		replaceText("protocol/membership", "min(sinceRound, d.leases.maxUnconfirmedTime)", "min(sinceRound, d.getLeaseDuration()/renewalsPerLease)"),
+		replaceText("protocol/membership/leader", "min(sinceRound, l.leases.maxUnconfirmedTime)", "min(sinceRound, l.getLeaseDuration()/member.RenewalsPerLease)"),
 	},
 }

@@ -12,54 +12,54 @@ var demotionMutations = []mutation{
 	},
 	{
 		"R5 unanswered renewals repeat sync reports", "membership.TestUnansweredRenewalsDoNotRepeatSyncReports",
-		forceFalse("protocol/membership", "m.answeredAt < m.reportedAt"),
+		forceFalse("protocol/membership/member", "state.answeredAt < state.reportedAt"),
 	},
 	{
 		"D1 a slow coordinator is removed without a successor", "membership.TestSlowLeaderOfThreeHandsOverAndStaysCoordinator",
-		forceTrue("protocol/membership", "len(staying) >= target"),
+		forceTrue("protocol/membership/leader", "len(staying) >= target"),
 	},
 	{
 		"D3 a passing fault signal demotes", "membership.TestDemotionNeedsTwoObserversAndLastingFaultSignal",
-		forceFalse("protocol/membership", "duration < delay"),
+		forceFalse("protocol/membership/leader", "duration < delay"),
 	},
 	{
 		"D3 the back-off does not grow", "membership.TestBackoffGrowsWithEachRelapse",
-		replaceText("protocol/membership", "relapseFactor*record.backoff", "record.backoff"),
+		replaceText("protocol/membership/leader", "relapseFactor*record.backoff", "record.backoff"),
 	},
 	{
 		"D3 the back-off has no limit", "membership.TestBackoffGrowsWithEachRelapse",
-		replaceText("protocol/membership", "relapseFactor*relapseFactor*base", "time.Hour"),
+		replaceText("protocol/membership/leader", "relapseFactor*relapseFactor*base", "time.Hour"),
 	},
 	{
 		"D4 members that relapse displace each other", "membership.TestRelapsingMembersStopDisplacingEachOther",
-		replaceText("protocol/membership", ", candidate.backoff)", ")"),
+		replaceText("protocol/membership/leader", ", candidate.backoff)", ")"),
 	},
 	{
 		"D4 replicas move in an overload", "membership.TestOverloadDemotesOnlyExtremeOutlier",
-		forceTrue("protocol/membership#reviewDemotions", "!d.isOverloaded()"),
+		forceTrue("protocol/membership/leader#reviewDemotions", "!l.IsOverloaded()"),
 	},
 	{
 		"D4 any number of members is demoted", "membership.TestDemotionsAreLimited",
-		forceTrue("protocol/membership", "limit > 0"),
+		forceTrue("protocol/membership/leader", "limit > 0"),
 	},
 	{
 		"D5 a flapping node regains its roles at once", "simulator.TestFlappingNodeRegainsRolesOnlyAfterBackoff",
-		forceFalse("protocol/membership", "isCutOff || record.wasExpelled"),
+		forceFalse("protocol/membership/leader", "isCutOff || record.wasExpelled"),
 	},
 	{
 		"D5 a restart inherits the back-off", "simulator.TestFlappingNodeRegainsRolesOnlyAfterBackoff",
-		forceFalse("protocol/membership", "!request.IsRejoin"),
+		forceFalse("protocol/membership/leader", "!request.IsRejoin"),
 	},
 	{
 		"D5 a crash loop regains its roles at once", "membership.TestCrashLoopRegainsRolesOnlyAfterBackoff",
-		forceFalse("protocol/membership", "record.restartCount >= crashLoopRestartCount"),
+		forceFalse("protocol/membership/leader", "record.restartCount >= crashLoopRestartCount"),
 	},
 	{
 		"D1 a demoted node is no third Raft voter", "membership.TestSlowLeaderOfThreeHandsOverAndStaysCoordinator",
-		replaceText("protocol/membership", "acceptsDemoted && !member.Demotion.Has(clustermap.FailedDisk)", "acceptsDemoted && false"),
+		replaceText("protocol/membership/leader", "acceptsDemoted && !member.Demotion.Has(clustermap.FailedDisk)", "acceptsDemoted && false"),
 	},
 	{
 		"M18 a third Raft voter is removed in each pause", "membership.TestPausedThirdCoordinatorFormsQuorumAfterCrashOfAnother",
-		forceTrue("protocol/membership", "d.mustRemoveThird(*dead)"),
+		forceTrue("protocol/membership/leader", "l.mustRemoveThird(*dead)"),
 	},
 }

@@ -20,22 +20,22 @@ var exitMutations = []mutation{
 	},
 	{
 		"M13 a notice needs no join token", "membership.TestRaceExitNoticeFromEarlierCreation",
-		forceFalse("protocol/membership", "c.state.Tokens[notice.Incarnation] != notice.Token"),
+		forceFalse("protocol/membership/coordinator", "c.State.Tokens[notice.Incarnation] != notice.Token"),
 	},
 	{
 		"M13 a notice is not forwarded", "membership.TestExitNoticeNeedsOnlyOneCoordinator",
-		skipStatement("protocol/membership", "l.sendToCoordinator(&entry, notice)"),
+		skipStatement("protocol/membership/coordinator", "m.SendToCoordinator(&entry, notice)"),
 	},
 	{
 		"M13 the leader's exit starts no election", "membership.TestExitNoticeExpelsWithoutTimeout simulator.TestDeviceResumesSoonAfterExit",
-		skipStatement("protocol/membership", "c.replaceExitedLeader()"),
+		skipStatement("protocol/membership/coordinator", "c.replaceExitedLeader()"),
 	},
 	{
 		"M13 a heartbeat of the exited leader counts", "membership.TestRaceHeartbeatFollowsExitOfLeader",
-		forceFalse("protocol/membership", "c.hasLeaderExited(message.GetTerm())"),
+		forceFalse("protocol/membership/coordinator", "c.hasLeaderExited(message.GetTerm())"),
 	},
 	{
 		"M13 a notice ends the current term", "membership.TestRaceLateExitNoticeMeetsRestartedLeader",
-		replaceText("protocol/membership", "if notice.LeaderTerm == c.log.Term &&", "if notice.LeaderTerm = c.log.Term;"),
+		replaceText("protocol/membership/coordinator", "if notice.LeaderTerm == c.Log.Term &&", "if notice.LeaderTerm = c.Log.Term;"),
 	},
 }

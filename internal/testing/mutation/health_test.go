@@ -32,7 +32,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"D4 an election ends an overload", "membership.TestNewLeaderInheritsOverload",
-		forceFalse("protocol/membership", "l.member.assessment.IsOverloaded"),
+		forceFalse("protocol/membership/leader", "m.IsClusterOverloaded()"),
 	},
 	{
 		"M14 a starved member is expelled", "membership.TestStarvedMemberStaysAcrossElection",
@@ -68,11 +68,11 @@ var healthMutations = []mutation{
 	},
 	{
 		"M8 a node in a minority joins", "membership.TestMemberInMinorityResignsOnceAndRejoinsPromptly",
-		forceTrue("protocol/membership", "!waiting.request.IsWaiting"),
+		forceTrue("protocol/membership/leader", "!waiting.request.IsWaiting"),
 	},
 	{
 		"M8 a node that does not hear the leader is admitted", "membership.TestNodeThatDoesNotHearLeaderIsNotAdmitted",
-		replaceText("protocol/membership", " || !m.hearsLeader()", ""),
+		replaceText("protocol/membership/member", " || !state.hearsLeader()", ""),
 	},
 	{
 		"M8 a node joins before most links work", "health.TestIdleNodeThatIsSuspectedResignsUntilMostLinksWork",
@@ -116,7 +116,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"M8 a leader that lacks most links stays", "membership.TestLeaderThatLacksMostLinksHandsOverOnce",
-		forceFalse("protocol/membership", "d.leases.detector.LacksMostLinks(member.Incarnation)"),
+		forceFalse("protocol/membership/leader", "l.leases.detector.LacksMostLinks(member.Incarnation)"),
 	},
 	{
 		"D2 a late ping brings no more pings", "health.TestPingsAreRareUntilOneIsLate",
@@ -196,7 +196,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"D4 a slow disk takes the slot of a slow member", "membership.TestSlowDiskDoesNotTakeSlotOfSlowMember",
-		forceFalse("protocol/membership", "reason == clustermap.Slow"),
+		forceFalse("protocol/membership/leader", "reason == clustermap.Slow"),
 	},
 	{
 		"M8 a resignation waits for no tests of links", "membership.TestResignationWaitsForTestsOfAllLinks",
@@ -228,7 +228,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"M14 old grants stop the heartbeats", "simulator.TestLateMemberWhoseGrantsAreQueuedStays",
-		forceFalse("protocol/membership", "now-m.answeredAt > 3*interval"),
+		forceFalse("protocol/membership/member", "now-state.answeredAt > 3*interval"),
 	},
 	{
 		"M14 a queue excuses only after its demotion", "simulator.TestSlowMemberStaysUntilItsDemotion",

@@ -4,7 +4,7 @@ package mutation
 var homeTermMutations = []mutation{
 	{
 		"M23 the terms outrun their ceiling", "membership.TestTermsRiseNoFasterThanCeiling",
-		forceFalse("protocol/membership", "d.coordinator.exceedsTermLimit(delta)"),
+		forceFalse("protocol/membership/leader", "l.coordinator.ExceedsTermLimit(delta)"),
 	},
 	{
 		"M23 a restore starts at the floor of its backup", "clustermap.TestSecondRestoreExceedsTermsOfFirst",

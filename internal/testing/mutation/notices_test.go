@@ -80,7 +80,7 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N10 forgotten departures are no gap", "membership.TestExpulsionsOutsideKnownEpochsAreGaps",
-		forceFalse("protocol/membership", "epoch < log.completeAfter"),
+		forceFalse("protocol/membership/member", "epoch < log.completeAfter"),
 	},
 	{
 		"N11 each repeat is a write", "ownership.TestEventWithoutSubscriberCostsNoWrite",

@@ -314,7 +314,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O20 a recovery purges request ids", "simulator.TestRequestIDOutlastsOutage",
-		forceTrue("protocol/membership", "now >= timeline.GetAvailableSince(change.ID)+delay.Milliseconds()"),
+		forceTrue("protocol/membership/leader", "now >= timeline.GetAvailableSince(change.ID)+delay.Milliseconds()"),
 	},
 	{
 		"O22 a forgotten request id runs again", "ownership.TestRepeatOfForgottenRequestIDHasUnknownOutcome",

@@ -128,7 +128,7 @@ var placementMutations = []mutation{
 	},
 	{
 		"D1 brief slowness causes a copy", "membership.TestOnlyLastingSlownessCausesCopy",
-		forceTrue("protocol/membership", "r.slowTime >= maxSlowTime"),
+		forceTrue("protocol/membership/leader", "r.slowTime >= maxSlowTime"),
 	},
 	{
 		"D6 a late member stays in its sets", "placement.TestDemotedMemberLosesOnlyAffectedRoles",

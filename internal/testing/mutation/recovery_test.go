@@ -12,11 +12,11 @@ var recoveryMutations = []mutation{
 	},
 	{
 		"M6 an empty log needs no declaration", "simulator.TestReturningDisksRecoverEveryWrite",
-		forceTrue("protocol/membership", "len(counts.undeclared) == 0"),
+		forceTrue("protocol/membership/coordinator", "len(counts.undeclared) == 0"),
 	},
 	{
 		"R8 a declaration without a leader does not reach the partitions", "simulator.TestRaceJoinIsLoggedBeforeDeclaration",
-		skipStatement("protocol/membership", "l.repeatDeclaration()"),
+		skipStatement("protocol/membership/member", "m.repeatDeclaration()"),
 	},
 	{
 		"R8 a voter that only rejoined counts as restarted", "simulator.TestRecoveryWithoutCrashedVotersNeedsProcessThatKeptRunning",

@@ -117,7 +117,7 @@ var timeMutations = []mutation{
 	},
 	{
 		"T5 an answer from before a jump counts", "membership.TestRaceSuspendDuringPollOfPeers",
-		forceFalse("protocol/membership", "l.now.HasJumpedSince(startedAt)"),
+		forceFalse("protocol/membership/member", "m.Now.HasJumpedSince(startedAt)"),
 	},
 	{
 		"T6 time starts just above the committed time", "membership.TestFullRestartNeverSetsTimeBack",
@@ -181,7 +181,7 @@ var timeMutations = []mutation{
 	},
 	{
 		"T6 a reading from before a step counts as synchronized", "membership.TestRaceDaemonStepsClockDuringQuery",
-		forceTrue("protocol/membership", "!l.host.Now().HasJumpedSince(l.now)"),
+		forceTrue("protocol/membership/member", "!m.Host.Now().HasJumpedSince(m.Now)"),
 	},
 	{
 		"T7 deadlines use the wall clock", "simulator.TestClockStepOnOneNodeDeletesNothing simulator.TestLockLastsItsTimeWhicheverClocksStep",

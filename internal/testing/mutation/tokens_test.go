@@ -28,7 +28,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H15 a restarted node counts from its own start", "membership.TestRestartedNodeCountsEarlierAbsence",
-		skipStatement("protocol/membership", "l.requestAbsences()"),
+		skipStatement("protocol/membership/member", "m.requestAbsences()"),
 	},
 	{
 		"H15 a node adopts the absences of another map", "presence.TestAbsencesOfAnotherEpochAreIgnored",
@@ -108,6 +108,6 @@ var tokenMutations = []mutation{
 	},
 	{
 		"N6 the restart of one node is an outage", "membership.TestRestartOfOneNodeIsNoOutage",
-		skipStatement("protocol/membership", "return since"),
+		skipStatement("protocol/membership/member", "return since"),
 	},
 }

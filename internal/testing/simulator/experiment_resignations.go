@@ -28,7 +28,7 @@ func (e *experiment) joinThroughRelay() {
 
 func (e *experiment) dropJoinReplies() {
 	n := e.shuffleNodes(e.isCoordinator)[0]
-	e.network.intercept = func(sent *packet) bool { return getMessageName(sent.message) == "membership.joinReply" }
+	e.network.intercept = func(sent *packet) bool { return getMessageName(sent.message) == "messages.JoinReply" }
 	e.expelByPause(n, 5*e.lease)
 	e.expectAbsence(n, "M8: no admission of a node that would not learn of it")
 	e.network.intercept = nil

@@ -236,7 +236,7 @@ func TestAnnouncementsDoNotHideBrokenLinksToCoordinators(t *testing.T) {
 		member, leader := s.shuffleNodes(s.isCoordinator)[0], s.findLeader()
 		var announcement []byte
 		s.network.intercept = func(sent *packet) bool {
-			if _, message, _ := core.DecodeFrame(sent.frame); sent.source == leader && getMessageName(message) == "membership.discoveryMessage" {
+			if _, message, _ := core.DecodeFrame(sent.frame); sent.source == leader && getMessageName(message) == "messages.DiscoveryMessage" {
 				announcement = sent.frame
 			}
 			return false

@@ -183,7 +183,7 @@ func TestRaceMessageOvertakesMap(t *testing.T) {
 	runOnHealthyCluster(t, chosen, func(s *script) {
 		key, leader := s.findKey(), s.findLeader()
 		home := s.getHome(key)
-		updates := s.holdMessages("membership.mapUpdate")
+		updates := s.holdMessages("messages.MapUpdate")
 		home.process.core.Drain(time.Minute)
 		s.await("a new home", func() bool { return s.getHome(key) != home })
 		s.runFor(2 * tickInterval) // the leader's data layers install the map at their next tick

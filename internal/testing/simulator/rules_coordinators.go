@@ -36,7 +36,7 @@ func (r *coordinatorRules) checkStep(s *step) {
 			continue
 		}
 		if message.IsLogReport() {
-			if report := r.requireSummary(message.SummarizeReport()); report.Commit > report.SnapshotIndex {
+			if report := r.requireSummary(membership.SummarizeReport(message)); report.Commit > report.SnapshotIndex {
 				r.failRule("M6", "reports the committed entries of %+v", report)
 			}
 		}
@@ -91,7 +91,7 @@ func (r *coordinatorRules) checkRecovery(s *step, last *membership.CoordinatorMe
 	written := disk{controlLog: slices.Clone(r.disk.controlLog)}
 	_ = s.logWrite.Run(&written) // A disk in memory does not fail.
 	recovered := r.requireSummary(membership.SummarizeLog(written.controlLog))
-	for _, known := range []membership.LogSummary{r.requireSummary(last.SummarizeReport()), r.requireSummary(membership.SummarizeLog(r.disk.controlLog))} {
+	for _, known := range []membership.LogSummary{r.requireSummary(membership.SummarizeReport(last)), r.requireSummary(membership.SummarizeLog(r.disk.controlLog))} {
 		isLower := cmp.Or(cmp.Compare(recovered.LastTerm, known.LastTerm), cmp.Compare(recovered.LastIndex, known.LastIndex)) < 0
 		if isLower || recovered.Term < known.Term || recovered.Commit < known.Commit || recovered.Vote != last.To {
 			r.failRule("M6", "recovered %+v as Raft ID %d, although it knows of %+v", recovered, last.To, known)
@@ -122,7 +122,7 @@ func (r *coordinatorRules) checkReports(raftVoters []clustermap.Coordinator, las
 		case hasReport(func(report *membership.CoordinatorMessage) bool { return report.IsRunning }):
 			runningCount++
 		case hasReport(func(report *membership.CoordinatorMessage) bool {
-			return r.requireSummary(report.SummarizeReport()).LastIndex > 0 || raftVoter.Zone == ""
+			return r.requireSummary(membership.SummarizeReport(report)).LastIndex > 0 || raftVoter.Zone == ""
 		}):
 		case hasReport(func(*membership.CoordinatorMessage) bool { return true }):
 			unreadCount++

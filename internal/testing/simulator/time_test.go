@@ -86,7 +86,7 @@ func TestRaceSuspendedOwnerWakesWithoutGrant(t *testing.T) {
 		others := s.listOthers(s.getHome(key))
 		owner, successor := others[0], others[1]
 		token := s.acquireAndIncrement(owner, key)
-		s.holdMessages("membership.coordinatorMessage")
+		s.holdMessages("messages.CoordinatorMessage")
 		resume := s.suspendNode(owner)
 		s.runFor(20 * time.Second)
 		resume()
@@ -109,7 +109,7 @@ func TestRaceSuspendedOwnerWakesWithoutGrant(t *testing.T) {
 func TestRaceNodeHasMapButNoGrant(t *testing.T) {
 	runOnHealthyCluster(t, newStaticSettings(3), func(s *script) {
 		joiner := s.addNode()
-		grants := s.holdMessages("membership.leaseReply")
+		grants := s.holdMessages("messages.LeaseReply")
 		s.startNode(joiner)
 		s.await("the join", func() bool { return joiner.process.core.Self() != 0 })
 		first := s.startOperation(joiner, &operation{key: "key", action: actionLock, timeToLive: time.Minute})

@@ -1,0 +1,37 @@
+package membership
+
+import (
+	"github.com/roamkv/roamkv/internal/protocol/membership/coordinator"
+	"github.com/roamkv/roamkv/internal/protocol/membership/member"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
+)
+
+// This file is what the other layers may use of the roles' packages, which they do not import.
+
+//nolint:revive // Each is documented in its own package.
+type (
+	Config          = member.Config
+	DeclarationRisk = member.DeclarationRisk
+	ExitPlan        = member.ExitPlan
+	Host            = member.Host
+	Log             = member.Log
+	LogWrite        = member.LogWrite
+	LogWriter       = member.LogWriter
+	SettingsRequest = messages.SettingsRequest
+	Stats           = member.Stats
+)
+
+//nolint:revive // Likewise.
+var (
+	CountFirstCoordinators         = coordinator.CountFirstCoordinators
+	CreateCluster                  = coordinator.CreateCluster
+	DefaultConfig                  = member.DefaultConfig
+	ErrNameInUse                   = member.ErrNameInUse
+	ExpectsAnswer                  = messages.ExpectsAnswer
+	IsAnnouncement                 = messages.IsAnnouncement
+	NewMessage                     = messages.NewMessage
+	RequiresMinVersion             = messages.RequiresMinVersion
+	ValidateFirstCoordinators      = coordinator.ValidateFirstCoordinators
+	ListStoredCoordinatorAddresses = coordinator.ListStoredCoordinatorAddresses
+	MayHaveOlderFormat             = coordinator.MayHaveOlderFormat
+)

@@ -1,0 +1,33 @@
+package coordinator
+
+// Coordinators that all have old or empty disks agree with each other, so only other
+// nodes can show that the cluster went on. Each stores the registry, which the leader
+// therefore renews while the map changes (M21).
+
+// witnessTimeoutLeases is for how many lease durations a recovery without a leader waits for all members.
+const witnessTimeoutLeases = 2
+
+// countExpectedWitnesses returns the size of the cluster at the last entry of a valid, non-empty log.
+func countExpectedWitnesses(log *RaftLog) int {
+	state := MustDecodeState(log.Snapshot)
+	for _, entry := range log.Entries {
+		_, _ = state.ApplyEntry(MustDecodeEntry(entry)) // An error stops the coordinator when the entry commits.
+	}
+	current := state.Map
+	if current.Partitions[0].ConfigNumber == 0 {
+		return max(len(current.Members), int(current.Settings.InitialNodeCount))
+	}
+	return len(current.Members)
+}
+
+// hasHeardWitnesses reports whether the other nodes have had the chance to show a newer
+// registry: all of them, or after a timeout most. A leader vouches for its own.
+func (c *Coordinator) hasHeardWitnesses() bool {
+	m, r := c.member, c.recovery
+	heardCount := m.CountObservedNodes()
+	if m.GetLeaderInfo().Term != 0 || heardCount >= max(r.nodeCount, len(m.GetSeeds())+1) {
+		return true
+	}
+	r.missingWitnessCount = max(r.nodeCount/2+1-heardCount, 0)
+	return r.missingWitnessCount == 0 && m.Now.Monotonic-r.startedAt >= witnessTimeoutLeases*m.Config.LeaseDuration
+}

@@ -1,0 +1,51 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// This file decides when the cluster may adopt a newer format (M12).
+
+const (
+	// MaxAbsenceForFormat is for how long a node that has gone without a word keeps the format that it supports.
+	MaxAbsenceForFormat = 24 * time.Hour
+)
+
+// ReportAbsences replaces the times since which nodes have been absent, by name. A node
+// that left before this process started may support no newer format. The layer keeps absentSince.
+func (m *Member) ReportAbsences(absentSince map[string]time.Time) { m.reportedAbsences = absentSince }
+
+// ReportRemoval says that an operator has removed the named node, so that neither the format nor its zone
+// awaits its incarnations so far. The map does not record that, and any member may become the leader.
+func (m *Member) ReportRemoval(name string) {
+	if current := m.maps.current; current != nil {
+		if m.removedUpTo == nil {
+			m.removedUpTo = map[string]clustermap.Incarnation{}
+		}
+		m.removedUpTo[name] = current.LastIncarnation
+	}
+}
+
+// ListAbsentNodes returns the last incarnations of the nodes that are no members of current, and may return.
+func (m *Member) ListAbsentNodes(current *clustermap.Map) (absent []clustermap.Member) {
+	seen := map[string]bool{}
+	for _, member := range current.Members {
+		seen[member.Name] = true
+	}
+	for _, removal := range slices.Backward(m.expulsions.entries) {
+		isRecent := m.Now.Wall-time.Duration(removal.Time.UnixNano()) < MaxAbsenceForFormat
+		if isRecent && !seen[removal.Name] && !removal.Decommissioning && removal.Incarnation > m.removedUpTo[removal.Name] {
+			absent = append(absent, removal.Member)
+		}
+		seen[removal.Name] = true
+	}
+	for name, absentSince := range m.reportedAbsences {
+		if !seen[name] && m.Now.Wall-time.Duration(absentSince.UnixNano()) < MaxAbsenceForFormat {
+			absent = append(absent, clustermap.Member{Name: name, MaxFormatVersion: current.GetFormatVersion()})
+		}
+	}
+	return absent
+}
