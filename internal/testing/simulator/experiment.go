@@ -54,6 +54,7 @@ var experimentPlans = slices.Concat(
 	planExperiments(separateHoldersFromVoters, holderExperiments),
 	planExperiments(func(*settings, *rand.Rand) {}, limitExperiments),
 	planExperiments(makeAllNodesVoters, declarationExperiments),
+	planExperiments(useZonesOfEqualSize, twoFailureExperiments),
 )
 
 func planExperiments(adjustSettings func(*settings, *rand.Rand), groups ...[]experimentKind) (plans []experimentPlan) {
