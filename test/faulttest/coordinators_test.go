@@ -154,11 +154,11 @@ func (c *cluster) killCoordinators(before admin.Status, dead []*node) (isUnchang
 	return isUnchanged
 }
 
-// probeWithoutCoordinators requires reads and writes to work if and only if a write quorum
-// is alive, and a move if the home is too. If all holders of the owner's log are alive,
+// probeWithoutCoordinators requires reads and writes to work if and only if all voters
+// are alive, and a move if the home is too. If all holders of the owner's log are alive,
 // reads and writes need no voter.
 func probeWithoutCoordinators(opened session, located location, requester *node, hasLog, requesterHasLog bool) {
-	hasQuorum := len(slices.DeleteFunc(slices.Clone(located.voters), func(n *node) bool { return !n.isRunning() })) >= 2
+	hasVoters := !slices.ContainsFunc(located.voters, func(n *node) bool { return !n.isRunning() })
 	checkCall := func(n *node, request call.Request, isPossible bool) {
 		execute := n.execute
 		if isPossible {
@@ -168,15 +168,15 @@ func probeWithoutCoordinators(opened session, located location, requester *node,
 			n.cluster.t.Errorf("%+v on %s returned %+v, with home %s and voters %v", request, n, reply, located.home, located.voters)
 		}
 	}
-	checkCall(opened.node, opened.newRequest(call.Get), hasQuorum || hasLog)
-	checkCall(opened.node, opened.newRequest(call.Increment), hasQuorum || hasLog)
+	checkCall(opened.node, opened.newRequest(call.Get), hasVoters || hasLog)
+	checkCall(opened.node, opened.newRequest(call.Increment), hasVoters || hasLog)
 	acquire := call.Request{Action: call.Acquire, Key: opened.key}
-	if !hasQuorum && !hasLog && requesterHasLog && located.home.isRunning() {
+	if !hasVoters && !hasLog && requesterHasLog && located.home.isRunning() {
 		// If neither call began (B5), the owner can hand the record over, and the acquire commits in a log.
 		requester.execute(acquire)
 		return
 	}
-	checkCall(requester, acquire, hasQuorum && located.home.isRunning())
+	checkCall(requester, acquire, hasVoters && located.home.isRunning())
 }
 
 // Of three coordinators, one that restarts needs the logs of both others, or a declaration (M19).

@@ -27,15 +27,14 @@ func TestGoRedisAtDefaultsResendsNoBlockedPipeline(t *testing.T) {
 	c := createCluster(t, clusterOptions{nodeCount: 7, timeout: 10 * time.Second, durability: roamkv.DiskDurability, bypassesProxies: true})
 	c.repairAll()
 	coordinators := c.listCoordinators(c.waitUntilBalanced())
-	blockedKey, voters := c.findKey(func(voters []*node) bool {
-		return 2*len(excludeNodes(coordinators, voters[:2]...)) > len(coordinators)
+	blockedKey, victims := c.findKey(func(voters []*node) bool {
+		return 2*len(excludeNodes(coordinators, voters...)) > len(coordinators)
 	})
-	victims := voters[:2]
 	target := excludeNodes(c.listRedisNodes(), victims...)[0]
 	pauses := []time.Duration{0, 2 * time.Second}
 	var counters []string
 	for range pauses {
-		counter, _ := c.findKey(func(voters []*node) bool { return len(excludeNodes(voters, victims...)) >= 2 })
+		counter, _ := c.findKey(func(voters []*node) bool { return len(excludeNodes(voters, victims...)) > 0 })
 		counters = append(counters, counter)
 	}
 	client, startedAt := redis.NewClient(&redis.Options{Addr: target.getRedisClient().Options().Addr}), time.Now()

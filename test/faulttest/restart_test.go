@@ -15,6 +15,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
@@ -283,18 +284,25 @@ func (c *cluster) removeNode(target *node, flags ...string) {
 	})
 }
 
-func TestLostDiskAfterFullOutage(t *testing.T) {
-	runScenario(t, clusterOptions{}, func(c *cluster) {
+// The third voter's disk could be old, so it is not read alone without the declarations (R4).
+func TestLostDisksAfterFullOutage(t *testing.T) {
+	runScenario(t, clusterOptions{nodeCount: 9, zoneCount: 3, durability: roamkv.DiskDurability}, func(c *cluster) {
 		c.waitUntilBalanced()
-		lost := c.pickNode()
-		c.killAll()
-		lost.isRetired = true
+		lost := c.locateKey(newKey("targeted")).voters[:2]
+		c.killTogether(c.nodes...)
+		for _, n := range lost {
+			n.isRetired = true
+		}
 		c.startStopped()
-		c.waitUntil("the status names "+lost.name, func() bool {
+		c.waitUntil("the status names both", func() bool {
 			status := c.pickNode().getStatus()
 			waiting := status.Health.Waiting
-			return status.State == admin.StateUnavailable && len(waiting) == 1 && waiting[0].Node == lost.name && waiting[0].Advice != ""
+			return status.State == admin.StateUnavailable && len(waiting) == len(lost) && !slices.ContainsFunc(waiting, func(wait placement.Waiting) bool {
+				return !slices.Contains(lost, c.findNode(wait.Node)) || !wait.AdvisesDeclaration()
+			})
 		})
-		c.removeNode(lost, "--disk-lost")
+		for _, n := range lost {
+			c.removeNode(n, "--disk-lost")
+		}
 	})
 }

@@ -13,7 +13,7 @@ func TestFailedReadsOfBlockedKeysLeaveNoRecords(t *testing.T) {
 	c := startCluster(t, clusterOptions{nodeCount: 9, serveFlags: []string{"--timeout", "2s", "--idle-release", "1s"}})
 	_, voters := c.findKeyWithFewCoordinators()
 	server := c.listRunning(voters...)[0]
-	c.killVoters(server, voters[:2])
+	c.killVoters(server, voters)
 	replies := server.connect().attemptPipeline(buildCommands("GET", listKeys("device", keyCount))...)
 	require.True(t, slices.ContainsFunc(replies, isError))
 

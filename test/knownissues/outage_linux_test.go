@@ -13,7 +13,7 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
-// killVoters returns once the map of observer shows a partition without a quorum.
+// killVoters returns once the map of observer shows a partition without a running voter.
 func (c *cluster) killVoters(observer *node, voters []*node) {
 	c.killTogether(voters...)
 	for _, n := range voters {
@@ -122,13 +122,13 @@ func TestReadinessFailsWhileBlockedLogStopsEveryKey(t *testing.T) {
 func blockPartitionOfLoggingOwner(t *testing.T) (owner *node, blockedKey string, otherKeys []string) {
 	c, holders := startLoggingCluster(t)
 	blockedKey, voters := c.findKeyWithFewCoordinators()
-	candidates := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return containsAny(holders[n], voters[:2]) })
+	candidates := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return containsAny(holders[n], voters) })
 	c.skipUnlessTriggered(len(candidates) > 0, "every log has one of the voters as a holder")
 	owner = candidates[0]
-	otherKeys = owner.listKeysAvoiding(listKeys("other", 20), voters[:2])
+	otherKeys = owner.listKeysAvoiding(listKeys("other", 20), voters)
 	c.skipUnlessTriggered(len(otherKeys) > 0, "every key needs one of the voters")
 	owner.connect().runCommands(command{"ROAM.ACQUIRE", blockedKey}, command{"SET", blockedKey, "first"}, command{"SET", otherKeys[0], "first"})
-	c.killVoters(owner, voters[:2])
+	c.killVoters(owner, voters)
 	c.skipUnlessTriggered(owner.connect().attemptCommand("SET", blockedKey, "second") == "OK", "the log did not take the write")
 	return owner, blockedKey, otherKeys
 }
@@ -147,7 +147,7 @@ func TestWaitingDevicesBlockNoOtherAcquire(t *testing.T) {
 	blockedKey, voters := c.findKeyWithFewCoordinators()
 	server := c.listRunning(voters...)[0]
 	client := server.connect()
-	otherKeys := server.listKeysAvoiding(listKeys("other", 200), voters[:2])
+	otherKeys := server.listKeysAvoiding(listKeys("other", 200), voters)
 	c.skipUnlessTriggered(len(otherKeys) > 20, "most keys need one of the voters")
 	var blockedKeys []string
 	readReplicas := func(location any) any { return location.([]any)[slices.Index(location.([]any), "replicas")+1] }
@@ -158,7 +158,7 @@ func TestWaitingDevicesBlockNoOtherAcquire(t *testing.T) {
 		}
 	}
 	c.skipUnlessTriggered(len(blockedKeys) >= waitingCount, fmt.Sprint("few keys have the voters ", blockedReplicas))
-	c.killVoters(server, voters[:2])
+	c.killVoters(server, voters)
 
 	var devices sync.WaitGroup
 	t.Cleanup(devices.Wait)
