@@ -83,7 +83,8 @@ func (r *reportRules) recordLoad(s *step) {
 			break // It answers a fence (R2).
 		}
 		id, holder := keySequence{message.Key, message.Sequence}, (&recordVersion{Copy: message.Copy}).getHolder()
-		if storeIfAbsent(r.loadedHolders, id, holder) != holder {
+		// A reload (R18) can follow a handover, whose token has been reported.
+		if !message.OmitsValue && storeIfAbsent(r.loadedHolders, id, holder) != holder {
 			r.loadedHolders[id] = 0
 		}
 	}
