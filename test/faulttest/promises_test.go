@@ -156,7 +156,7 @@ func drawDuration() time.Duration {
 	return pickOne([]time.Duration{rand.N(faultDuration), rand.N(5 * faultDuration)})
 }
 
-// cutPower kills nodes, which must run with dropUnsyncedWrites. The syncs of hanging stop lead
+// cutPower kills nodes, which must run with dropUnsyncedWrites. The syncs of hanging, a subset of them, stop lead
 // earlier, so that a write is lost if it is acknowledged before its sync there.
 func (c *cluster) cutPower(nodes, hanging []*node, lead time.Duration) {
 	for _, n := range hanging {

@@ -189,7 +189,7 @@ func (f *twoFailures) retireAfterRepair(lost ...*node) {
 func TestTwoNodesCrash(t *testing.T) {
 	runTwoFailures(t, []string{"9 nodes, voters"}, func(f *twoFailures) {
 		lost := f.victims[:2]
-		f.failDuringWrites(func() { f.cutPower(lost, f.victims[2:], syncLag) })
+		f.failDuringWrites(func() { f.cutPower(lost, lost, rand.N(syncLag)) })
 		f.requireEveryKeyWithin(maxFailoverTime, excludeNodes(f.nodes, lost...), time.Now())
 		f.retireAfterRepair(lost...)
 	})
@@ -211,7 +211,7 @@ func TestTwoNodesFreeze(t *testing.T) {
 func TestTwoNodesRestartWithEmptyDisks(t *testing.T) {
 	runTwoFailures(t, []string{"9 nodes, voters"}, func(f *twoFailures) {
 		emptied := f.victims[:2]
-		f.failDuringWrites(func() { f.cutPower(emptied, f.victims[2:], syncLag) })
+		f.failDuringWrites(func() { f.killTogether(emptied...) })
 		failedAt := time.Now()
 		for _, n := range emptied {
 			n.wipeDisk()
@@ -225,7 +225,7 @@ func TestTwoNodesRestartWithEmptyDisks(t *testing.T) {
 func TestZoneAndNodeAreLost(t *testing.T) {
 	runTwoFailures(t, []string{"9 nodes, leader and coordinator", "24 nodes, voters"}, func(f *twoFailures) {
 		lost := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return n.zone != f.victims[0].zone && n != f.victims[1] })
-		f.failDuringWrites(func() { f.cutPower(lost, f.victims[2:], syncLag) })
+		f.failDuringWrites(func() { f.cutPower(lost, lost, rand.N(syncLag)) })
 		servers, coordinators := excludeNodes(f.nodes, lost...), f.listCoordinators(f.status)
 		if 2*len(excludeNodes(coordinators, lost...)) <= len(coordinators) {
 			require.Less(f.t, len(f.nodes), largeNodeCount, "a large cluster keeps a majority")
