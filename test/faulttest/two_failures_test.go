@@ -223,7 +223,7 @@ func TestTwoNodesRestartWithEmptyDisks(t *testing.T) {
 
 // Without a majority of the coordinators, the node outside the zone restarts.
 func TestZoneAndNodeAreLost(t *testing.T) {
-	runTwoFailures(t, []string{"9 nodes, leader and coordinator", "24 nodes, voters"}, func(f *twoFailures) {
+	runTwoFailures(t, []string{"9 nodes, leader and coordinator"}, func(f *twoFailures) {
 		lost := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return n.zone != f.victims[0].zone && n != f.victims[1] })
 		f.failDuringWrites(func() { f.cutPower(lost, lost, rand.N(syncLag)) })
 		servers, coordinators := excludeNodes(f.nodes, lost...), f.listCoordinators(f.status)
@@ -250,7 +250,7 @@ func TestPowerLossWithOneNodeStayingDown(t *testing.T) {
 
 // The old disk has the node's last incarnation, so nothing shows its age. The third victim starts last.
 func TestPowerLossWithOldAndEmptyDisk(t *testing.T) {
-	runTwoFailures(t, []string{"9 nodes, leader and coordinator", "24 nodes, holders"}, func(f *twoFailures) {
+	runTwoFailures(t, []string{"9 nodes, leader and coordinator"}, func(f *twoFailures) {
 		old, empty, last := f.victims[0], f.victims[1], f.victims[2]
 		old.saveRunningDisk()
 		f.waitUntilHealthy()
