@@ -295,13 +295,16 @@ func TestLogWithOneCopyWaitsForDeclaration(t *testing.T) {
 			n.isRetired = true
 		}
 		c.startStopped()
+		// An owner has two logs if the leader replaced a holder between the kills.
 		c.waitUntil("the status names the missing holders", func() bool {
 			health := c.pickNode().getStatus().Health
-			return health.BlockedLogs == logHolderCount && len(health.Waiting) == len(missing) && health.Waiting[0].Logs == logHolderCount
+			return health.BlockedLogs >= logHolderCount && len(health.Waiting) == len(missing) && health.Waiting[0].Logs == health.BlockedLogs
 		})
 		require.True(t, c.pickNode().execute(call.Request{Action: call.Get, Key: written.selectByOwner(missing[0])[0].key}).IsRetryable())
 		survivor := excludeNodes(c.listHolders(status, missing[0]), missing...)[0]
-		c.waitUntil("the metrics show the blocked logs", func() bool { return survivor.readGauge("roamkv_owner_logs_blocked") == logHolderCount })
+		c.waitUntil("the metrics show the blocked logs", func() bool {
+			return int(survivor.readGauge("roamkv_owner_logs_blocked")) == survivor.getStatus().Health.BlockedLogs
+		})
 		blocked := survivor.getStatus()
 		require.Equal(t, admin.StateUnavailable, blocked.State)
 		require.Len(t, blocked.Absent, len(missing))
