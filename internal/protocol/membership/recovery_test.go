@@ -27,7 +27,9 @@ func TestWipedCoordinatorDoesNotSkipRecovery(t *testing.T) {
 // M6, step 5: the registry can advance after every Raft voter has reported. If the
 // others then need this coordinator for a majority, nobody can replace it.
 func TestRecoveryRequestsReportsThatPrecedeItsRegistryAgain(t *testing.T) {
-	c := startCluster(t, 3)
+	c := newCluster(t, 1, 3, nil)
+	c.startAll()
+	firstLog := c.nodes[0].layer.coordinator.Log
 	c.waitUntilPlacedAndStable()
 	node := c.listFollowers()[0]
 	node.restartWithDisk(node.disk)
@@ -35,7 +37,7 @@ func TestRecoveryRequestsReportsThatPrecedeItsRegistryAgain(t *testing.T) {
 	restarted.Log = coordinator.RaftLog{}
 	for _, raftVoter := range node.layer.GetRegistry().Coordinators {
 		if raftVoter.ID != restarted.Identity.ID {
-			restarted.GetRecoveryReports()[raftVoter.ID] = new(coordinator.RaftLog)
+			restarted.SetRunningReport(raftVoter.ID, firstLog)
 		}
 	}
 	c.waitUntil("the coordinator has recovered", func() bool { return restarted.Node != nil })

@@ -7,10 +7,10 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-const (
-	// formatCheckInterval is how often a coordinator finds the common format of an unchanged map.
-	formatCheckInterval = time.Second
-)
+// This file decides when the cluster may adopt a newer format (M12).
+
+// formatCheckInterval is how often a coordinator finds the common format of an unchanged map.
+const formatCheckInterval = time.Second
 
 // formatTimer runs on every coordinator, so that an election does not restart it.
 type formatTimer struct {

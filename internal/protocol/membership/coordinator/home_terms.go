@@ -7,7 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// This file keeps the home terms below their ceiling (M23), and renews those whose sequences run out (M24).
+// This file keeps the home terms below their ceiling (M23).
 
 // termLimit is a lower bound of the ceiling that needs no wall clock. Every coordinator
 // keeps one, so that a new leader can begin a term at once.

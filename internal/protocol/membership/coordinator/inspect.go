@@ -41,6 +41,11 @@ func (c *Coordinator) GetRaftState() raft.StateType { return c.role.RaftState }
 // GetRecoveryReports returns the logs that a recovery has collected, by Raft ID.
 func (c *Coordinator) GetRecoveryReports() map[uint64]*RaftLog { return c.recovery.reports }
 
+// SetRunningReport gives a recovery log as the report of the running coordinator id.
+func (c *Coordinator) SetRunningReport(id uint64, log RaftLog) {
+	c.recovery.reports[id], c.recovery.isFromRunning[id] = &log, true
+}
+
 // IsBlocked reports whether the coordinator waits for a write of M6.
 func (c *Coordinator) IsBlocked() bool { return c.barrierCount > 0 }
 

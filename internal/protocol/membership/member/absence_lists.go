@@ -8,6 +8,8 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
+// This file tells a process about the absences whose start it has missed (H15).
+
 // requestAbsences follows a grant. It asks the oldest member, which has seen the most.
 func (m *Member) requestAbsences() {
 	current := m.maps.current

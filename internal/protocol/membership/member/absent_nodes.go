@@ -7,12 +7,8 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// This file decides when the cluster may adopt a newer format (M12).
-
-const (
-	// MaxAbsenceForFormat is for how long a node that has gone without a word keeps the format that it supports.
-	MaxAbsenceForFormat = 24 * time.Hour
-)
+// MaxAbsenceForFormat is for how long a node that has failed without a notice keeps the format that it supports (M12).
+const MaxAbsenceForFormat = 24 * time.Hour
 
 // ReportAbsences replaces the times since which nodes have been absent, by name. A node
 // that left before this process started may support no newer format. The layer keeps absentSince.

@@ -17,7 +17,7 @@ import (
 // maxNameBytes limits the length of a node's name, zone and address.
 const maxNameBytes = 255
 
-// Config configures a Layer. Start from DefaultConfig.
+// Config configures all roles of a node. Start from DefaultConfig.
 type Config struct {
 	// Name identifies the node across restarts. Zone is its failure domain, and
 	// Address is where its peers reach it.

@@ -28,7 +28,7 @@ type pendingRemoval struct {
 // unless a recovery waits because its disk is empty or old.
 //
 // done is called exactly once, possibly before RemoveNode returns. It must not
-// call into the Layer.
+// call into the Member.
 func (m *Member) RemoveNode(name string, kind clientapi.RemovalKind, done func(error)) {
 	diskLost := kind != clientapi.RemoveOnly
 	switch err := ValidateName("name", name); {

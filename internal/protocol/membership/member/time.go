@@ -8,6 +8,8 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
+// This file connects a member to its clustertime.Estimate.
+
 // GetTimeReference returns the argument for clock.Instant.WithClusterTime. Tick
 // and Receive change it.
 func (m *Member) GetTimeReference() clock.Instant { return m.state.time.GetReference() }

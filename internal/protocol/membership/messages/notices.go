@@ -8,8 +8,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
-// This file tells a process about the absences whose start it has missed (H15).
-
 const (
 	absenceRequestKind wire.Kind = 31
 	absenceReplyKind   wire.Kind = 32

@@ -49,8 +49,6 @@ func (m *SettingsRequest) Code(c *wire.Codec) {
 	}
 }
 
-// This file connects a member to its clustertime.Estimate.
-
 // TimeStepRequest is an operator's request to set cluster time to the median of
 // the wall clocks (T8). It has no reply.
 type TimeStepRequest struct {
