@@ -181,6 +181,13 @@ func (c *Core) SetMinLogMemberCount(count int) {
 	c.control.layer.SetMinLogMemberCount(count)
 }
 
+// SetFormatRaiseDelay is membership.Layer.SetFormatRaiseDelay.
+func (c *Core) SetFormatRaiseDelay(delay time.Duration) {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	c.control.layer.SetFormatRaiseDelay(delay)
+}
+
 // Stop ends the node's membership for good, and reports cause in the status.
 func (c *Core) Stop(cause error) {
 	c.control.mutex.Lock()

@@ -16,6 +16,7 @@ package membership
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/membership/coordinator"
@@ -131,6 +132,9 @@ func (l *Layer) handleWatcherNotice(notice *messages.WatcherNotice) {
 		l.getLeader().HandleWatcherNotice(notice)
 	}
 }
+
+// SetFormatRaiseDelay replaces that field of the Config.
+func (l *Layer) SetFormatRaiseDelay(delay time.Duration) { l.Config.FormatRaiseDelay = delay }
 
 // SetMinLogMemberCount replaces that field of Config.Placement.
 func (l *Layer) SetMinLogMemberCount(count int) {

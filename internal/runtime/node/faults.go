@@ -27,3 +27,6 @@ func (n *Node) SetWallClockSynchronized(isSynchronized bool) {
 
 // SetMinLogMemberCount turns on owner logs from count members, while this node is the leader.
 func (n *Node) SetMinLogMemberCount(count int) { n.core.SetMinLogMemberCount(count) }
+
+// SetFormatRaiseDelay replaces the wait for a newer format (M12), while this node is the leader.
+func (n *Node) SetFormatRaiseDelay(delay time.Duration) { n.core.SetFormatRaiseDelay(delay) }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/backup"
 	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
@@ -46,19 +48,42 @@ func TestClusterOpensDataDirectoriesOfEveryFormat(t *testing.T) {
 		configs := makeConfigs(t, clusterDirectory, nodeCount)
 		t.Run("first start", func(t *testing.T) { requireMetadata(t, startCluster(t, configs), format) })
 		// The logs now have entries of both formats.
-		t.Run("second start", func(t *testing.T) {
-			reader := startCluster(t, configs)
-			requireMetadata(t, reader, format)
-			requireRecords(t, reader)
-			if format >= firstSessionFormat {
-				requireQueues(t, reader)
-				requireSessions(t, reader, format)
-			}
-			if format >= firstUnfinishedFormat {
-				requireUnfinishedState(t, reader)
-			}
-		})
+		t.Run("second start", func(t *testing.T) { requireContents(t, startCluster(t, configs), format) })
 	})
+}
+
+func TestDataOfEveryFormatOutlastsRaise(t *testing.T) {
+	runOnEveryFormat(t, func(t *testing.T, clusterDirectory string, format, nodeCount int) {
+		if format == wire.Version {
+			t.Skip("the format cannot rise")
+		}
+		configs := makeConfigs(t, clusterDirectory, nodeCount)
+		t.Run("raise", func(t *testing.T) {
+			nodes := startNodes(t, configs)
+			for _, started := range nodes {
+				node.From(started).SetFormatRaiseDelay(0)
+			}
+			require.Eventually(t, func() bool {
+				current := node.From(nodes[0]).Map()
+				isUnconverted := func(partition *clustermap.Partition) bool { return !partition.HasSets || len(partition.ClosedSets) > 0 }
+				return current.GetFormatVersion() == wire.Version && !slices.ContainsFunc(current.Partitions, isUnconverted)
+			}, testcluster.Timeout, testcluster.PollInterval)
+		})
+		t.Run("restart", func(t *testing.T) { requireContents(t, startCluster(t, configs), format) })
+	})
+}
+
+// requireContents checks all that the fixture of format has, and changes some of it.
+func requireContents(t *testing.T, reader *roamkv.Node, format int) {
+	requireMetadata(t, reader, format)
+	requireRecords(t, reader)
+	if format >= firstSessionFormat {
+		requireQueues(t, reader)
+		requireSessions(t, reader, format)
+	}
+	if format >= firstUnfinishedFormat {
+		requireUnfinishedState(t, reader)
+	}
 }
 
 func TestBackupOfEveryFormatRestores(t *testing.T) {

@@ -143,7 +143,10 @@ func makeConfigs(t *testing.T, clusterDirectory string, nodeCount int) (configs 
 
 // startCluster returns the first node once all are ready.
 func startCluster(t *testing.T, configs []roamkv.Config) *roamkv.Node {
-	var nodes []*roamkv.Node
+	return startNodes(t, configs)[0]
+}
+
+func startNodes(t *testing.T, configs []roamkv.Config) (nodes []*roamkv.Node) {
 	for _, config := range configs {
 		started, err := roamkv.Start(config)
 		require.NoError(t, err)
@@ -155,7 +158,7 @@ func startCluster(t *testing.T, configs []roamkv.Config) *roamkv.Node {
 	for _, started := range nodes {
 		require.NoError(t, started.WaitUntilReady(ctx))
 	}
-	return nodes[0]
+	return nodes
 }
 
 func extractFixture(t *testing.T, format int) (directory string) {
