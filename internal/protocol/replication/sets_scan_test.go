@@ -61,3 +61,17 @@ func TestRaceWriteReachesOnlyClosedMembersAfterCopy(t *testing.T) {
 	c.installEverywhere()
 	c.requireLoaded("d", "")
 }
+
+func TestRejoinedMemberReportsUnsyncedCopyOfItsEarlierIncarnation(t *testing.T) {
+	c := newSetCluster(t)
+	entries := []Entry{{Key: "key", Copy: makeCopy(1, 1, "value")}}
+	c.getNode("o").client.Write("key", entries[0].Copy)
+	c.deliver(allPackets)
+	c.expel("c")
+	c.rejoin("c")
+	rejoined := c.getNode("c")
+	require.Equal(t, []string{"key"}, rejoined.voter.listUnsettledKeys(0, entries, false))
+
+	rejoined.voter.OnSynced(rejoined.store.Position())
+	require.Empty(t, rejoined.voter.listUnsettledKeys(0, entries, false))
+}

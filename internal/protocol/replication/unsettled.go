@@ -11,6 +11,9 @@ import (
 type unsettledCopies struct {
 	// unsynced has the writes that a power loss would undo, in order of position.
 	unsynced []unsyncedWrite
+	// inheritedPosition is the store's position when the Voter was created, until that is synced. An earlier
+	// incarnation of the process may have left writes of any key below it.
+	inheritedPosition uint64
 	// reconfigured has the keys stored while this node is in a closed set of each partition. The
 	// open set may have copied the partition earlier.
 	reconfigured map[clustermap.PartitionID]map[string]bool
@@ -39,11 +42,18 @@ type unsyncedWrite struct {
 	partitionKey
 }
 
-func newUnsettledCopies() unsettledCopies {
-	return unsettledCopies{reconfigured: map[clustermap.PartitionID]map[string]bool{}, loads: map[clustermap.PartitionID]*pendingLoads{}}
+func newUnsettledCopies(storePosition uint64) unsettledCopies {
+	return unsettledCopies{
+		inheritedPosition: storePosition,
+		reconfigured:      map[clustermap.PartitionID]map[string]bool{},
+		loads:             map[clustermap.PartitionID]*pendingLoads{},
+	}
 }
 
 func (u *unsettledCopies) recordSync(position uint64) {
+	if position >= u.inheritedPosition {
+		u.inheritedPosition = 0
+	}
 	u.unsynced = slices.DeleteFunc(u.unsynced, func(write unsyncedWrite) bool { return write.position <= position })
 }
 
@@ -124,7 +134,8 @@ func (v *Voter) listUnsettledKeys(partition clustermap.PartitionID, entries []En
 	}
 	for index := range entries {
 		key, sequence := entries[index].Key, entries[index].Copy.Version.Sequence
-		if unsynced[key] || reconfigured[key] || loads != nil && loads.sequences[key] > sequence || withValues && v.storesLaterSequence(partition, key, sequence) {
+		isUnsynced := unsynced[key] || u.inheritedPosition > 0
+		if isUnsynced || reconfigured[key] || loads != nil && loads.sequences[key] > sequence || withValues && v.storesLaterSequence(partition, key, sequence) {
 			keys = append(keys, key)
 		}
 	}
