@@ -39,7 +39,11 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 	if lateCount > 0 && 2*lateCount >= len(d.members) {
 		d.RecordOverload(now, lease)
 	}
+	promptCount := 0
 	for _, state := range d.members {
+		if !state.demotion.DelaysQuorums() {
+			promptCount++
+		}
 		if state.report.SyncDelay > 0 && !state.demotion.Has(clustermap.SlowDisk) {
 			syncDelays = append(syncDelays, state.report.SyncDelay)
 		}
@@ -58,7 +62,10 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		factor := time.Duration(slowDelayFactor)
 		if d.IsOverloaded(now) {
 			// An overload must not restore a demoted member, which would be demoted again after it.
-			factor, signals[state.incarnation] = overloadDelayFactor, state.demotion&(clustermap.Slow|clustermap.SlowDisk)
+			// But without it, writes may have only two copies.
+			if factor = overloadDelayFactor; promptCount >= clustermap.ReplicaCount {
+				signals[state.incarnation] = state.demotion & (clustermap.Slow | clustermap.SlowDisk)
+			}
 		}
 		if observed := observations[state.incarnation]; observed.exceeds(max(d.config.SlowRoundTrip, factor*usualRoundTrip)) {
 			signals[state.incarnation] |= clustermap.Slow

@@ -113,3 +113,13 @@ func TestAtMostOneThirdOfMembersIsLate(t *testing.T) {
 	test.roundTrips[1], test.roundTrips[2], test.syncDelays[3] = 50*time.Millisecond, 50*time.Millisecond, time.Second
 	require.Len(t, test.run(10*time.Second), 2)
 }
+
+// D3: writes have only two copies for as long as one member of three is slow.
+func TestOverloadProlongsNoDemotionThatCostsCopy(t *testing.T) {
+	for memberCount, expected := range map[int]clustermap.Demotion{3: 0, 4: clustermap.Slow} {
+		test := newLatenessTest(memberCount)
+		test.members[0].demotion = clustermap.Slow
+		test.RecordOverload(test.now, testLease)
+		require.Equal(t, expected, test.CompareReports(test.now, testLease)[1])
+	}
+}

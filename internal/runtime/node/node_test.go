@@ -82,7 +82,9 @@ func TestNodeWithHungDiskLosesOnlyItsReplicas(t *testing.T) {
 	resume := hangDisk(t, cluster, 0)
 	require.NoError(t, cluster.Node(1).Set(ctx, "key", "value"))
 	waitUntilDemoted(t, cluster)
-	require.ErrorContains(t, cluster.Internal(0).Status().DiskError, "did not return")
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		require.ErrorContains(c, cluster.Internal(0).Status().DiskError, "did not return")
+	}, testcluster.Timeout, testcluster.PollInterval)
 
 	resume()
 	cluster.WaitUntilSettled()

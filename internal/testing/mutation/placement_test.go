@@ -131,6 +131,10 @@ var placementMutations = []mutation{
 		forceTrue("protocol/membership/leader", "r.slowTime >= maxSlowTime"),
 	},
 	{
+		"D3 an overload keeps a cluster of three on two copies", "health.TestOverloadProlongsNoDemotionThatCostsCopy",
+		forceTrue("protocol/health", "promptCount >= clustermap.ReplicaCount"),
+	},
+	{
 		"D6 a late member stays in its sets", "placement.TestDemotedMemberLosesOnlyAffectedRoles",
 		replaceText("model/clustermap", "d.Has(Saturated|Late)", "d.Has(Saturated)"),
 	},
