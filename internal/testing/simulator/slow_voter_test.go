@@ -7,14 +7,19 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
+// K24: the crash comes before, while and after the slow voter leaves its sets.
 func TestCrashBesideSlowVoterStallsNoRecordForLong(t *testing.T) {
 	if testing.Short() {
 		t.Skip("is slow under the race detector")
 	}
+	for _, crashDelay := range []time.Duration{0, 500 * time.Millisecond, time.Second, 1500 * time.Millisecond, 3 * time.Second} {
+		t.Run(crashDelay.String(), func(t *testing.T) { crashBesideNarrowLink(t, crashDelay) })
+	}
+}
+
+func crashBesideNarrowLink(t *testing.T, crashDelay time.Duration) {
 	const keyCount, maxRecoveryTime = 1500, 3 * time.Second
 	chosen := newProductionSettings(6)
 	chosen.zoneCount, chosen.partitionCount, chosen.skipsRules = fullCopyCount, 64, true
@@ -35,11 +40,12 @@ func TestCrashBesideSlowVoterStallsNoRecordForLong(t *testing.T) {
 		}
 		acquireKeys(crashed)
 		slow.process.beginNarrowLink(125_000)
-		s.runFor(500 * time.Millisecond)
+		s.runFor(crashDelay)
 		s.stopNode(crashed, false)
 		crashedAt := s.now
 
 		acquireKeys(s.listOthers(slow, crashed)[0])
-		knownissue.AllowFailure(t, "K24", func(t knownissue.T) { require.Less(t, s.now-crashedAt, maxRecoveryTime) })
+		t.Logf("the acquires took %v", s.now-crashedAt)
+		require.Less(t, s.now-crashedAt, maxRecoveryTime)
 	})
 }
