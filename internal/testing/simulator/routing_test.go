@@ -67,6 +67,8 @@ func TestPartialPartitionExpelsNobody(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnBalancedCluster(t, 12, func(s *script) {
+				// TCP keeps the order, and a lookup that another overtakes would wait for a second retry (O10).
+				s.network.lastArrivalTimes = map[connection]time.Duration{}
 				injectFault(s)
 				require.Less(t, s.runTakeovers(s.nodes, 6*time.Second), 1500*time.Millisecond, "simulated time")
 				require.Less(t, s.runTakeovers(s.nodes, 15*time.Second), 100*time.Millisecond, "simulated time")
