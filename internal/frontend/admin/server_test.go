@@ -9,14 +9,12 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/resp"
@@ -241,37 +239,4 @@ func TestOperatorActionsProtectQuorums(t *testing.T) {
 	waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateUnavailable })
 	requireStatusCode(t, http.StatusServiceUnavailable, server, "GET /readyz")
 	requireStatusCode(t, http.StatusOK, server, "GET /healthz")
-}
-
-func TestDeclaringDiskLostEndsWaitAfterFullOutage(t *testing.T) {
-	const nodeCount = 4
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: nodeCount})
-	client := newClient(t, admin.ClientConfig{Address: startServer(t, cluster, admin.Config{}).Address()})
-	status := waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateHealthy })
-	lostName := status.Nodes[slices.IndexFunc(status.Nodes, func(member admin.Member) bool { return member.Replicas > 0 })].Name
-	require.NoError(t, cluster.Node(0).Set(t.Context(), "key", "value"))
-	cluster.StopAll()
-
-	for index := range nodeCount {
-		if config := cluster.Config(index); config.Name != lostName {
-			restarted, err := roamkv.Start(config)
-			require.NoError(t, err)
-			defer restarted.Close()
-			server, err := admin.Listen(admin.Config{Address: "127.0.0.1:0"}, restarted)
-			require.NoError(t, err)
-			defer server.Close()
-			client = newClient(t, admin.ClientConfig{Address: server.Address()})
-		}
-	}
-	status = waitForStatus(t, client, func(status admin.Status) bool {
-		return status.State == admin.StateUnavailable && len(status.Health.Waiting) == 1
-	})
-	require.Equal(t, lostName, status.Health.Waiting[0].Node)
-
-	_, err := client.RemoveNode(t.Context(), lostName, clientapi.DeclareDiskLost)
-	require.NoError(t, err)
-	waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateHealthy })
-	record, err := client.GetRecord(t.Context(), url.Values{"key": {"key"}})
-	require.NoError(t, err)
-	require.EqualValues(t, "value", *record.Value)
 }

@@ -194,7 +194,7 @@ func chooseState(view *monitor.ClusterView, coordinators []clustermap.Coordinato
 	switch {
 	case view.HasUnavailableRecords():
 		return StateUnavailable
-	case !view.Health.IsSettled || len(listDegradations(view, coordinators)) > 0 || len(view.SilentSince) > 0:
+	case !view.Health.IsSettled || len(listDegradations(view, coordinators)) > 0 || len(view.SilentSince)+len(view.Health.IndispensableNodes) > 0:
 		return StateDegraded
 	case view.Map.Settings.AwaitedBackup != "":
 		return StateAwaitingRestore
@@ -216,12 +216,6 @@ func listDegradations(view *monitor.ClusterView, coordinators []clustermap.Coord
 	addProblem(len(running) < expectedCount, "stop no coordinator until the cluster has replaced the others", "only %d of %d coordinators vote", len(running), expectedCount)
 	// The map of a cluster that has lost one of three nodes settles on two copies.
 	addProblem(memberCount < faultTolerantNodeCount && memberCount != int(view.Map.Settings.InitialNodeCount), "", "with fewer than %d members, the cluster tolerates no failure", faultTolerantNodeCount)
-	if names := node.ListIndispensableMembers(view.Map); len(names) > 0 && memberCount >= faultTolerantNodeCount {
-		problems = append(problems, monitor.Problem{
-			Nodes: names, Cause: "no write can commit without " + monitor.FormatNames(names) + ", because a write needs two disks, in two zones if the cluster has several",
-			Repair: "add a node in another zone than that of most members, and stop none of these nodes until then",
-		})
-	}
 	addProblem(health.ReconfiguringPartitions > 0, "", "%d partitions are being copied to their voters", health.ReconfiguringPartitions)
 	addProblem(!health.IsSettled && health.DegradedPartitions+health.ReconfiguringPartitions+health.SealedLogs+health.ZoneDependentPartitions == 0, "", "a draining node still stores copies")
 	const zoneRepair = "stop no node until every zone has a healthy node, and the cluster has used it"

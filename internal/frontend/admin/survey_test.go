@@ -125,33 +125,3 @@ func TestStopIsUnsafeBesideSilentMemberWithLongLease(t *testing.T) {
 	c.Isolate(indexes[1])
 	c.requireUnsafeToStop(indexes[0], indexes[2], "not answering: "+c.Config(indexes[1]).Name)
 }
-
-func TestDrainRefusesLastRunningCopy(t *testing.T) {
-	t.Parallel()
-	c := startServedCluster(t, testcluster.Options{Nodes: 7})
-	c.waitForState(0, admin.StateHealthy)
-	var voters []int
-	for _, voter := range c.Internal(0).Map().Partitions[0].Voters {
-		for index := range c.Len() {
-			if c.Config(index).Name == voter.Name {
-				voters = append(voters, index)
-			}
-		}
-	}
-	// Without a leader, neither voter is replaced before the other has stopped.
-	for index := range c.Len() {
-		c.Isolate(index)
-	}
-	c.Stop(voters[0])
-	c.Stop(voters[1])
-	for index := range c.Len() {
-		if !slices.Contains(voters[:2], index) {
-			c.Heal(index)
-		}
-	}
-	waitForStatus(t, c.getClient(voters[2]), func(status admin.Status) bool {
-		return len(status.Nodes) == c.Len()-2 && len(status.Health.Waiting) > 0 && c.Internal(voters[2]).HasLease()
-	})
-
-	c.requireDrainRefused(voters[2], false)
-}

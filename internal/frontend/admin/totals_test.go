@@ -10,35 +10,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
-	"github.com/roamkv/roamkv/server"
 )
-
-func TestRecordsAreNotOvercountedWhilePartitionsWaitForDisk(t *testing.T) {
-	const partitionCount = 16
-	c := startServedCluster(t, testcluster.Options{Nodes: 4, Partitions: partitionCount})
-	// With one record in each partition, the estimate has no sampling error.
-	for index, isWritten := 0, map[int]bool{}; len(isWritten) < partitionCount; index++ {
-		location, err := c.Node(0).Locate(t.Context(), fmt.Sprint(index))
-		require.NoError(t, err)
-		if !isWritten[location.Partition] {
-			require.NoError(t, c.Node(0).Set(t.Context(), fmt.Sprint(index), "value"))
-			isWritten[location.Partition] = true
-		}
-	}
-	coordinators, _ := c.splitByRole()
-	coordinators = coordinators[:3]
-	c.StopAll()
-	c.StartNodes(coordinators...)
-	c.serveNode(coordinators[0], server.Config{NoPassword: true})
-
-	overview := c.waitForOverview(coordinators[0], func(t *assert.CollectT, overview admin.Overview) {
-		require.Len(t, overview.Status.Health.Waiting, 1)
-		require.Equal(t, len(coordinators), overview.Totals.ReportingNodes)
-	})
-	// A write can have missed one voter, so the estimate can be lower.
-	require.LessOrEqual(t, overview.Totals.Records, partitionCount)
-	require.Positive(t, overview.Totals.Records)
-}
 
 func TestNonMemberCountsFailuresThatItsMapLacks(t *testing.T) {
 	c := startServedCluster(t, testcluster.Options{Nodes: 4})

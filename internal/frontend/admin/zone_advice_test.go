@@ -18,7 +18,11 @@ func TestAdviceForLostZoneRestoresWrites(t *testing.T) {
 	t.Parallel()
 	cluster, client := startZonedCluster(t, "aaaabb")
 	cluster.Stop(4)
-	waitForStatus(t, client, func(status admin.Status) bool { return len(status.Nodes) == 5 && status.State == admin.StateHealthy })
+	waitForStatus(t, client, func(status admin.Status) bool { return len(status.Nodes) == 5 && status.Health.IsSettled })
+	// The stop of one node would now block all writes.
+	waitForStatus(t, client, func(status admin.Status) bool {
+		return status.State == admin.StateDegraded && strings.Contains(fmt.Sprint(status.Problems), "no write can commit without node-5")
+	})
 	cluster.Stop(5)
 	status := waitForStatus(t, client, func(status admin.Status) bool {
 		return len(status.Nodes) == 4 && strings.Contains(fmt.Sprint(status.Problems), "with --disk-lost for node-4, node-5")

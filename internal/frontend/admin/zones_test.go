@@ -71,7 +71,7 @@ func checkUntilUndisturbed(t *testing.T, cluster *testcluster.Cluster, check fun
 	}
 }
 
-func TestClusterOfTwoZonesCanRestartOnlyWithDrain(t *testing.T) {
+func TestClusterOfTwoZonesCanStopEachNode(t *testing.T) {
 	t.Parallel()
 	cluster, client := startZonedCluster(t, "abab")
 	var stops []admin.Safety
@@ -94,5 +94,7 @@ func TestClusterOfTwoZonesCanRestartOnlyWithDrain(t *testing.T) {
 		require.True(t, restart.IsSafe, restart.Reason)
 		stops = append(stops, stop)
 	}
-	require.Contains(t, fmt.Sprint(stops), "copies in only one zone")
+	for _, stop := range stops {
+		require.True(t, stop.IsSafe, stop.Reason)
+	}
 }

@@ -39,11 +39,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 	if lateCount > 0 && 2*lateCount >= len(d.members) {
 		d.RecordOverload(now, lease)
 	}
-	promptCount := 0
 	for _, state := range d.members {
-		if !state.demotion.DelaysQuorums() {
-			promptCount++
-		}
 		if state.report.SyncDelay > 0 && !state.demotion.Has(clustermap.SlowDisk) {
 			syncDelays = append(syncDelays, state.report.SyncDelay)
 		}
@@ -62,8 +58,8 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		factor := time.Duration(slowDelayFactor)
 		if d.IsOverloaded(now) {
 			// An overload must not restore a demoted member, which would be demoted again after it.
-			// But without it, writes may have only two copies.
-			if factor = overloadDelayFactor; promptCount >= clustermap.ReplicaCount {
+			// But writes must not lack a copy or a zone for all that time.
+			if factor = overloadDelayFactor; d.canSpareDemotedMembers {
 				signals[state.incarnation] = state.demotion & (clustermap.Slow | clustermap.SlowDisk)
 			}
 		}

@@ -33,6 +33,8 @@ type Detector struct {
 	overloadedUntil, usualSyncDelay time.Duration
 	// connectedAt estimates when the members that have joined will have connected to each other.
 	connectedAt time.Duration
+	// canSpareDemotedMembers is set if the others can form full replica sets, in as many zones as all can.
+	canSpareDemotedMembers bool
 	// hasResignation is set if the latest ListFailures found a member in a minority.
 	hasResignation bool
 }
@@ -95,6 +97,19 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 		state.isSlow = member.Demotion.Has(clustermap.Slow) && (state.isSlow || state.excusedUntil <= state.confirmedAt)
 		d.members, d.byIncarnation[member.Incarnation] = append(d.members, state), state
 	}
+	d.canSpareDemotedMembers = canSpareDemotedMembers(members)
+}
+
+func canSpareDemotedMembers(members []clustermap.Member) bool {
+	zones, healthyZones, healthyCount := map[string]bool{}, map[string]bool{}, 0
+	for index := range members {
+		member := &members[index]
+		if zones[member.Zone] = true; !member.Demotion.DelaysQuorums() {
+			healthyZones[member.Zone] = true
+			healthyCount++
+		}
+	}
+	return healthyCount >= clustermap.ReplicaCount && len(healthyZones) >= min(len(zones), clustermap.MaxZoneCount)
 }
 
 // ListUnconfirmed returns the members of which this leader has no sign of life.

@@ -77,7 +77,8 @@ func TestOnlyLastingFaultSignalMakesMemberLate(t *testing.T) {
 func TestExcusedSilenceMakesMemberLate(t *testing.T) {
 	for _, isStarved := range []bool{false, true} {
 		test := newLatenessTest(6)
-		test.silent, test.isStarved, test.roundTrips[2] = 2, isStarved, time.Millisecond
+		test.run(testLease)
+		test.silent, test.isStarved = 2, isStarved
 		require.Empty(t, test.run(testLease*3/4))
 		require.Equal(t, isStarved, test.run(testLease / 2)[2])
 	}
@@ -114,12 +115,17 @@ func TestAtMostOneThirdOfMembersIsLate(t *testing.T) {
 	require.Len(t, test.run(10*time.Second), 2)
 }
 
-// D3: writes have only two copies for as long as one member of three is slow.
-func TestOverloadProlongsNoDemotionThatCostsCopy(t *testing.T) {
-	for memberCount, expected := range map[int]clustermap.Demotion{3: 0, 4: clustermap.Slow} {
-		test := newLatenessTest(memberCount)
-		test.members[0].demotion = clustermap.Slow
-		test.RecordOverload(test.now, testLease)
-		require.Equal(t, expected, test.CompareReports(test.now, testLease)[1])
+// D3: each letter is the zone of a member, and the first member is slow.
+func TestOverloadProlongsNoDemotionThatCostsCopyOrZone(t *testing.T) {
+	for zones, expected := range map[string]clustermap.Demotion{"aaa": 0, "abbcc": 0, "aaaa": clustermap.Slow, "aabc": clustermap.Slow} {
+		var members []clustermap.Member
+		for index, zone := range zones {
+			members = append(members, clustermap.Member{Incarnation: clustermap.Incarnation(index + 1), Zone: string(zone)})
+		}
+		members[0].Demotion = clustermap.Slow
+		detector := NewDetector(DefaultConfig())
+		detector.SetMembers(members, time.Second, 0)
+		detector.RecordOverload(time.Second, testLease)
+		require.Equal(t, expected, detector.CompareReports(time.Second, testLease)[1], zones)
 	}
 }

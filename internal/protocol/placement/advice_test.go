@@ -82,7 +82,7 @@ func TestAdviceForLostZonesRestoresWrites(t *testing.T) {
 
 					health := Diagnose(c.current)
 					require.NotContains(t, fmt.Sprint(health.Warnings), "no running node")
-					health.Warnings = nil
+					health.Warnings, health.IndispensableNodes = nil, nil
 					require.Equal(t, Health{IsPlaced: true, IsSettled: true, ToleratedFailures: min(replicaCount, len(c.current.Members)) - 1}, health)
 				})
 			}

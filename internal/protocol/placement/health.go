@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
@@ -32,6 +33,8 @@ type Health struct {
 	BlockedLogs int `json:"blocked_logs"`
 	// ReconfiguringPartitions are copied to new voters, or have yet to leave format 5. Periodic repairs do not count.
 	ReconfiguringPartitions int `json:"reconfiguring_partitions"`
+	// IndispensableNodes names the members of a cluster of three or more without any one of which no write could commit.
+	IndispensableNodes []string `json:"indispensable_nodes,omitempty"`
 	// Waiting is sorted by node name.
 	Waiting  []Waiting `json:"waiting,omitempty"`
 	Warnings []string  `json:"warnings,omitempty"`
@@ -53,7 +56,7 @@ func CountPartitions(m *clustermap.Map) Health {
 	if !isPlaced(m) {
 		return Health{UnavailablePartitions: len(m.Partitions)}
 	}
-	health := Health{IsPlaced: true, ToleratedFailures: replicaCount - 1}
+	health := Health{IsPlaced: true, ToleratedFailures: replicaCount - 1, IndispensableNodes: listIndispensableMembers(m)}
 	health.Logs, health.SealedLogs, health.BlockedLogs = len(m.Logs), len(m.ListSealedLogs()), m.CountBlockedLogs()
 	for index := range m.Logs {
 		health.ToleratedFailures = min(health.ToleratedFailures, countToleratedFailures(m, m.Logs[index].GetSet()))
@@ -98,11 +101,11 @@ func countToleratedFailures(m *clustermap.Map, set clustermap.ReplicaSet) int {
 	return max(copyCount-1, 0)
 }
 
-// ListIndispensableMembers names the members without any one of which the others could commit no write,
-// because they would be too few or in one zone (R19). It returns nil if writes are already blocked.
-func ListIndispensableMembers(m *clustermap.Map) (names []string) {
+// listIndispensableMembers names the members without any one of which the others could commit no write,
+// because they would be too few or in one zone (R19). A smaller cluster than three has its own warning.
+func listIndispensableMembers(m *clustermap.Map) (names []string) {
 	zoneRule, successors := m.GetZoneRule(), listSuccessors(m)
-	if len(successors) < minVoterCount || !zoneRule.SurvivesZoneLoss(successors) {
+	if len(m.Members) < replicaCount || len(successors) < minVoterCount || !zoneRule.SurvivesZoneLoss(successors) {
 		return nil
 	}
 	zoneSizes := map[string]int{}
@@ -137,6 +140,10 @@ func listWarnings(m *clustermap.Map) (warnings []string) {
 	addWarning(singleCount, "have one copy, which suits only development; for more, restore a backup into a larger cluster")
 	if len(m.Members) == 2 {
 		warnings = append(warnings, "the cluster has 2 members, so writes stop while either is down; add a node")
+	}
+	if names := listIndispensableMembers(m); len(names) > 0 {
+		warnings = append(warnings, fmt.Sprintf("no write can commit without %s, because a write needs two working disks, in two zones if the cluster has several; "+
+			"add a node, in another zone than that of most members, before such a stop", strings.Join(names, " or without ")))
 	}
 	addWarning(sharedZoneCount, "have two voters in one zone, so the loss of that zone leaves at most one copy; keep nodes in at least 3 zones")
 	// A further zone changes no rule, so it needs no repair.

@@ -36,7 +36,7 @@ type node struct {
 	// isSelected is set if the node should hold replicas (R12).
 	isSelected    bool
 	isCoordinator bool
-	// successor was idle when it took the first slot of this node, or became its substitute.
+	// successor was idle when it became the first substitute of this node.
 	successor *node
 }
 
@@ -112,10 +112,10 @@ type layout struct {
 	zoneRule clustermap.ZoneRule
 
 	// update derives the remaining fields. receivers lists those of healthyNodes
-	// that are selected, and demotedNodes the nodes that get a slot if no receiver can.
-	healthyNodes, receivers, demotedNodes []*node
-	groups                                []group
-	groupSize                             int
+	// that are selected.
+	healthyNodes, receivers []*node
+	groups                  []group
+	groupSize               int
 	// tripleCount is 0 unless the selection is to form disjoint triples (R15).
 	tripleCount int
 }
@@ -159,27 +159,34 @@ func (l *layout) registerNode(name, zone string) *node {
 	return registered
 }
 
-// update follows the members of draft and fills empty slots. It reports whether
-// the layout may have become unbalanced.
+// update follows the members of draft, and gives every slot a node that takes its writes. It reports
+// whether the layout may have become unbalanced.
 func (l *layout) update(draft *clustermap.Map, input Input) bool {
 	l.zoneRule = draft.GetZoneRule()
 	isChanged := l.updateNodes(draft, input)
 	isChanged = l.freezeAssignments(draft, input.Now) || isChanged
-	for id := range l.assignments {
-		isChanged = l.reviewSubstitutes(&l.assignments[id], input.Now) || isChanged
-	}
-	l.computeLoads()
-	isChanged = l.selectNodes(draft, input.Now) || isChanged
-	l.buildGroups()
+	isChanged = l.reviewSubstitutes(input.Now) || isChanged
+	isChanged = l.regroup(draft, input.Now) || isChanged
 	if l.hasCompleteTriples() && l.assignments[0] == (assignment{}) {
 		l.placeOnTriples()
 	}
 	for index := range l.groups {
-		isChanged = l.fillEmptySlots(&l.groups[index], input.Now) || isChanged
-	}
-	for index := range l.groups {
+		isChanged = l.fillEmptySlots(&l.groups[index]) || isChanged
 		l.addSubstitutes(&l.groups[index])
 	}
+	// The substitute of a node without a reservation takes its slot at once.
+	if l.reviewSubstitutes(input.Now) {
+		l.regroup(draft, input.Now)
+		return true
+	}
+	return isChanged
+}
+
+// regroup derives the loads, the selection and the groups from the assignments.
+func (l *layout) regroup(draft *clustermap.Map, now time.Duration) (isChanged bool) {
+	l.computeLoads()
+	isChanged = l.selectNodes(draft, now)
+	l.buildGroups()
 	return isChanged
 }
 
@@ -283,24 +290,16 @@ func (l *layout) computeFairLoad() int {
 	return replicaCount * len(l.assignments) / max(replicaCount, len(l.receivers))
 }
 
-// fillEmptySlots replaces the unavailable nodes of g whose reservations have ended.
-func (l *layout) fillEmptySlots(g *group, now time.Duration) (isChanged bool) {
+// fillEmptySlots serves a new partition, and one that has had fewer than three voters.
+func (l *layout) fillEmptySlots(g *group) (isChanged bool) {
 	for slot, holder := range g.slots {
-		if g.isFrozen || holder.isAvailable() || holder.isReserved(now) {
+		if holder != nil || g.isFrozen {
 			continue
 		}
-		replacement := l.chooseSuccessor(g, slot)
-		if replacement == nil && !holder.canHoldReplicas() {
-			replacement = l.chooseDemotedNode(g)
+		if receiver := l.chooseNode(g, slot); receiver != nil && l.mayReplace(&g.assignment, slot, receiver) {
+			l.assignSlot(g, slot, receiver)
+			isChanged = true
 		}
-		if replacement == nil || !l.mayReplace(&g.assignment, slot, replacement) {
-			continue
-		}
-		if holder != nil {
-			g.former, g.formerSlot = holder, slot
-		}
-		l.assignSlot(g, slot, replacement)
-		isChanged = true
 	}
 	return isChanged
 }
@@ -310,31 +309,6 @@ func (l *layout) mayReplace(a *assignment, slot int, replacement *node) bool {
 	holder := a.slots[slot]
 	return !l.losesSecondZone(a, slot, replacement) &&
 		(!holder.canHoldReplicas() || a.countZoneConflicts(slot, replacement) <= a.countZoneConflicts(slot, holder))
-}
-
-// chooseSuccessor is chooseNode, except that a node without slots takes all those
-// of one holder. Triples thus stay disjoint when several nodes are lost at once.
-func (l *layout) chooseSuccessor(g *group, slot int) *node {
-	holder, best := g.slots[slot], l.chooseNode(g, slot)
-	if l.tripleCount == 0 || holder == nil || best == nil {
-		return best
-	}
-	if successor := holder.successor; successor != nil && g.countZoneConflicts(slot, successor) <= g.countZoneConflicts(slot, best) &&
-		!slices.Contains(g.slots[:], successor) {
-		return successor
-	}
-	for _, candidate := range l.receivers {
-		if candidate.load == 0 && candidate.zone == holder.zone && g.countZoneConflicts(slot, candidate) == 0 {
-			best = candidate // Another triple may be unable to use this zone.
-			break
-		}
-	}
-	if best.load == 0 {
-		holder.successor = best
-	} else {
-		l.hasSplitTriples = true
-	}
-	return best
 }
 
 // chooseNode returns the best node for a slot of g, or nil. It prefers an
@@ -357,16 +331,6 @@ func (l *layout) chooseNode(g *group, slot int) *node {
 		}
 	}
 	return best
-}
-
-// chooseDemotedNode returns a demoted node that g lacks and that can hold replicas, or nil.
-func (l *layout) chooseDemotedNode(g *group) *node {
-	for _, candidate := range l.demotedNodes {
-		if !slices.Contains(g.slots[:], candidate) {
-			return candidate
-		}
-	}
-	return nil
 }
 
 // countZoneConflicts scores the other slots in the zone of candidate. An

@@ -53,7 +53,7 @@ func (l *layout) selectNodes(draft *clustermap.Map, now time.Duration) (isChange
 	}
 
 	previous, hasSurplus := l.receivers, false
-	l.healthyNodes, l.receivers, l.demotedNodes = nil, nil, nil
+	l.healthyNodes, l.receivers = nil, nil
 	for _, member := range draft.Members {
 		known := l.nodes[member.Name]
 		if known.isHealthy() {
@@ -61,8 +61,6 @@ func (l *layout) selectNodes(draft *clustermap.Map, now time.Duration) (isChange
 		}
 		if known.canReceive() {
 			l.receivers = append(l.receivers, known)
-		} else if known.canHoldReplicas() && !known.isHealthy() {
-			l.demotedNodes = append(l.demotedNodes, known)
 		}
 		hasSurplus = hasSurplus || known.isSurplus()
 	}

@@ -30,14 +30,18 @@ func (a *assignment) awaitsReturn(now time.Duration) bool {
 
 // reviewSubstitutes dismisses the substitutes that are not needed or not healthy, and gives the
 // others the slots whose reservations have ended. It reports whether a slot has changed.
-func (l *layout) reviewSubstitutes(a *assignment, now time.Duration) (isChanged bool) {
-	for slot, substitute := range a.substitutes {
-		switch holder := a.slots[slot]; {
-		case substitute == nil:
-		case holder.isHealthy() || !substitute.isHealthy():
-			a.substitutes[slot] = nil
-		case !holder.isReserved(now) && l.mayReplace(a, slot, substitute):
-			a.slots[slot], a.substitutes[slot], a.former, a.formerSlot, isChanged = substitute, nil, holder, slot, true
+func (l *layout) reviewSubstitutes(now time.Duration) (isChanged bool) {
+	for id := range l.assignments {
+		a := &l.assignments[id]
+		for slot, substitute := range a.substitutes {
+			switch holder := a.slots[slot]; {
+			case substitute == nil:
+			case holder.isHealthy() || !substitute.isHealthy():
+				a.substitutes[slot] = nil
+			case !a.isFrozen && !holder.isReserved(now) && l.mayReplace(a, slot, substitute):
+				a.slots[slot], a.substitutes[slot], a.former, a.formerSlot, isChanged = substitute, nil, holder, slot, true
+				l.hasSplitTriples = l.hasSplitTriples || l.tripleCount > 0 && substitute != holder.successor
+			}
 		}
 	}
 	return isChanged

@@ -150,9 +150,9 @@ func TestGuardsKeepSecondZone(t *testing.T) {
 	c := newZonedCluster(t, "aabb")
 	require.NoError(t, CheckSafeToStop(c.current, []string{"b0"}))
 	require.ErrorContains(t, CheckSafeToStop(c.current, []string{"b0", "b1"}), "only one zone can store copies")
-	require.Empty(t, ListIndispensableMembers(c.current))
+	require.Empty(t, Diagnose(c.current).IndispensableNodes)
 	c = newZonedCluster(t, "aab")
-	require.Equal(t, []string{"b0"}, ListIndispensableMembers(c.current))
+	require.Equal(t, []string{"b0"}, Diagnose(c.current).IndispensableNodes)
 	require.NoError(t, CheckSafeToStop(c.current, []string{"a0"}))
 	require.ErrorContains(t, CheckSafeToRestart(c.current, []string{"b0"}), "only one zone can store copies")
 }

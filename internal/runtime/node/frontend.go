@@ -63,11 +63,6 @@ func CheckSafeToRestart(m *clustermap.Map, names []string) error {
 	return placement.CheckSafeToRestart(m, names)
 }
 
-// ListIndispensableMembers is placement.ListIndispensableMembers.
-func ListIndispensableMembers(m *clustermap.Map) []string {
-	return placement.ListIndispensableMembers(m)
-}
-
 // CanDecommission is CanHandOver for a node that will not return.
 func CanDecommission(m *clustermap.Map, name string) bool { return placement.CanDecommission(m, name) }
 

@@ -1,5 +1,7 @@
 package mutation
 
+import "slices"
+
 // demotionMutations remove rules D1 to D5.
 var demotionMutations = []mutation{
 	{
@@ -16,7 +18,10 @@ var demotionMutations = []mutation{
 	},
 	{
 		"D1 a slow coordinator is removed without a successor", "membership.TestSlowLeaderOfThreeHandsOverAndStaysCoordinator",
-		forceTrue("protocol/membership/leader", "len(staying) >= target"),
+		slices.Concat(
+			forceTrue("protocol/membership/leader", "len(staying) >= target"),
+			forceTrue("protocol/membership/leader", "len(raftVoters) > l.getMinRaftVoterCount(*surplus)"),
+		),
 	},
 	{
 		"D3 a passing fault signal demotes", "membership.TestDemotionNeedsTwoObserversAndLastingFaultSignal",

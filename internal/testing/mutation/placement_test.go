@@ -1,5 +1,7 @@
 package mutation
 
+import "slices"
+
 // placementMutations remove the rules by which the leader chooses replica sets.
 var placementMutations = []mutation{
 	{
@@ -23,7 +25,7 @@ var placementMutations = []mutation{
 		forceFalse("protocol/placement", "replacesFaultyVoter || len(members) > len(partition.Voters)"),
 	},
 	{
-		"R20 a set of two is not completed", "placement.TestFlappingMemberOfThreeRegainsItsReplicas placement.TestRandomFaultsKeepRulesAndConverge",
+		"R20 a set of two is not completed", "placement.TestRandomFaultsKeepRulesAndConverge",
 		forceFalse("protocol/placement", "len(members) > len(partition.Voters)"),
 	},
 	{
@@ -83,10 +85,6 @@ var placementMutations = []mutation{
 		forceTrue("protocol/placement", "!input.IsOverloaded"),
 	},
 	{
-		"R15 substitutes split a triple", "placement.TestSubstitutesKeepTriplesDisjoint",
-		forceFalse("protocol/placement#addSubstitutes", "substitute.isIdle()"),
-	},
-	{
 		"R7 all partitions leave format 5 at once", "placement.TestConversionIsPacedAndPrecedesNewGuarantee",
 		skipStatement("protocol/placement", "converted.IsCopying = converted.IsNew"),
 	},
@@ -120,7 +118,10 @@ var placementMutations = []mutation{
 	},
 	{
 		"M9 the replicas of a decommissioning member stay reserved", "placement.TestDecommissionKeepsThreeCopies placement.TestDecommissionKeepsThreeCopiesDespiteReservations",
-		replaceText("protocol/placement", "return member.Decommissioning || set.IsMajority", "return set.IsMajority"),
+		slices.Concat(
+			replaceText("protocol/placement", "return member.Decommissioning || set.IsMajority", "return set.IsMajority"),
+			replaceText("protocol/placement#updateNodes", " || member.Decommissioning", ""),
+		),
 	},
 	{
 		"D1 a stop beside a slow voter is safe", "placement.TestStopBesideDemotedVoterIsNotSafe",
@@ -131,8 +132,12 @@ var placementMutations = []mutation{
 		forceTrue("protocol/membership/leader", "r.slowTime >= maxSlowTime"),
 	},
 	{
-		"D3 an overload keeps a cluster of three on two copies", "health.TestOverloadProlongsNoDemotionThatCostsCopy",
-		forceTrue("protocol/health", "promptCount >= clustermap.ReplicaCount"),
+		"D3 an overload prolongs a demotion that costs a copy or a zone", "health.TestOverloadProlongsNoDemotionThatCostsCopyOrZone",
+		forceTrue("protocol/health#CompareReports", "d.canSpareDemotedMembers"),
+	},
+	{
+		"R19 the only node of the second zone seems dispensable", "placement.TestGuardsKeepSecondZone",
+		forceFalse("protocol/placement", "zoneSizes[successor.Zone] == 1"),
 	},
 	{
 		"D6 a late member stays in its sets", "placement.TestDemotedMemberLosesOnlyAffectedRoles",

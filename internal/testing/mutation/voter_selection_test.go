@@ -11,12 +11,12 @@ var voterSelectionMutations = []mutation{
 		forceFalse("protocol/placement", "slices.Contains(input.Coordinators, member.Name)"),
 	},
 	{
-		"R15 several nodes share the replicas of a lost voter", "placement.TestTriplesSurviveSimultaneousReplacements",
-		skipStatement("protocol/placement", "holder.successor = best"),
+		"R15 several nodes share the replicas of a lost voter", "placement.TestTriplesSurviveSimultaneousReplacements placement.TestSubstitutesKeepTriplesDisjoint",
+		forceFalse("protocol/placement#addSubstitutes", "substitute.isIdle()"),
 	},
 	{
 		"R15 the loss of a zone dissolves triples at once", "placement.TestTriplesReturnAfterZoneLoss",
-		skipStatement("protocol/placement", "l.hasSplitTriples = true"),
+		forceFalse("protocol/placement", "substitute != holder.successor"),
 	},
 	{
 		"R15 overlapping groups stay", "placement.TestOverlappingLayoutConvergesToTriples",

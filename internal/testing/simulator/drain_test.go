@@ -23,11 +23,13 @@ func TestDrainOfExpelledVoterAwaitsItsPartitions(t *testing.T) {
 				s.acquireAndIncrement(survivor, key)
 				heal := s.cutBothWays([]*node{draining}, s.nodes)
 				s.stopNode(crashed, false)
+				// One restarted disk is no source by itself.
+				s.stopNode(survivor, false)
+				s.startNode(survivor)
 				s.runFor(5 * chosen.leaseDuration)
 				if isRestarted {
 					s.stopNode(draining, false)
 					s.startNode(draining)
-					s.startNode(crashed)
 				}
 				drainedCore := draining.process.core
 				drainedCore.Drain(0)
