@@ -1,0 +1,51 @@
+# Replica sets
+
+**Problem.** A write committed on two of three voters. Two failures could therefore block a partition until an operator declared a disk lost (K23, K415), or lose a write unnoticed (K5).
+A recovery is sure to find a write on W disks only if W exceeds the absent disks plus the one that may be undetectably old. No change of the recovery alone could help.
+
+## Options
+
+| Option | Survives two failures | Cost | Verdict |
+|---|---|---|---|
+| **Commit on all three members of a set that the map lists** | Yes, while the third process runs | A third acknowledgement and sync, and a late voter delays direct writes | Chosen. Owner logs already had this rule, so both share `clustermap`'s predicates |
+| All of four | Also after a power cut | An estimated 20% to 25% more CPU, and a third more disk | Not now. The count is `clustermap.ReplicaCount` |
+| Three of five | Yes, but a zone and a node only in five zones | Two thirds more disk, and two rules remain | Rejected |
+| Witnesses that store only a position | Yes | They must sync after the members, which doubles the latency | Rejected |
+
+Majorities add nothing here, because the map already provides consensus. The rules are R2 to R9 in `docs/protocol/replication.md`.
+
+## Decisions within the rule
+
+- **Stale data is erased.** A majority's next voter kept only its sources' copies and a set of the writes that it had accepted since, which made every return a full rewrite and did not survive a restart.
+  A member now keeps the highest version of each key, whatever its origin. That is unsafe only if it has missed a purge, so the map records the last purge, and a node with an earlier sync mark erases the partition first (R6).
+  Only repairs purge. Otherwise each replacement of a late member would make its data stale.
+- **A disk stores its first process.** A new member has no sync mark until it has copied, yet it holds the writes of its set. After a restart, the id tells its disk from an empty one (R8), with no report to the leader before the first write.
+- **Disjoint sets need a fence.** A scan of a closed set whose members have not seen the new map would miss the open set's writes. One shared member reveals the new number, so only an owner whose sets share none reads the closed set first (R2).
+- **An expelled member is discontinued.** A scan trusts a version only if every continuous member of a set has it, because any one of them can answer a load alone. After a crash every key would be doubtful until the copy.
+  So the leader takes that right from an expelled member while two others run (R16). The price is that a paused process that rejoins counts only as a disk.
+- **A load asks one member.** The former witness, which sent only its version, is unnecessary. A load that waits for a late member asks another.
+- **Each path covers for the other.** A direct write that a late voter holds up is appended to the owner's log, as a late logged write goes to the voters (L2). `commit.Router` makes both choices.
+- **Format 5 keeps its majorities, without the spare.** Its `memory` writes sync, since the rule that waited for a third unsynced copy is gone. This lasts only for the roll.
+
+## What the simulator found
+
+After a power cut, the first planner opened sets of two, and sets with members that it had not yet heard from and that stayed down. Such a set can hold writes, so it blocked its partition although only one node had failed. The planner now opens no set of two during a power cut.
+
+A set whose disks were all declared lost blocked its partition for ever if it was the oldest. Readers now skip it.
+
+A process that was expelled and joined again reported the unsynced writes of its earlier incarnation as settled (R16). It is now a voter before it has copied, so it doubts all of its keys until the next sync.
+
+## Measurements
+
+Each figure is the median of five alternating runs against the third release, on four cores of a busy machine, with 1 KB records and half of the operations writes. Single runs differ by 10%.
+
+| Nodes, operations/s | Cores per node, before | After | |
+|---|---|---|---|
+| 3, 4,000 | 0.341 | 0.371 | +9%, of which the sets are 7 |
+| 6, 2,000 | 0.202 | 0.240 | +19%, of which the sets are 15 |
+| 24, 4,000, logged (four runs, side by side on two saturated cores each) | 0.077 | 0.078 | +2% |
+
+The goal was 8%. The profile puts the rise in socket writes and syncs: every write and every confirmed read now has a third prompt request and reply, where the spare's copy waited for other traffic and had no reply.
+That costs most at low rates, where a packet and a sync carry one write.
+
+With each of six nodes paused for 250 ms in turn, the slowest write of a pause took 255 to 277 ms in 17 of 18 pauses, and 306 ms in one. Before, it took 245 to 270 ms, because those figures include the paused node's own writes.
