@@ -132,7 +132,20 @@ func (w willLedger) attemptTakeovers(n *node, keys []string, repair func()) (fai
 	return failedKeys
 }
 
-func TestFailedAcquiresLeaveSessionsAndWills(t *testing.T) {
+// listUnfenced returns the keys whose tokens still work on n.
+func (w willLedger) listUnfenced(n *node, keys []string) []string {
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) (isFenced bool) {
+		n.cluster.waitUntil("a handle answers", func() bool {
+			err := n.getRedisClient().Do(n.cluster.t.Context(), "ROAM.FENCED", w[key][1], "SET", key, "value").Err()
+			isFenced = err != nil && classifyRedisError(err) == call.Fenced
+			return isFenced || err == nil
+		})
+		return isFenced
+	})
+}
+
+// A failed acquire either leaves the session, or ends it and causes its will.
+func TestFailedAcquiresLeaveSessionsOrCauseTheirWills(t *testing.T) {
 	runScenario(t, clusterOptions{}, func(c *cluster) {
 		w, nodes := willLedger{}, c.listRedisNodes()
 		holder, rival := nodes[0], nodes[1]
@@ -141,17 +154,18 @@ func TestFailedAcquiresLeaveSessionsAndWills(t *testing.T) {
 		for _, n := range excludeNodes(c.nodes, holder, rival) {
 			n.pause()
 		}
+		attemptedAt := time.Now()
 		keys = w.attemptTakeovers(rival, keys, c.repairAll)
 		require.GreaterOrEqual(t, len(keys), 3)
-		used, continued, lost := keys[:len(keys)/3], keys[len(keys)/3:len(keys)*2/3], keys[len(keys)*2/3:]
+		kept := w.listUnfenced(holder, keys)
+		require.Less(t, len(kept), len(keys), "no failed acquire has committed")
+		continued, lost := kept[:len(kept)/2], kept[len(kept)/2:]
 
-		w.runForEach(holder, used, func(key string, token any) []any { return []any{"ROAM.FENCED", token, "SET", key, "value"} })
 		w.continueSessions(rival, continued)
 
-		detachedAt := time.Now()
-		w.runForEach(holder, slices.Concat(used, lost), buildDetach)
+		w.runForEach(holder, lost, buildDetach)
 		w.runForEach(rival, continued, buildDetach)
-		w.requireWills(holder, detachedAt)
+		w.requireWills(holder, attemptedAt)
 	})
 }
 

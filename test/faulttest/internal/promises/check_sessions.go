@@ -164,8 +164,11 @@ func (k *checker) checkEvents(s *session) {
 			continue
 		}
 		_, takeoverEnd := s.findTakeover(acquired)
-		_, releaseEnd := findFirst(s.calls, func(c *call) bool { return c.Token == acquired.Number && c.Action == release && c.isOK() })
-		lostAt := min(k.findGraceEnd(s, acquired, k.findDoubtfulTakeover(s, acquired, 0)), s.findEndingStart(acquired, abandon))
+		doubtfulTakeover := k.findDoubtfulTakeover(s, acquired, 0)
+		_, releaseEnd := findFirst(s.calls, func(c *call) bool {
+			return c.Token == acquired.Number && c.Action == release && c.isOK() && (!c.MayBeReplaced || c.End < doubtfulTakeover)
+		})
+		lostAt := min(k.findGraceEnd(s, acquired, doubtfulTakeover), s.findEndingStart(acquired, abandon))
 		k.expect(eventHasCause, event.Token == acquired.Number && lostAt <= min(poll.End, takeoverEnd, releaseEnd), poll, acquired)
 	}
 }

@@ -86,6 +86,8 @@ type Reply struct {
 	NextCursor string   `json:",omitempty"`
 	Records    []Record `json:",omitempty"`
 	Notices    []Notice `json:",omitempty"`
+	// MayBeReplaced is set for a release that also succeeds if its token has been replaced, as in Go.
+	MayBeReplaced bool `json:",omitempty"`
 	// Elapsed is the time within the node's interface, or 0 if it was not measured.
 	Elapsed time.Duration `json:",omitempty"`
 }

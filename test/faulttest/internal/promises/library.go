@@ -99,7 +99,7 @@ func (l *Library) executeRequest(ctx context.Context, request Request, reply *Re
 	case acquire:
 		reply.Number, err = l.acquireHandle(ctx, request)
 	case release:
-		err = handle.Release(ctx)
+		reply.MayBeReplaced, err = true, handle.Release(ctx)
 	case abandon:
 		err = handle.Abandon(ctx)
 	case detach:
