@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // OnChange runs callback after the commit of each change that was not made through
@@ -59,7 +59,7 @@ type callbackRunner struct {
 }
 
 // bindTo returns nil if there is no callback.
-func (c callbacks) bindTo(acquire *ownership.Acquire, handle *Handle) *callbackRunner {
+func (c callbacks) bindTo(acquire *owner.Acquire, handle *Handle) *callbackRunner {
 	if c.onChange == nil && c.onLost == nil {
 		return nil
 	}
@@ -81,13 +81,13 @@ func (r *callbackRunner) start() {
 	}
 }
 
-func (r *callbackRunner) addNotice(*ownership.Handle) {
+func (r *callbackRunner) addNotice(*owner.Handle) {
 	if r.pendingCount.Add(1) == 1 {
 		go r.runCallbacks()
 	}
 }
 
-func (r *callbackRunner) addLossNotice(*ownership.Handle) {
+func (r *callbackRunner) addLossNotice(*owner.Handle) {
 	switch {
 	case r.pendingCount.Add(1) == 1:
 		go r.runCallbacks()

@@ -6,7 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // Handle is the exclusive claim of one session on a record. It keeps the
@@ -19,7 +19,7 @@ import (
 type Handle struct {
 	recordRef
 	// buffer is what recordRef.handle points to.
-	buffer ownership.Handle
+	buffer owner.Handle
 }
 
 // Acquire moves the record to this node, fences every earlier handle for it,
@@ -141,7 +141,7 @@ func (h *Handle) endToken(ctx context.Context, isAbandoned bool) error {
 	if ctx.Err() != nil {
 		ctx = context.WithoutCancel(ctx)
 	}
-	request := ownership.Request{Key: h.key, Payload: &ownership.Release{Token: h.Token(), IsAbandoned: isAbandoned}}
+	request := owner.Request{Key: h.key, Payload: &owner.Release{Token: h.Token(), IsAbandoned: isAbandoned}}
 	err := h.node.internal.Execute(ctx, &request)
 	if errors.Is(err, ErrFenced) {
 		return nil

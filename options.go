@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // Option modifies one operation on a record.
@@ -136,7 +136,7 @@ func WithExpiryEvent() AcquireOption { return AcquireOption{kind: expiryOption} 
 
 var errInvalidAttempt = errors.New("WithAttempt requires IfToken and a clientID that is not empty")
 
-func applyAcquireOptions(acquire *ownership.Acquire, bound *callbacks, options []AcquireOption) error {
+func applyAcquireOptions(acquire *owner.Acquire, bound *callbacks, options []AcquireOption) error {
 	condition, hasAttempt := &acquire.Condition, false
 	for _, option := range options {
 		switch option.kind {
@@ -144,7 +144,7 @@ func applyAcquireOptions(acquire *ownership.Acquire, bound *callbacks, options [
 			acquire.Generation = cmp.Or(option.number, acquire.Generation)
 		case tokenOption:
 			if condition.Token = option.number; condition.Token == 0 {
-				return ownership.ErrZeroToken
+				return owner.ErrZeroToken
 			}
 		case attemptOption:
 			condition.ClientID, condition.Attempt, hasAttempt = option.text, option.number, true

@@ -6,7 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // recordRef is a record, addressed by key or through a handle. Every operation is
@@ -15,7 +15,7 @@ type recordRef struct {
 	node *Node
 	key  string
 	// handle is nil for an operation by key.
-	handle *ownership.Handle
+	handle *owner.Handle
 }
 
 // read returns the record, from local memory if nothing requires a request.
@@ -43,10 +43,10 @@ const maxOperationsPerCall = 3
 
 // call is a request together with the memory for its slices.
 type call struct {
-	request ownership.Request
+	request owner.Request
 	// One of these is the payload of request.
-	execute    ownership.Execute
-	acquire    ownership.Acquire
+	execute    owner.Execute
+	acquire    owner.Acquire
 	operations [maxOperationsPerCall]record.Operation
 	results    [maxOperationsPerCall]record.Result
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // Update changes the record atomically. It calls modify with a draft of the
@@ -142,6 +142,6 @@ func (u *update) abandonTurn() {
 	if u.commitTurn != clientapi.EndTurn {
 		return
 	}
-	u.node.internal.Submit(&ownership.Request{Key: u.key, Payload: &ownership.Execute{Turn: clientapi.EndTurn}, Done: func(*ownership.Request) {}})
+	u.node.internal.Submit(&owner.Request{Key: u.key, Payload: &owner.Execute{Turn: clientapi.EndTurn}, Done: func(*owner.Request) {}})
 	u.node.internal.Flush()
 }

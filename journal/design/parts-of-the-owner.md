@@ -10,14 +10,17 @@
 | Types within the package | 197 | `taskTable`, `originTable`, `locator`, `admitter`, `stepRunner`, `workBudget`, `memoryAccount`, `sweeper` |
 | Sessions and handles | 134 | Package `session`, `sessionEditor`, `handleTable` |
 | `Shared` | 133 | The process's handles, the event router and the memory total, to which a shard only refers |
+| Payloads; the names `owner` and `Shard` | 133 | The fields of `Request` that belong to one action |
 
-The first two steps left the traces of 60 simulator seeds identical, but for the names of messages. The last changes them: events are now routed after the tick's admissions, and an event message starts no waiting work.
+All steps but one left the traces of over 50 simulator seeds identical, but for the names of messages. `Shared` changes them: events are now routed after the tick's admissions, and an event message starts no waiting work.
 
 ## Choices
 
 - **A package for the messages.** The home must read lookups and write transfers, and the owner imports the home. Keeping the messages in `home` would have made batches and handovers, which the home only passes on or never sees, part of its interface.
 - **A home in each shard.** Its directories belong to partitions. The event router is shared, because credits belong to members.
 - **The request log gets a context, not an interface to its owner.** Only the stored floor is read on demand. Reading it at once would decode the metadata for each write of a record with a log.
+- **Session rules return values, and `sessionEditor` applies them.** Each change takes a version, logs an undo entry and resets a timer, in an order that the revisions depend on. One pure function from state to state would have had to return that list.
+- **A payload is a pointer in an interface.** The Go API and the Redis port keep the common one inside their pooled call, so a write allocates no more than before. A Redis acquire allocates its payload.
 - **Origins stay in the owner's package.** They share tasks, slots and entries with it, and a request that finds its record here passes through both within one call. A package would have had to export all three.
 - **The tests of several roles stay with the owner,** whose harness runs four nodes. Only those of one type moved.
 

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 )
@@ -42,10 +42,10 @@ type message struct {
 	frame []byte
 }
 
-// hasType takes a name such as "ownership.handover".
+// hasType takes a name such as "lookup.Handover".
 func (m message) hasType(name string) bool {
 	header, _, _ := wire.SplitFrame(m.frame[lengthBytes:])
-	return slices.ContainsFunc([]wire.Message{ownership.NewMessage(header.Kind), replication.NewMessage(header.Kind)},
+	return slices.ContainsFunc([]wire.Message{owner.NewMessage(header.Kind), replication.NewMessage(header.Kind)},
 		func(decoded wire.Message) bool { return fmt.Sprintf("%T", decoded) == "*"+name })
 }
 

@@ -91,7 +91,7 @@ func TestFaultDuringHandover(t *testing.T) {
 }
 
 func (c *cluster) interruptHandover(f fault, target faultTarget) {
-	messageType := pickOne([]string{"ownership.transfer", "ownership.handover"})
+	messageType := pickOne([]string{"lookup.Transfer", "lookup.Handover"})
 	c.logEvent("%s the %s at a %s", f.name, target.name, messageType)
 	r := c.assignRoles()
 	faultyNode, key := target.selectNode(r, message{}), r.session.key
@@ -116,7 +116,7 @@ func (c *cluster) interruptHandover(f fault, target faultTarget) {
 func TestFaultDuringRebuild(t *testing.T) {
 	t.Parallel()
 	targets := []faultTarget{ownerTarget, recipientTarget, voterTarget, leaderTarget}
-	runInterruptions(t, "ownership.report", targets, func(r roles, armTrigger func(isBegun func() bool)) {
+	runInterruptions(t, "lookup.Report", targets, func(r roles, armTrigger func(isBegun func() bool)) {
 		armTrigger(func() bool { return !r.home.isRunning() })
 		r.home.kill()
 	})

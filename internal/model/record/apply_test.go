@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// owner runs steps as the ownership layer does.
+// owner runs steps as a record's owner does.
 type owner struct {
 	t       *testing.T
 	record  Record

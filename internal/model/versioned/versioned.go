@@ -122,9 +122,9 @@ type Copy struct {
 	Header
 	// Value is the encoded record.
 	Value string
-	// Metadata is the ownership layer's state, such as the token and the generation.
+	// Metadata is the owner's state, such as the token and the generation.
 	Metadata string
-	// Log holds the ownership layer's request ids.
+	// Log holds the owner's request ids.
 	Log Log
 }
 

@@ -4,8 +4,8 @@ package core
 func (c *Core) CountBlockedPartitions() int {
 	c.owner.mutex.Lock()
 	defer c.owner.mutex.Unlock()
-	if c.owner.layer == nil {
+	if c.owner.shard == nil {
 		return 0
 	}
-	return c.owner.layer.CountBlockedPartitions()
+	return c.owner.shard.CountBlockedPartitions()
 }

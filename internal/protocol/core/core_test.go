@@ -18,7 +18,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 	"github.com/roamkv/roamkv/internal/protocol/replication/replicationtest"
 )
@@ -104,15 +104,15 @@ func (n *testNode) runUntil(t testing.TB, condition func() bool) {
 }
 
 // submit returns a flag that is set once request is done.
-func (n *testNode) submit(request *ownership.Request) *atomic.Bool {
+func (n *testNode) submit(request *owner.Request) *atomic.Bool {
 	isDone := new(atomic.Bool)
-	request.Done = func(*ownership.Request) { isDone.Store(true) }
+	request.Done = func(*owner.Request) { isDone.Store(true) }
 	n.Submit(request)
 	return isDone
 }
 
-func newIncrement() *ownership.Request {
-	return &ownership.Request{Key: "key", Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}}}
+func newIncrement() *owner.Request {
+	return &owner.Request{Key: "key", Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Increment(1)}}}}
 }
 
 func TestRequestsWaitForMembership(t *testing.T) {
@@ -127,7 +127,7 @@ func TestRequestsWaitForMembership(t *testing.T) {
 	require.Equal(t, 3, n.Stats().WaitingRequests)
 
 	n.runUntil(t, isDone.Load)
-	for _, request := range []*ownership.Request{cancelled, expired} {
+	for _, request := range []*owner.Request{cancelled, expired} {
 		require.ErrorIs(t, request.Err, clientapi.ErrUnavailable)
 	}
 	require.EqualValues(t, 1, first.GetResults()[0].Number)
@@ -145,7 +145,7 @@ func TestTokenOutsideMembership(t *testing.T) {
 
 func TestCloseEndsRequestsAndHandles(t *testing.T) {
 	n := newTestNode(t)
-	acquire := &ownership.Request{Key: "key", Payload: &ownership.Acquire{}}
+	acquire := &owner.Request{Key: "key", Payload: &owner.Acquire{}}
 	n.runUntil(t, n.submit(acquire).Load)
 	n.runUntil(t, n.IsReady)
 	_, isRead := n.ReadFenced("key", acquire.GetHandle().Token())
@@ -228,7 +228,7 @@ func TestConcurrentUse(t *testing.T) {
 		clients.Go(func() {
 			for range requestCount {
 				request := newIncrement()
-				request.Done = func(request *ownership.Request) { errs <- request.Err }
+				request.Done = func(request *owner.Request) { errs <- request.Err }
 				n.Submit(request)
 				n.TickData()
 				n.TickMembership()

@@ -5,7 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // flowControl connects the layers under the mutex of endpoint to the markers of their peers (B4, B5).
@@ -28,7 +28,7 @@ func (f flowControl) IsCongested(to clustermap.Incarnation) bool {
 
 // send sends message, and a marker behind it if one is due.
 func (f flowControl) send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
-	isReply := to == f.core.owner.sender || message.Kind() == ownership.KindTokenReport
+	isReply := to == f.core.owner.sender || message.Kind() == owner.KindTokenReport
 	if receiver, frameBytes := f.endpoint.send(to, lane, message, !isReply); receiver != nil {
 		receiver.CountFrame(frameBytes)
 	}

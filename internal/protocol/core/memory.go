@@ -4,5 +4,5 @@ package core
 func (c *Core) IsAtMemoryLimit() bool {
 	c.owner.mutex.Lock()
 	defer c.owner.mutex.Unlock()
-	return c.owner.layer != nil && c.owner.shared.IsAtMemoryLimit()
+	return c.owner.shard != nil && c.owner.shared.IsAtMemoryLimit()
 }

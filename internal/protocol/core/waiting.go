@@ -6,19 +6,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // waitingRequests holds the requests that wait for the node to become a member
 // (H7), or for the end of a restore. The zero value is empty.
 type waitingRequests struct {
-	byRequest  map[*ownership.Request]*waitingRequest
+	byRequest  map[*owner.Request]*waitingRequest
 	byDeadline deadlineHeap
 	lastSerial uint64
 }
 
 type waitingRequest struct {
-	request   *ownership.Request
+	request   *owner.Request
 	deadline  time.Duration
 	serial    uint64
 	heapIndex int
@@ -26,9 +26,9 @@ type waitingRequest struct {
 
 func (w *waitingRequests) len() int { return len(w.byDeadline) }
 
-func (w *waitingRequests) add(request *ownership.Request, deadline time.Duration) {
+func (w *waitingRequests) add(request *owner.Request, deadline time.Duration) {
 	if w.byRequest == nil {
-		w.byRequest = map[*ownership.Request]*waitingRequest{}
+		w.byRequest = map[*owner.Request]*waitingRequest{}
 	}
 	w.lastSerial++
 	added := &waitingRequest{request: request, deadline: deadline, serial: w.lastSerial}
@@ -37,7 +37,7 @@ func (w *waitingRequests) add(request *ownership.Request, deadline time.Duration
 }
 
 // remove reports whether request was waiting.
-func (w *waitingRequests) remove(request *ownership.Request) bool {
+func (w *waitingRequests) remove(request *owner.Request) bool {
 	removed := w.byRequest[request]
 	if removed != nil {
 		delete(w.byRequest, request)
@@ -47,7 +47,7 @@ func (w *waitingRequests) remove(request *ownership.Request) bool {
 }
 
 // takeExpired removes and returns a request whose deadline has passed, or returns nil.
-func (w *waitingRequests) takeExpired(now time.Duration) *ownership.Request {
+func (w *waitingRequests) takeExpired(now time.Duration) *owner.Request {
 	if w.len() == 0 || now < w.byDeadline[0].deadline {
 		return nil
 	}

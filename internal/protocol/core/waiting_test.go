@@ -8,13 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // startUnverifiedHandle returns a node whose owner has no incarnation, and its handle.
-func startUnverifiedHandle(t *testing.T) (*testNode, *ownership.Handle) {
+func startUnverifiedHandle(t *testing.T) (*testNode, *owner.Handle) {
 	n := newTestNode(t)
-	acquire := &ownership.Request{Key: "key", Payload: &ownership.Acquire{}}
+	acquire := &owner.Request{Key: "key", Payload: &owner.Acquire{}}
 	n.runUntil(t, n.submit(acquire).Load)
 	n.installInOwner(&view{announcement: &announcement{clusterMap: n.Map()}})
 	return n, acquire.GetHandle()
@@ -42,7 +42,7 @@ func TestHandleWaitsBetweenIncarnations(t *testing.T) {
 
 func TestFailedReleaseBetweenIncarnationsEndsHandle(t *testing.T) {
 	n, handle := startUnverifiedHandle(t)
-	release := &ownership.Request{Key: handle.Key(), Payload: &ownership.Release{Token: handle.Token()}}
+	release := &owner.Request{Key: handle.Key(), Payload: &owner.Release{Token: handle.Token()}}
 	n.submit(release)
 	n.Cancel(release)
 
@@ -72,9 +72,9 @@ func TestRefusedReleaseOrDetachmentBetweenIncarnationsEndsHandle(t *testing.T) {
 			if isDraining {
 				n.Drain(time.Hour)
 			}
-			request := ownership.Request{Key: handle.Key(), Payload: &ownership.Detach{Token: handle.Token()}}
+			request := owner.Request{Key: handle.Key(), Payload: &owner.Detach{Token: handle.Token()}}
 			if isRelease {
-				request.Payload = &ownership.Release{Token: handle.Token()}
+				request.Payload = &owner.Release{Token: handle.Token()}
 			}
 			n.submit(&request)
 			n.Cancel(&request)

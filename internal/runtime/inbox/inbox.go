@@ -12,7 +12,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/events"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
 
@@ -25,7 +25,7 @@ type Host struct {
 	GetMap         func() *clustermap.Map
 	CheckIsolation func() error
 	// Submit starts a request, and FlushSoon sends those that have been started.
-	Submit    func(request *ownership.Request)
+	Submit    func(request *owner.Request)
 	FlushSoon func()
 	Closed    <-chan struct{}
 }
@@ -130,10 +130,10 @@ func (i *Inbox) submitAcknowledgements(pace *rate.Limiter) (isPaced bool) {
 			return true
 		}
 		event, startedAt := i.acknowledger.startFirst(), time.Now()
-		i.host.Submit(&ownership.Request{
+		i.host.Submit(&owner.Request{
 			Key:       event.key,
-			Payload:   &ownership.Acknowledge{ID: event.id},
-			Unordered: true, Done: func(*ownership.Request) {
+			Payload:   &owner.Acknowledge{ID: event.id},
+			Unordered: true, Done: func(*owner.Request) {
 				i.queue.forgetEvent(event)
 				i.acknowledger.recordEnd(time.Since(startedAt))
 			},

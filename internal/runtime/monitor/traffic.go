@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/support/keycount"
 )
 
@@ -50,7 +50,7 @@ type Traffic struct {
 // LatencyCounts has the buckets of an clientapi.LatencyHistogram.
 type LatencyCounts [clientapi.LatencyBoundCount + 1]uint64
 
-// HotKey is an ownership.HotKey whose key survives JSON.
+// HotKey is an owner.HotKey whose key survives JSON.
 type HotKey struct {
 	Key                 []byte  `json:"key"`
 	OperationsPerSecond float64 `json:"operations_per_s"`
@@ -141,7 +141,7 @@ func (r *Reporter) measureLongestPause() (longest time.Duration) {
 	return longest
 }
 
-func computeTraffic(before, after *ownership.Stats, elapsed time.Duration) Traffic {
+func computeTraffic(before, after *owner.Stats, elapsed time.Duration) Traffic {
 	computeRate := func(later, earlier uint64) float64 { return float64(later-min(later, earlier)) / elapsed.Seconds() }
 	traffic := Traffic{Rates: Rates{
 		OperationsPerSecond: computeRate(after.Operations, before.Operations),

@@ -8,27 +8,27 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // ErrAlreadyApplied reports a refused acquire whose request id has applied its changes.
 var ErrAlreadyApplied = errors.New("changes were already applied")
 
 // MayHaveAppliedChanges reports whether cause refuses an acquire that has a request id.
-func MayHaveAppliedChanges(failed *ownership.Request, cause error) bool {
+func MayHaveAppliedChanges(failed *owner.Request, cause error) bool {
 	return failed.GetAction() == clientapi.Acquire && failed.GetRequestID() != "" &&
 		(errors.Is(cause, clientapi.ErrFenced) || errors.Is(cause, clientapi.ErrStaleGeneration))
 }
 
 // FindAppliedChanges returns cause, the error of failed. If that refuses an acquire whose
 // request id has applied its changes, it returns their results and ErrAlreadyApplied.
-func (n *Node) FindAppliedChanges(ctx context.Context, failed *ownership.Request, cause error) ([]record.Result, error) {
+func (n *Node) FindAppliedChanges(ctx context.Context, failed *owner.Request, cause error) ([]record.Result, error) {
 	if !MayHaveAppliedChanges(failed, cause) {
 		return nil, cause
 	}
-	query := ownership.Request{
+	query := owner.Request{
 		Key:     failed.Key,
-		Payload: &ownership.Execute{Step: ownership.Step{RequestID: failed.GetRequestID(), Operations: slices.Clone(failed.GetOperations())}},
+		Payload: &owner.Execute{Step: owner.Step{RequestID: failed.GetRequestID(), Operations: slices.Clone(failed.GetOperations())}},
 	}
 	query.AsExecute().Token = clientapi.InvalidToken
 	switch err := n.Execute(ctx, &query); {

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/runtime/query"
@@ -153,7 +153,7 @@ func (c *faultyCluster) isFaultyNodeVoter() bool {
 }
 
 func (c *faultyCluster) acquireOnFaultyNode(key string) {
-	require.NoError(c.t, c.faultyNode.Execute(c.t.Context(), &ownership.Request{Key: key, Payload: &ownership.Acquire{}, Timeout: testcluster.Timeout}))
+	require.NoError(c.t, c.faultyNode.Execute(c.t.Context(), &owner.Request{Key: key, Payload: &owner.Acquire{}, Timeout: testcluster.Timeout}))
 }
 
 func (c *faultyCluster) hasDiskError() bool { return c.faultyNode.Status().DiskError != nil }
@@ -221,9 +221,9 @@ func TestHungReadBlocksNothingElse(t *testing.T) {
 	defer c.faults.readMutex.Unlock()
 	c.scanUntil(func() bool { return c.faults.pendingReadCount.Load() > 0 })
 
-	write := &ownership.Request{
+	write := &owner.Request{
 		Key:     "owned",
-		Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Set("value", 0)}}},
+		Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Set("value", 0)}}},
 		Timeout: testcluster.Timeout,
 	}
 	require.NoError(t, c.faultyNode.Execute(t.Context(), write))
@@ -238,7 +238,7 @@ func TestHungReadBlocksNothingElse(t *testing.T) {
 	require.NoError(t, err)
 
 	c.faultyNode.SetFilter(func(string, bool) bool { return true })
-	write = &ownership.Request{Key: "0", Payload: &ownership.Execute{Step: ownership.Step{Operations: write.GetOperations()}}}
+	write = &owner.Request{Key: "0", Payload: &owner.Execute{Step: owner.Step{Operations: write.GetOperations()}}}
 	require.Error(t, c.faultyNode.Execute(context.Background(), write), "Config.Timeout must end the call")
 	require.ErrorContains(t, c.faultyNode.Close(), "did not respond")
 }
@@ -248,10 +248,10 @@ func (c *faultyCluster) blockDataPath() (resume func()) {
 	c.acquireOnFaultyNode("owned")
 	ctx, resume := context.WithCancel(c.t.Context())
 	blocked := make(chan struct{})
-	go c.faultyNode.Submit(&ownership.Request{
+	go c.faultyNode.Submit(&owner.Request{
 		Key:     "owned",
-		Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Set("value", 0)}}},
-		Done: func(*ownership.Request) {
+		Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Set("value", 0)}}},
+		Done: func(*owner.Request) {
 			close(blocked)
 			<-ctx.Done()
 		},

@@ -9,7 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
 
@@ -25,11 +25,11 @@ func (n *Node) ReadFenced(key string, token uint64) (record.Record, bool) {
 // Submit starts request, after those submitted before it. Its messages may stay
 // buffered until the next Flush, so that a batch of requests shares system calls.
 // The caller must bound its requests in progress.
-func (n *Node) Submit(request *ownership.Request) { n.postCommand(command{request: request}) }
+func (n *Node) Submit(request *owner.Request) { n.postCommand(command{request: request}) }
 
 // Cancel fails a submitted request, unless it completes first. The cancellation waits behind
 // earlier submissions, so the caller must not reuse request. Like Submit, it needs a Flush.
-func (n *Node) Cancel(request *ownership.Request) { n.postCommand(command{request, new(completion)}) }
+func (n *Node) Cancel(request *owner.Request) { n.postCommand(command{request, new(completion)}) }
 
 // Detach ends a handle at once, and leaves its token valid for the grace period.
 // Like Submit, it needs a Flush.
@@ -42,14 +42,14 @@ func (n *Node) DiscardHandle(key string, token uint64) { n.core.DiscardHandle(ke
 // completion lets a goroutine wait for a request without allocating.
 type completion struct {
 	done   wakeup.Signal
-	onDone func(*ownership.Request)
+	onDone func(*owner.Request)
 	// stepCount is 1 for the request, plus 1 for a cancellation that refers to it.
 	stepCount atomic.Int32
 }
 
 var completions = sync.Pool{New: func() any {
 	created := &completion{done: wakeup.NewSignal()}
-	created.onDone = func(*ownership.Request) { created.finishStep() }
+	created.onDone = func(*owner.Request) { created.finishStep() }
 	return created
 }}
 
@@ -62,7 +62,7 @@ func (c *completion) finishStep() {
 // Execute runs request to completion and returns its error. It overwrites
 // request.Done and request.Unordered, and request.Timeout if ctx has a deadline.
 // If ctx ends first, the error also matches ctx.Err().
-func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
+func (n *Node) Execute(ctx context.Context, request *owner.Request) error {
 	// A release that fails still ends its handle, so it is always submitted.
 	if err := ctx.Err(); err != nil && request.GetAction() != clientapi.Release {
 		return WrapUnavailable(err)

@@ -4,7 +4,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/clustertime"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 	"github.com/roamkv/roamkv/internal/runtime/departures"
@@ -16,21 +16,21 @@ import (
 
 type (
 	// Request is one call of a client.
-	Request = ownership.Request
+	Request = owner.Request
 	// Step is the operations of an Execute or an Acquire.
-	Step = ownership.Step
+	Step = owner.Step
 	// Execute is the payload that runs a step.
-	Execute = ownership.Execute
+	Execute = owner.Execute
 	// Acquire is the payload that takes a record over.
-	Acquire = ownership.Acquire
+	Acquire = owner.Acquire
 	// Release is the payload that ends a token.
-	Release = ownership.Release
+	Release = owner.Release
 	// Detach is the payload that ends a handle.
-	Detach = ownership.Detach
+	Detach = owner.Detach
 	// Locate is the payload that finds a record's owner.
-	Locate = ownership.Locate
+	Locate = owner.Locate
 	// Handle is the result of an acquire.
-	Handle = ownership.Handle
+	Handle = owner.Handle
 	// EventSubscriber is one client of ReceiveEvents.
 	EventSubscriber = inbox.Subscriber
 	// DepartureCursor is a position in the sequence of departures.

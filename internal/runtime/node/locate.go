@@ -6,7 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // Location is an clientapi.Location with nodes by name. roamkv.Location
@@ -25,7 +25,7 @@ type Location struct {
 
 // Locate asks the home of key for its owner, and that for its handle. It neither moves nor creates the record.
 func (n *Node) Locate(ctx context.Context, key string) (Location, error) {
-	request := ownership.Request{Key: key, Payload: &ownership.Locate{}}
+	request := owner.Request{Key: key, Payload: &owner.Locate{}}
 	if err := n.Execute(ctx, &request); err != nil {
 		return Location{}, err
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/runtime/query"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
@@ -139,14 +139,14 @@ func TestOnlyDiskDurabilityWaitsForFsync(t *testing.T) {
 
 func TestSubmittedRequestsRunInOrder(t *testing.T) {
 	n := testcluster.Start(t, testcluster.Options{}).Internal(0)
-	requests := make([]ownership.Request, 1000)
+	requests := make([]owner.Request, 1000)
 	var pending sync.WaitGroup
 	pending.Add(len(requests))
 	for index := range requests {
-		requests[index] = ownership.Request{
+		requests[index] = owner.Request{
 			Key:     "key",
-			Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}},
-			Done:    func(*ownership.Request) { pending.Done() },
+			Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Increment(1)}}},
+			Done:    func(*owner.Request) { pending.Done() },
 		}
 		n.Submit(&requests[index])
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -18,26 +18,26 @@ func TestCallersDoNotWaitForBusyCore(t *testing.T) {
 	internal := testcluster.Start(t, testcluster.Options{}).Internal(0)
 	// A request that is too large completes inside Submit, under the core's mutex.
 	isBlocking, unblock := make(chan struct{}), make(chan struct{})
-	go internal.Submit(&ownership.Request{
+	go internal.Submit(&owner.Request{
 		Key:     string(make([]byte, 1<<20)),
-		Payload: &ownership.Execute{},
-		Done: func(*ownership.Request) {
+		Payload: &owner.Execute{},
+		Done: func(*owner.Request) {
 			close(isBlocking)
 			<-unblock
 		},
 	})
 	<-isBlocking
 
-	requests := make([]ownership.Request, 100)
+	requests := make([]owner.Request, 100)
 	var completions sync.WaitGroup
 	var isSubmitted atomic.Bool
 	completions.Add(len(requests))
 	go func() {
 		for index := range requests {
-			requests[index] = ownership.Request{
+			requests[index] = owner.Request{
 				Key:     "key",
-				Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}},
-				Timeout: testcluster.Timeout, Done: func(*ownership.Request) { completions.Done() },
+				Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Increment(1)}}},
+				Timeout: testcluster.Timeout, Done: func(*owner.Request) { completions.Done() },
 			}
 			internal.Submit(&requests[index])
 		}
@@ -56,10 +56,10 @@ func TestCallersDoNotWaitForBusyCore(t *testing.T) {
 func TestDeadlineCountsTimeBeforeSubmission(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	internal, done := cluster.Internal(0), make(chan struct{})
-	request := ownership.Request{
+	request := owner.Request{
 		Key:     "key",
-		Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}},
-		Timeout: time.Hour, Deadline: internal.ReadMonotonicTime(), Done: func(*ownership.Request) { close(done) },
+		Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Increment(1)}}},
+		Timeout: time.Hour, Deadline: internal.ReadMonotonicTime(), Done: func(*owner.Request) { close(done) },
 	}
 	cluster.Stop(1)
 	cluster.Stop(2)

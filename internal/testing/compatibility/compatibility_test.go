@@ -18,7 +18,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/runtime/storage"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
@@ -130,9 +130,9 @@ func requirePlainRequestIDs(t *testing.T, reader *roamkv.Node, format int) {
 		operation record.Operation
 		number    int64
 	}{"counter": {record.IncrementField("count", 7), 7}, "deleted": {record.Set("value", 0), 0}} {
-		repeat := ownership.Request{
+		repeat := owner.Request{
 			Key:     key,
-			Payload: &ownership.Execute{Step: ownership.Step{RequestID: "request-1", Operations: []record.Operation{first.operation}}},
+			Payload: &owner.Execute{Step: owner.Step{RequestID: "request-1", Operations: []record.Operation{first.operation}}},
 		}
 		if err := node.From(reader).Execute(t.Context(), &repeat); format == 2 {
 			// Its ids have no fingerprint, so a repeat looks like another write.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -22,7 +22,7 @@ func TestLargestCopiesCanBeScannedAndMoved(t *testing.T) {
 	settings.MaxRecordBytes = clustermap.RecordBytesLimit
 	cluster, ctx := testcluster.Start(t, testcluster.Options{Nodes: 4, Partitions: 1, Settings: settings}), t.Context()
 	execute := func(nodeIndex int, key, requestID string, operations ...record.Operation) {
-		request := &ownership.Request{Key: key, Payload: &ownership.Execute{Step: ownership.Step{RequestID: requestID, Operations: operations}}}
+		request := &owner.Request{Key: key, Payload: &owner.Execute{Step: owner.Step{RequestID: requestID, Operations: operations}}}
 		require.NoError(t, cluster.Internal(nodeIndex).Execute(ctx, request))
 		require.NoError(t, request.GetResults()[len(operations)-1].Err())
 	}

@@ -11,11 +11,11 @@ var backPressureMutations = []mutation{
 		forceFalse("protocol/admission#getLimit", "len(c.groups) > 0"),
 	},
 	{
-		"B2 the load of an acquire leaves at its grant", "ownership.TestBacklogOfLoadsHoldsBackLookups",
-		forceTrue("protocol/ownership#admitLoad", "o.purpose != lookup.PurposeAcquire"),
+		"B2 the load of an acquire leaves at its grant", "owner.TestBacklogOfLoadsHoldsBackLookups",
+		forceTrue("protocol/owner#admitLoad", "o.purpose != lookup.PurposeAcquire"),
 	},
 	{
-		"B2 any number of loads wait", "ownership.TestBacklogOfLoadsHoldsBackLookups",
+		"B2 any number of loads wait", "owner.TestBacklogOfLoadsHoldsBackLookups",
 		forceFalse("protocol/admission", "next.memberCount >= successorQueueFactor*next.limit"),
 	},
 	{
@@ -23,11 +23,11 @@ var backPressureMutations = []mutation{
 		replaceText("protocol/admission", "target.groups, 0,", "target.groups, len(target.groups),"),
 	},
 	{
-		"O3 an origin sends superseded acquires first", "ownership.TestNewestGenerationOvertakesOnlyUnorderedAcquiresOfItsNode",
-		replaceText("protocol/ownership", "o.selectAcquirer()", "o.queue[0]"),
+		"O3 an origin sends superseded acquires first", "owner.TestNewestGenerationOvertakesOnlyUnorderedAcquiresOfItsNode",
+		replaceText("protocol/owner", "o.selectAcquirer()", "o.queue[0]"),
 	},
 	{
-		"B2 a window has no limit", "ownership.TestForwardsAreBounded ownership.TestLoadsOfLateGrantsArePaced",
+		"B2 a window has no limit", "owner.TestForwardsAreBounded owner.TestLoadsOfLateGrantsArePaced",
 		forceTrue("protocol/admission", "w.heldWeight < w.getLimit()"),
 	},
 	{
@@ -35,11 +35,11 @@ var backPressureMutations = []mutation{
 		forceTrue("protocol/admission", "w.medianLatency <= target"),
 	},
 	{
-		"B2 the waiting requests of a key do not share a commit", "ownership.TestWaitingWritesOfOneKeyShareOneCommit",
-		forceFalse("protocol/ownership", "e == l.batchedEntry"),
+		"B2 the waiting requests of a key do not share a commit", "owner.TestWaitingWritesOfOneKeyShareOneCommit",
+		forceFalse("protocol/owner", "e == shard.batchedEntry"),
 	},
 	{
-		"B3 a request begins just before its deadline", "ownership.TestWriteNearItsDeadlineNeverRuns",
+		"B3 a request begins just before its deadline", "owner.TestWriteNearItsDeadlineNeverRuns",
 		forceTrue("protocol/admission", "remaining >= min(latencyMargin*c.medianLatency, timeout/2)"),
 	},
 	{
@@ -47,23 +47,23 @@ var backPressureMutations = []mutation{
 		forceFalse("protocol/admission", "allowed != 0"),
 	},
 	{
-		"B2 an ordered acquire joins the backlog", "ownership.TestOrderedAcquireIsNotOvertaken",
-		replaceText("protocol/ownership", " || !t.request.Unordered", ""),
+		"B2 an ordered acquire joins the backlog", "owner.TestOrderedAcquireIsNotOvertaken",
+		replaceText("protocol/owner", " || !t.request.Unordered", ""),
 	},
 	{
-		"B3 work that has begun fails at its deadline", "ownership.TestFinishTimeoutExtendsOnlyWorkThatHasBegun",
-		replaceText("protocol/ownership", " + t.request.FinishTimeout", ""),
+		"B3 work that has begun fails at its deadline", "owner.TestFinishTimeoutExtendsOnlyWorkThatHasBegun",
+		replaceText("protocol/owner", " + t.request.FinishTimeout", ""),
 	},
 	{
 		"B4 a queued write is sent again", "replication.TestRequestIsRetransmittedOnlyToReplicasThatConsumedIt",
 		forceTrue("protocol/replication", "c.sender.HasConsumed(replica, state.sentAt)"),
 	},
 	{
-		"B4 a lookup is repeated while it holds its slot", "ownership.TestLookupInOverloadIsRepeatedWhenItsSlotExpires",
-		forceFalse("protocol/ownership#isLookupOverdue", "o.slot.IsHeld()"),
+		"B4 a lookup is repeated while it holds its slot", "owner.TestLookupInOverloadIsRepeatedWhenItsSlotExpires",
+		forceFalse("protocol/owner#isLookupOverdue", "o.slot.IsHeld()"),
 	},
 	{
-		"B4 a queued lookup is sent again", "ownership.TestLookupWaitsForCongestedHome",
+		"B4 a queued lookup is sent again", "owner.TestLookupWaitsForCongestedHome",
 		forceTrue("protocol/lookup", "network.HasConsumed(receiver, t.sentAt)"),
 	},
 	{
@@ -72,23 +72,23 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B5 a write stays blocked after a stall", "simulator.TestEndOfStallUnblocksWriteWithCongestedVoters",
-		forceFalse("protocol/ownership", "a.replicator.CanLog(work.(*origin).key)"),
+		forceFalse("protocol/owner", "a.replicator.CanLog(work.(*origin).key)"),
 	},
 	{
-		"B6 a commit has any number of operations", "ownership.TestLargeRecordRunsFewOperationsForEachCommit",
-		forceFalse("protocol/ownership", "p.processedBytes >= l.config.MaxBytesPerCommit"),
+		"B6 a commit has any number of operations", "owner.TestLargeRecordRunsFewOperationsForEachCommit",
+		forceFalse("protocol/owner", "p.processedBytes >= shard.config.MaxBytesPerCommit"),
 	},
 	{
-		"B6 a step has any amount of work", "ownership.TestStepAboveWorkLimitIsRefusedOnEveryRoute",
+		"B6 a step has any amount of work", "owner.TestStepAboveWorkLimitIsRefusedOnEveryRoute",
 		forceFalse("model/record", "m.Total > MaxStepWork"),
 	},
 	{
-		"B6 a batch ignores the work budget", "ownership.TestWorkBudgetDefersOnlyExpensiveRequests",
-		forceFalse("protocol/ownership", "len(outcomes) > 0"),
+		"B6 a batch ignores the work budget", "owner.TestWorkBudgetDefersOnlyExpensiveRequests",
+		forceFalse("protocol/owner", "len(outcomes) > 0"),
 	},
 	{
-		"B6 a job ignores the work budget", "ownership.TestWorkBudgetDefersOnlyExpensiveRequests",
-		forceFalse("protocol/ownership#runJob", "l.work.deferJob(p, &j)"),
+		"B6 a job ignores the work budget", "owner.TestWorkBudgetDefersOnlyExpensiveRequests",
+		forceFalse("protocol/owner#runJob", "shard.work.deferJob(p, &j)"),
 	},
 	{
 		"B7 failures return at once", "node.TestFailuresArePacedAfterABurst",
@@ -139,23 +139,23 @@ var backPressureMutations = []mutation{
 		skipStatement("protocol/replication", "copies.burstTickCount++"),
 	},
 	{
-		"B12 hints ignore waiting acquires", "ownership.TestWaitingAcquiresSlowHints",
-		forceFalse("protocol/ownership", "l.scheduler.CountWaiting(admission.Acquires)+l.scheduler.CountWaiting(admission.Loads) > 0"),
+		"B12 hints ignore waiting acquires", "owner.TestWaitingAcquiresSlowHints",
+		forceFalse("protocol/owner", "shard.scheduler.CountWaiting(admission.Acquires)+shard.scheduler.CountWaiting(admission.Loads) > 0"),
 	},
 	{
 		"B13 an accept loop never waits", "node.TestWaitForCapacityWaitsOnlyWhileAcquiresAreQueued",
 		forceTrue("runtime/node", "n.submissions.acquireCount.Load() < maxPendingAcquires"),
 	},
 	{
-		"B2 a load for a blocked partition keeps its slot", "ownership.TestWorkOfBlockedPartitionHoldsNoSlot",
-		skipStatement("protocol/ownership#expireSlots", "p.slot.Release()"),
+		"B2 a load for a blocked partition keeps its slot", "owner.TestWorkOfBlockedPartitionHoldsNoSlot",
+		skipStatement("protocol/owner#expireSlots", "p.slot.Release()"),
 	},
 	{
-		"B2 windows back off while a log is blocked", "ownership.TestBlockedLogCausesNoBackOff",
-		skipStatement("protocol/ownership", "l.scheduler.ResetBackOff()"),
+		"B2 windows back off while a log is blocked", "owner.TestBlockedLogCausesNoBackOff",
+		skipStatement("protocol/owner", "shard.scheduler.ResetBackOff()"),
 	},
 	{
-		"B2 a load outlasts its callers for ever", "ownership.TestAbandonedLoadsAreReleased",
-		forceFalse("protocol/ownership", "l.isLoadAbandoned(p)"),
+		"B2 a load outlasts its callers for ever", "owner.TestAbandonedLoadsAreReleased",
+		forceFalse("protocol/owner", "shard.isLoadAbandoned(p)"),
 	},
 }

@@ -22,8 +22,8 @@ var benchMutations = []struct {
 	{
 		"replaced handles still write",
 		[]Patch{
-			{"protocol/ownership", "return needsHandle &&", "return false && needsHandle &&"},
-			{"protocol/ownership", "Fenced: request.GetToken() != 0", "Fenced: false"},
+			{"protocol/owner", "return needsHandle &&", "return false && needsHandle &&"},
+			{"protocol/owner", "Fenced: request.GetToken() != 0", "Fenced: false"},
 		},
 		history.AppliedThoughFenced,
 	},
@@ -69,7 +69,7 @@ var benchMutations = []struct {
 
 // insertBeforeExecution returns patches that run statement before each request of the Go API.
 func insertBeforeExecution(statement string) []Patch {
-	const signature = "func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {"
+	const signature = "func (n *Node) Execute(ctx context.Context, request *owner.Request) error {"
 	return []Patch{{"runtime/node", signature, signature + statement}}
 }
 

@@ -3,12 +3,12 @@ package mutation
 // exitMutations remove the parts of M13, and of other rules for a node's departure.
 var exitMutations = []mutation{
 	{
-		"B2 acquires for a silent owner hold back the others", "ownership.TestStalledAcquiresExpireSteadilyWhileWritesAreFast",
+		"B2 acquires for a silent owner hold back the others", "owner.TestStalledAcquiresExpireSteadilyWhileWritesAreFast",
 		forceFalse("protocol/admission", "s.classes[Writes].hasFastCompletion"),
 	},
 	{
-		"H9 an abrupt drain leaves its tokens attached", "ownership.TestAbruptDrainThatCannotLeaveStillDetachesTokens",
-		replaceText("protocol/ownership", "if l.isDrainOverdue() {", "if false {"),
+		"H9 an abrupt drain leaves its tokens attached", "owner.TestAbruptDrainThatCannotLeaveStillDetachesTokens",
+		replaceText("protocol/owner", "if shard.isDrainOverdue() {", "if false {"),
 	},
 	{
 		"M13 a lease check ignores the revocation", "simulator.TestFalseExitNoticeGivesNoStaleRead",

@@ -123,7 +123,7 @@ var healthMutations = []mutation{
 		forceFalse("protocol/health", "config.showsQueue(cmp.Or(sample.answeredAt, now)-sample.sentAt, baseline)"),
 	},
 	{
-		"D1 a slow member's report is not compressed", "ownership.TestSlowMemberCompressesItsReport",
+		"D1 a slow member's report is not compressed", "owner.TestSlowMemberCompressesItsReport",
 		forceFalse("protocol/home", "lookup.IsSlowMember(r.clusterMap, r.self)"),
 	},
 	{

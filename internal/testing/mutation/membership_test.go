@@ -105,7 +105,7 @@ var membershipMutations = []mutation{
 		replaceText("protocol/placement", "assignOrphanedHomes(draft)", "if !isPlaced(draft) { assignOrphanedHomes(draft) }"),
 	},
 	{
-		"M4 a former home keeps its directory", "ownership.TestRaceHomeMovesWithoutExpulsion",
+		"M4 a former home keeps its directory", "owner.TestRaceHomeMovesWithoutExpulsion",
 		skipStatement("protocol/home", "delete(h.directories, id)"),
 	},
 	{
@@ -114,7 +114,7 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M5 an expelled node does not verify its handles", "simulator.TestExpulsionEndsOnlyReplacedHandles",
-		replaceText("protocol/core", "owner.layer.Close()", "[]*ownership.Request(nil)"),
+		replaceText("protocol/core", "plane.shard.Close()", "[]*owner.Request(nil)"),
 	},
 	{
 		"M5 a new incarnation's lease is valid for the former one", "core.TestLeaseBelongsToOneIncarnation",
@@ -284,6 +284,6 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M10 clients and a restore overlap", "backup.TestClientsAndRestoreExcludeEachOther",
-		forceTrue("protocol/core", "isRestore == owner.awaitsRestore()"),
+		forceTrue("protocol/core", "isRestore == plane.awaitsRestore()"),
 	},
 }

@@ -3,43 +3,43 @@ package mutation
 // noticeMutations remove rules N1 to N12.
 var noticeMutations = []mutation{
 	{
-		"N1 a write by key causes no notice", "ownership.TestNoticeFollowsOnlyChangesOfOthers",
-		forceFalse("protocol/ownership", "!s.usesHandle"),
+		"N1 a write by key causes no notice", "owner.TestNoticeFollowsOnlyChangesOfOthers",
+		forceFalse("protocol/owner", "!s.usesHandle"),
 	},
 	{
-		"N1 an expiry causes no notice", "ownership.TestNoticeFollowsOnlyChangesOfOthers",
-		forceFalse("protocol/ownership", "next.Revision() != previous.Revision()"),
+		"N1 an expiry causes no notice", "owner.TestNoticeFollowsOnlyChangesOfOthers",
+		forceFalse("protocol/owner", "next.Revision() != previous.Revision()"),
 	},
 	{
-		"N1 a notice precedes its commit", "ownership.TestRaceOutsideWriteRunsDuringCommit",
-		replaceText("protocol/ownership", "p.outsideChanges.inSent", "p.outsideChanges.inLatest"),
+		"N1 a notice precedes its commit", "owner.TestRaceOutsideWriteRunsDuringCommit",
+		replaceText("protocol/owner", "p.outsideChanges.inSent", "p.outsideChanges.inLatest"),
 	},
 	{
-		"N1 an acquire misses a write in its own commit", "ownership.TestRaceOutsideWriteSharesCommitWithAcquire",
-		replaceText("protocol/ownership", "t.attachHandle(e, acquire.Handle)", "t.attachHandle(e, acquire.Handle); e.pipeline.outsideChanges.inSent = false"),
+		"N1 an acquire misses a write in its own commit", "owner.TestRaceOutsideWriteSharesCommitWithAcquire",
+		replaceText("protocol/owner", "t.attachHandle(e, acquire.Handle)", "t.attachHandle(e, acquire.Handle); e.pipeline.outsideChanges.inSent = false"),
 	},
 	{
-		"N2 a resume causes no notice", "ownership.TestRaceOutsideWriteRunsDuringExpulsion",
-		skipStatement("protocol/ownership", "resumed.notifyOfChange()"),
+		"N2 a resume causes no notice", "owner.TestRaceOutsideWriteRunsDuringExpulsion",
+		skipStatement("protocol/owner", "resumed.notifyOfChange()"),
 	},
 	{
-		"N3 a release cancels the expiry event", "ownership.TestExpiryEventOutlastsRelease",
+		"N3 a release cancels the expiry event", "owner.TestExpiryEventOutlastsRelease",
 		skipStatement("protocol/session", "ended.setExpiryToken(t.GetArmedEvents().ExpiryToken)"),
 	},
 	{
-		"N3 an acknowledgement ignores the kind", "ownership.TestEventsOfOneTokenAreAcknowledgedSeparately",
+		"N3 an acknowledgement ignores the kind", "owner.TestEventsOfOneTokenAreAcknowledgedSeparately",
 		replaceText("protocol/session", "e.ID == id", "e.ID.Token == id.Token"),
 	},
 	{
-		"N4 an event stays at its owner", "ownership.TestEventsFollowSubscriber",
+		"N4 an event stays at its owner", "owner.TestEventsFollowSubscriber",
 		skipStatement("protocol/events", "r.network.Send(recipient, &Batch{Events: events})"),
 	},
 	{
-		"N4 an expelled subscriber keeps receiving events", "ownership.TestCreditEndsWithItsMember",
+		"N4 an expelled subscriber keeps receiving events", "owner.TestCreditEndsWithItsMember",
 		forceFalse("protocol/events", "!clusterMap.IsMember(listed.member)"),
 	},
 	{
-		"N4 a lost query is not repeated", "ownership.TestQueryForSubscribersIsRepeated",
+		"N4 a lost query is not repeated", "owner.TestQueryForSubscribersIsRepeated",
 		forceFalse("protocol/events", "r.now >= r.queriedAt+r.config.RepeatInterval"),
 	},
 	{
@@ -47,15 +47,15 @@ var noticeMutations = []mutation{
 		forceFalse("protocol/replication", "versioned.NeedsPreload(holder)"),
 	},
 	{
-		"N5 voters keep hinting at a preloaded record", "ownership.TestPreloadedRecordNeedsNoFurtherHint",
-		skipStatement("protocol/ownership", "s.finishPreload(p)"),
+		"N5 voters keep hinting at a preloaded record", "owner.TestPreloadedRecordNeedsNoFurtherHint",
+		skipStatement("protocol/owner", "s.finishPreload(p)"),
 	},
 	{
-		"N5 a record is released before its timer", "ownership.TestPreloadedRecordNeedsNoFurtherHint",
-		forceFalse("protocol/ownership", "s.owner.hasEventTimer(e.key)"),
+		"N5 a record is released before its timer", "owner.TestPreloadedRecordNeedsNoFurtherHint",
+		forceFalse("protocol/owner", "s.owner.hasEventTimer(e.key)"),
 	},
 	{
-		"N5 the owner has no timer for the grace deadline", "ownership.TestGracePeriodCountsFromAbsence",
+		"N5 the owner has no timer for the grace deadline", "owner.TestGracePeriodCountsFromAbsence",
 		skipStatement("protocol/session", "includeDeadline(s.Token.GraceDeadline)"),
 	},
 	{
@@ -83,19 +83,19 @@ var noticeMutations = []mutation{
 		forceFalse("protocol/membership/member", "epoch < log.completeAfter"),
 	},
 	{
-		"N11 each repeat is a write", "ownership.TestEventWithoutSubscriberCostsNoWrite",
-		replaceText("protocol/ownership#updateHolder", "p.markChanged()", "if versioned.DecodeEventOwner(p.latest.holder) != 0 { stored.Events.DueAt = s.addMilliseconds(s.config.EventRetryInterval); p.latest.holder = versioned.EncodeHolderDeadline(stored.Events.DueAt) }; p.markChanged()"),
+		"N11 each repeat is a write", "owner.TestEventWithoutSubscriberCostsNoWrite",
+		replaceText("protocol/owner#updateHolder", "p.markChanged()", "if versioned.DecodeEventOwner(p.latest.holder) != 0 { stored.Events.DueAt = s.addMilliseconds(s.config.EventRetryInterval); p.latest.holder = versioned.EncodeHolderDeadline(stored.Events.DueAt) }; p.markChanged()"),
 	},
 	{
-		"N11 a former owner does not hint", "ownership.TestEvictedRecordRepeatsItsEventElsewhere",
-		skipStatement("protocol/ownership", "s.queueEventHint(e.key, deliveries)"),
+		"N11 a former owner does not hint", "owner.TestEvictedRecordRepeatsItsEventElsewhere",
+		skipStatement("protocol/owner", "s.queueEventHint(e.key, deliveries)"),
 	},
 	{
 		"N11 voters ignore the departure of an event's owner", "simulator.TestEventOutlastsCrashOfItsOwner",
 		forceFalse("protocol/replication", "eventOwner != 0"),
 	},
 	{
-		"N12 a repeat returns to the failing subscriber", "ownership.TestEventsAvoidFailingSubscribers",
+		"N12 a repeat returns to the failing subscriber", "owner.TestEventsAvoidFailingSubscribers",
 		skipStatement("protocol/events", "r.subscribers.setFailureTime(d.recipient, r.now)"),
 	},
 	{
@@ -107,27 +107,27 @@ var noticeMutations = []mutation{
 		forceTrue("runtime/inbox#ReceiveEvents", "i.acknowledger.estimateDelay() < i.queue.maxWait"),
 	},
 	{
-		"N4 events stay with a subscriber that has left", "ownership.TestUnclaimedEventIsRoutedAgainAtOnce",
+		"N4 events stay with a subscriber that has left", "owner.TestUnclaimedEventIsRoutedAgainAtOnce",
 		skipStatement("protocol/events", "r.reclaimEvents()"),
 	},
 	{
-		"N11 the events of a record share a due time", "ownership.TestEachEventOfMovingRecordHasItsOwnDueTime",
-		replaceText("protocol/ownership", "if p.loaded == nil && event.DueAt", "if event = &p.latest.getEvents().List[0]; p.loaded == nil && event.DueAt"),
+		"N11 the events of a record share a due time", "owner.TestEachEventOfMovingRecordHasItsOwnDueTime",
+		replaceText("protocol/owner", "if p.loaded == nil && event.DueAt", "if event = &p.latest.getEvents().List[0]; p.loaded == nil && event.DueAt"),
 	},
 	{
-		"N11 an attached token hides the events", "ownership.TestHeaderOfAttachedTokenShowsPendingEvents",
-		skipStatement("protocol/ownership", "s.holder = s.decoded.UpdateHolderEventsBit(s.holder)"),
+		"N11 an attached token hides the events", "owner.TestHeaderOfAttachedTokenShowsPendingEvents",
+		skipStatement("protocol/owner", "s.holder = s.decoded.UpdateHolderEventsBit(s.holder)"),
 	},
 	{
-		"N11 events wait for the sweep", "ownership.TestHandleWithPendingEventResumesAtOnce",
-		skipStatement("protocol/ownership", "h.isUrgent = e.hasEvents"),
+		"N11 events wait for the sweep", "owner.TestHandleWithPendingEventResumesAtOnce",
+		skipStatement("protocol/owner", "h.isUrgent = e.hasEvents"),
 	},
 	{
 		"N6 a blocked log postpones every will", "simulator.TestBlockedLogPostponesNoOtherWill",
 		replaceText("model/presence", "updated.acquirability.installMap(next, false)", "updated.acquirability.installMap(next, updated.HasBlockedLog())"),
 	},
 	{
-		"N4 a full subscriber gives credits", "ownership.TestBacklogOfSlowSubscriberIsDeliveredOnce",
+		"N4 a full subscriber gives credits", "owner.TestBacklogOfSlowSubscriberIsDeliveredOnce",
 		replaceText("protocol/events", "r.config.Sink.CountFreeSlots() / MaxBatchLength", "1"),
 	},
 }

@@ -136,11 +136,11 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L5 a dirty record is handed over", "simulator.TestRaceDirtyRecordIsAskedToLeave",
-		forceFalse("protocol/ownership#releaseOwnership", "l.replicator.Flush(e.key)"),
+		forceFalse("protocol/owner#releaseOwnership", "shard.replicator.Flush(e.key)"),
 	},
 	{
 		"L5 a dirty record is released", "simulator.TestRaceDirtyRecordIsAskedToLeave",
-		forceFalse("protocol/ownership#sweepEntries", "s.replicator.Flush(e.key)"),
+		forceFalse("protocol/owner#sweepEntries", "s.replicator.Flush(e.key)"),
 	},
 	{
 		"L6 no entry is repeated", "simulator.TestUnavailableVotersDoNotFillLog",

@@ -11,20 +11,20 @@ var queueMutations = []mutation{
 		forceFalse("model/record", "operation.Kind != KindPersist"),
 	},
 	{
-		"Q1 a new session inherits the idle timeout of a deleted record", "ownership.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
+		"Q1 a new session inherits the idle timeout of a deleted record", "owner.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
 		replaceText("protocol/session", "return contents.TrimIdleTimeout()", "return contents"),
 	},
 	{
-		"Q1 a deletion before a resume removes the session's idle timeout", "ownership.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
-		skipStatement("protocol/ownership", "p.suspendIdleTimeout(next)"),
+		"Q1 a deletion before a resume removes the session's idle timeout", "owner.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
+		skipStatement("protocol/owner", "p.suspendIdleTimeout(next)"),
 	},
 	{
-		"Q1 a removed idle timeout returns with the handle", "ownership.TestSuspendedIdleTimeoutCanBeRemovedOrReplaced",
-		skipStatement("protocol/ownership", "p.latest.getToken().SetIdleSuspension(*context.Suspension, next)"),
+		"Q1 a removed idle timeout returns with the handle", "owner.TestSuspendedIdleTimeoutCanBeRemovedOrReplaced",
+		skipStatement("protocol/owner", "p.latest.getToken().SetIdleSuspension(*context.Suspension, next)"),
 	},
 	{
-		"Q1 a repeated acquire begins a new session", "ownership.TestRepeatedAcquireKeepsIdleTimeoutOfFirstRun",
-		forceTrue("protocol/ownership", "!l.steps.hasLoggedRequest(p, acquire.RequestID)"),
+		"Q1 a repeated acquire begins a new session", "owner.TestRepeatedAcquireKeepsIdleTimeoutOfFirstRun",
+		forceTrue("protocol/owner", "!shard.steps.hasLoggedRequest(p, acquire.RequestID)"),
 	},
 	{
 		"Q2 a deletion restarts the numbering", "record.TestQueueNumberingContinuesWhileTokenIsLive",

@@ -84,8 +84,8 @@ var replicationMutations = []mutation{
 		),
 	},
 	{
-		"R2 a former owner keeps retransmitting", "ownership.TestReleaseCancelsQuorumRequests",
-		skipStatement("protocol/ownership", "l.replicator.Cancel(e.key)"),
+		"R2 a former owner keeps retransmitting", "owner.TestReleaseCancelsQuorumRequests",
+		skipStatement("protocol/owner", "shard.replicator.Cancel(e.key)"),
 	},
 	{
 		"R7 one next voter is a majority", "replication.TestWriteNeedsMajorityOfNext",
@@ -124,20 +124,20 @@ var replicationMutations = []mutation{
 		forceFalse("model/clustermap", "isNew(absent.Zone)"),
 	},
 	{
-		"R3 a write is acknowledged before it commits", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
-		replaceText("protocol/ownership", "p.uncommitted = append(p.uncommitted, j)", "l.finishJob(e, j)"),
+		"R3 a write is acknowledged before it commits", "owner.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
+		replaceText("protocol/owner", "p.uncommitted = append(p.uncommitted, j)", "shard.finishJob(e, j)"),
 	},
 	{
-		"R3 a read returns state that is still committing", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
-		replaceText("protocol/ownership", "p.committing = append(p.committing, j)", "l.finishJob(e, j)"),
+		"R3 a read returns state that is still committing", "owner.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
+		replaceText("protocol/owner", "p.committing = append(p.committing, j)", "shard.finishJob(e, j)"),
 	},
 	{
-		"R3 a local read sees an uncommitted write", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
-		replaceText("protocol/ownership", "l.stats.Commits++", "l.stats.Commits++; e.readable.store(p.latest.record, true)"),
+		"R3 a local read sees an uncommitted write", "owner.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
+		replaceText("protocol/owner", "shard.stats.Commits++", "shard.stats.Commits++; e.readable.store(p.latest.record, true)"),
 	},
 	{
-		"R3 a write that was sent is reported as rejected", "ownership.TestCloseKeepsHandlesAndReturnsUnappliedRequests",
-		replaceText("protocol/ownership#failTask", "if t.inDoubt || t.hasEndedHandle {", "if false {"),
+		"R3 a write that was sent is reported as rejected", "owner.TestCloseKeepsHandlesAndReturnsUnappliedRequests",
+		replaceText("protocol/owner#failTask", "if t.inDoubt || t.hasEndedHandle {", "if false {"),
 	},
 	{
 		"R7 one voter of a majority set is a read quorum", "replication.TestLoadReturnsHighestVersionOfReadQuorum replication.TestConvertedVotersAreReadAsMajority",
@@ -156,12 +156,12 @@ var replicationMutations = []mutation{
 		forceFalse("protocol/replication", "load.sequence != reply.Sequence"),
 	},
 	{
-		"R4 a loaded copy is not written back", "ownership.TestLoadedCopyIsWrittenBack",
-		replaceText("protocol/ownership#OnLoaded", "p.markChanged()", "if found { l.setCommitted(p.entry, &copied) } else { p.markChanged() }"),
+		"R4 a loaded copy is not written back", "owner.TestLoadedCopyIsWrittenBack",
+		replaceText("protocol/owner#OnLoaded", "p.markChanged()", "if found { shard.setCommitted(p.entry, &copied) } else { p.markChanged() }"),
 	},
 	{
-		"R4 an absent key is not written back", "ownership.TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight",
-		replaceText("protocol/ownership#OnLoaded", "p.markChanged()", "if found { p.markChanged() } else { l.setCommitted(p.entry, &copied) }"),
+		"R4 an absent key is not written back", "owner.TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight",
+		replaceText("protocol/owner#OnLoaded", "p.markChanged()", "if found { p.markChanged() } else { shard.setCommitted(p.entry, &copied) }"),
 	},
 	{
 		"R2 a scan needs only a read quorum", "replication.TestRaceLaggingFormerVotersAnswerScan replication.TestScanNeedsEveryMemberOfOpenSet",

@@ -49,12 +49,12 @@ var timeMutations = []mutation{
 		skipStatement("protocol/clustertime", "e.hasJumped = true"),
 	},
 	{
-		"T3 an unsynchronized owner runs jobs", "ownership.TestJobWaitsForClusterTime",
-		replaceText("protocol/ownership", "&& n.now.IsSynchronized()\n}", "\n}"),
+		"T3 an unsynchronized owner runs jobs", "owner.TestJobWaitsForClusterTime",
+		replaceText("protocol/owner", "&& n.now.IsSynchronized()\n}", "\n}"),
 	},
 	{
 		"T3 an unsynchronized owner reads a record with a deadline", "simulator.TestUnsynchronizedOwnerServesNoExpiredRecord",
-		forceFalse("protocol/ownership", "!now.IsSynchronized()"),
+		forceFalse("protocol/owner", "!now.IsSynchronized()"),
 	},
 	{
 		"T3 a short suspend goes unnoticed", "membership.TestShortSuspendMovesNoDeadline",
@@ -193,7 +193,7 @@ var timeMutations = []mutation{
 	},
 	{
 		"T7 an absolute expiry is accepted while time is ahead", "resp.TestAbsoluteExpiryIsRefusedWhileClusterTimeIsAhead",
-		forceFalse("protocol/ownership", "r.now.IsAhead"),
+		forceFalse("protocol/owner", "r.now.IsAhead"),
 	},
 	{
 		"T8 an expelled node answers with the old time", "membership.TestStepAwaitsEndOfContactOfFrozenNode",

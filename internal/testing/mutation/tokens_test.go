@@ -3,20 +3,20 @@ package mutation
 // tokenMutations remove rules H14 to H16, H23 and N6, and that of M9 for a planned outage.
 var tokenMutations = []mutation{
 	{
-		"H14 a token is attached to an incarnation", "ownership.TestTokenOfRejoinedProcessStaysAttached",
-		replaceText("protocol/ownership", "s.clusterMap.FindMember(s.self).GetProcess()", "s.self"),
+		"H14 a token is attached to an incarnation", "owner.TestTokenOfRejoinedProcessStaysAttached",
+		replaceText("protocol/owner", "s.clusterMap.FindMember(s.self).GetProcess()", "s.self"),
 	},
 	{
-		"H14 the limit ignores a new idle timeout", "ownership.TestIdleTimeoutCountsFromAbsenceWithOrWithoutReads",
-		skipStatement("protocol/ownership", "p.latest.holder = p.latest.getToken().EncodeAttachment(p.latest.record, process, limit, s.buildSessionContext(p))"),
+		"H14 the limit ignores a new idle timeout", "owner.TestIdleTimeoutCountsFromAbsenceWithOrWithoutReads",
+		skipStatement("protocol/owner", "p.latest.holder = p.latest.getToken().EncodeAttachment(p.latest.record, process, limit, s.buildSessionContext(p))"),
 	},
 	{
 		"H15 a grant of a newer epoch confirms an absence", "presence.TestRaceRejoinIsNotInstalledWhenLimitPasses",
 		forceFalse("model/presence", "grant.Epoch != t.clusterMap.Epoch"),
 	},
 	{
-		"H15 an owner counts an absence without grants", "ownership.TestRaceOwnerHasNoGrantWhenLimitPasses",
-		replaceText("protocol/ownership#expireToken", "s.host.GetTimeline().GetConfirmedTime()", "s.now.UnixMilli()"),
+		"H15 an owner counts an absence without grants", "owner.TestRaceOwnerHasNoGrantWhenLimitPasses",
+		replaceText("protocol/owner#expireToken", "s.host.GetTimeline().GetConfirmedTime()", "s.now.UnixMilli()"),
 	},
 	{
 		"H15 an absence continues across a skipped map", "presence.TestRaceMapBetweenTwoAbsencesIsSkipped",
@@ -35,7 +35,7 @@ var tokenMutations = []mutation{
 		forceFalse("model/presence", "list.Epoch != t.clusterMap.Epoch"),
 	},
 	{
-		"H16 an owner detaches any token without a handle", "ownership.TestRaceRecordIsLoadedLongBeforeResume",
+		"H16 an owner detaches any token without a handle", "owner.TestRaceRecordIsLoadedLongBeforeResume",
 		replaceText("protocol/session", "if limit == 0 {", "if true {"),
 	},
 	{
@@ -43,12 +43,12 @@ var tokenMutations = []mutation{
 		replaceText("protocol/replication", "versioned.DecodeHolderLimit(holder)", "int64(0)"),
 	},
 	{
-		"H16 the grace period counts from the detach", "ownership.TestGracePeriodCountsFromAbsence simulator.TestGracePeriodsEndOnTimeDuringRoll",
+		"H16 the grace period counts from the detach", "owner.TestGracePeriodCountsFromAbsence simulator.TestGracePeriodsEndOnTimeDuringRoll",
 		replaceText("protocol/session", "getGraceStart(holder, c) + t.getGracePeriod", "c.Now + t.getGracePeriod"),
 	},
 	{
-		"H16 a new idle timeout counts from an earlier absence", "ownership.TestIdleTimeoutThatIsSetDuringAbsenceStartsThen",
-		forceFalse("protocol/ownership#followIdleTimeout", "s.host.GetTimeline().IsAbsent(process)"),
+		"H16 a new idle timeout counts from an earlier absence", "owner.TestIdleTimeoutThatIsSetDuringAbsenceStartsThen",
+		forceFalse("protocol/owner#followIdleTimeout", "s.host.GetTimeline().IsAbsent(process)"),
 	},
 	{
 		"H23 an acquire outlasts its client's connection", "resp.TestAcquireOfDisconnectedClientDoesNotFenceItsRetry",
@@ -71,28 +71,28 @@ var tokenMutations = []mutation{
 		forceTrue("frontend/resp", "emptyAt.Sub(a.backlogAt) >= a.roundTime"),
 	},
 	{
-		"N6 an outage uses up the period of a detached token", "ownership.TestOutageRestartsGracePeriod simulator.TestGracePeriodsOutlastOutages",
-		replaceText("protocol/ownership", "s.restartPeriods(p); ", ""),
+		"N6 an outage uses up the period of a detached token", "owner.TestOutageRestartsGracePeriod simulator.TestGracePeriodsOutlastOutages",
+		replaceText("protocol/owner", "s.restartPeriods(p); ", ""),
 	},
 	{
 		"N6 an outage counts as an absence", "presence.TestGapIsOutageUnlessLeaderKnowsBetter",
 		replaceText("model/presence", "t.GetAcquirableSince(partition))", "0)"),
 	},
 	{
-		"N6 an outage uses up the idle timeout of a session", "ownership.TestOutageRestartsIdleTimeoutOnlyOfLiveToken",
-		skipStatement("protocol/ownership", "s.setRecord(p, p.latest.record.WithIdleStart(idleStart))"),
+		"N6 an outage uses up the idle timeout of a session", "owner.TestOutageRestartsIdleTimeoutOnlyOfLiveToken",
+		skipStatement("protocol/owner", "s.setRecord(p, p.latest.record.WithIdleStart(idleStart))"),
 	},
 	{
-		"N6 a token ends as an outage begins", "ownership.TestOutageRestartsGracePeriod",
-		forceTrue("protocol/ownership#restartPeriods", "s.host.HasLease(s.now)"),
+		"N6 a token ends as an outage begins", "owner.TestOutageRestartsGracePeriod",
+		forceTrue("protocol/owner#restartPeriods", "s.host.HasLease(s.now)"),
 	},
 	{
-		"N6 hung reads use up the grace period", "ownership.TestSlowLoadRestartsGracePeriod",
-		replaceText("protocol/ownership", "s.stalls.getEnd(p)", "0"),
+		"N6 hung reads use up the grace period", "owner.TestSlowLoadRestartsGracePeriod",
+		replaceText("protocol/owner", "s.stalls.getEnd(p)", "0"),
 	},
 	{
 		"N6 a backlog of hints is an outage", "simulator.TestBacklogOfWillsRestartsNoGracePeriod",
-		replaceText("protocol/ownership", "if endedAt == 0 {", "if isOverdue { return t.now.UnixMilli() }; if endedAt == 0 {"),
+		replaceText("protocol/owner", "if endedAt == 0 {", "if isOverdue { return t.now.UnixMilli() }; if endedAt == 0 {"),
 	},
 	{
 		"N6 a partition without a quorum is available", "simulator.TestGracePeriodsOutlastOutages",

@@ -10,7 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // maxRetainedHandles keeps a few stale handles in use on each process.
@@ -26,7 +26,7 @@ type attempt struct {
 	history   *history
 	operation *operation
 	process   *process
-	request   ownership.Request
+	request   owner.Request
 	// firstStep is no later than the step that submitted the request.
 	firstStep int
 	isDone    bool
@@ -91,7 +91,7 @@ func checkLocalRead(p *process, o *operation, current record.Record) {
 	}
 }
 
-func (a *attempt) handleDone(request *ownership.Request) {
+func (a *attempt) handleDone(request *owner.Request) {
 	p := a.process
 	if p.isDead {
 		return
@@ -102,7 +102,7 @@ func (a *attempt) handleDone(request *ownership.Request) {
 	p.attempts = slices.DeleteFunc(p.attempts, func(other *attempt) bool { return other == a })
 	p.step.completed = append(p.step.completed, a)
 	if errors.Is(request.Err, clientapi.ErrFenced) && request.GetAction() == clientapi.Execute && !a.operation.hasOtherProcess && // O15
-		slices.ContainsFunc(p.handles, func(h *ownership.Handle) bool {
+		slices.ContainsFunc(p.handles, func(h *owner.Handle) bool {
 			return h.Key() == request.Key && h.Token() == request.GetToken() && h.LossReason() == clientapi.NotLost
 		}) {
 		a.history.cluster.fail("H7: %v was fenced, but its handle has not ended", a.operation)

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // O7: a hypervisor stops both of a guest's clocks during a pause, so its lease
@@ -33,7 +33,7 @@ func TestPauseWithStoppedClocksGivesNoStaleRead(t *testing.T) {
 		value, isRead := paused.process.core.ReadFenced("key", token)
 		require.False(t, isRead, "the fenced handle read %q, and the acknowledged value is 2", value.Value())
 		request, isDone := (&operation{key: "key", token: token}).buildRequest(), false
-		request.Done = func(*ownership.Request) { isDone = true }
+		request.Done = func(*owner.Request) { isDone = true }
 		paused.process.core.Submit(&request)
 		require.False(t, isDone, "the read did not wait for the replicas")
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/versioned"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // This file drives and checks notices and events (H11, N1 to N6).
@@ -98,7 +98,7 @@ func (w *workload) receiveEvent(event clientapi.Event) {
 	w.schedule(0, func() {
 		if p := w.drawProcess(); p != nil && (w.verifiedSince != 0 || w.drawChance(0.7)) {
 			h.acknowledged[clientapi.Event{Key: event.Key, ID: event.ID}] = true
-			request := &ownership.Request{Key: held.key, Payload: &ownership.Acknowledge{ID: event.ID}, Done: func(*ownership.Request) {}}
+			request := &owner.Request{Key: held.key, Payload: &owner.Acknowledge{ID: event.ID}, Done: func(*owner.Request) {}}
 			p.runStep(func() { p.core.Submit(request) })
 		}
 	})
@@ -144,7 +144,7 @@ func (h *history) hasCause(acquire *operation, event clientapi.Event) bool {
 }
 
 // receiveNotice looks at the committed record as soon as the core's mutex is free.
-func (a *attempt) receiveNotice(handle *ownership.Handle) {
+func (a *attempt) receiveNotice(handle *owner.Handle) {
 	p := a.process
 	p.cluster.counters["change notices"]++
 	p.step.notifiedKeys = append(p.step.notifiedKeys, handle.Key())

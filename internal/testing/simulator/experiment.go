@@ -7,7 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // Under overlapping faults, any node may be expelled and anything may be late. So the
@@ -215,9 +215,9 @@ func (e *experiment) startTraffic() {
 	}
 	for _, p := range e.listProcesses() {
 		if p.paused.depth == 0 {
-			p.submitUnchecked(ownership.Request{
+			p.submitUnchecked(owner.Request{
 				Key:     "traffic-" + p.node.name,
-				Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}},
+				Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Increment(1)}}},
 			}, func(error) {})
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -34,10 +34,10 @@ func narrowWindowsBesideVoters(s *settings, random *rand.Rand) {
 
 // submitBacklog submits an increment for each of keyCount keys, starting at firstIndex.
 func (e *experiment) submitBacklog(p *process, action clientapi.Action, firstIndex, keyCount int) (await func() []completion) {
-	return e.submitBurst(p, keyCount, func(index int) ownership.Request {
-		return ownership.Request{
+	return e.submitBurst(p, keyCount, func(index int) owner.Request {
+		return owner.Request{
 			Key:     getBurstKey(firstIndex + index),
-			Payload: newPayload(action, ownership.Step{Operations: []record.Operation{record.Increment(1)}}),
+			Payload: newPayload(action, owner.Step{Operations: []record.Operation{record.Increment(1)}}),
 			Timeout: verificationTimeout,
 		}
 	})

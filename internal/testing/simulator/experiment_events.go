@@ -7,7 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
@@ -43,7 +43,7 @@ func (e *experiment) loseHolderOnTime() {
 	dueAt := e.now + options.GracePeriod
 	for range e.random.IntN(3) {
 		e.schedule(e.drawDuration(0, options.GracePeriod), func() {
-			drawOne(e.random, e.listProcesses()...).submitUnchecked(ownership.Request{Key: key, Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Get()}}}}, func(error) {})
+			drawOne(e.random, e.listProcesses()...).submitUnchecked(owner.Request{Key: key, Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Get()}}}}, func(error) {})
 		})
 	}
 	e.expectThroughout(options.GracePeriod-e.lease/2, "H16: no event within the grace period", func() bool { return deliveryCount == 0 })

@@ -6,7 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // This file has the experiments with records and results of the largest size, which the history does not model.
@@ -16,12 +16,12 @@ var limitExperiments = []experimentKind{{"record and results at their limits", 4
 const largestKey = "largest"
 
 // runLargestStep runs operations on largestKey at p, and requires a reply within the default timeout.
-func (e *experiment) runLargestStep(p *process, action clientapi.Action, operations ...record.Operation) *ownership.Request {
+func (e *experiment) runLargestStep(p *process, action clientapi.Action, operations ...record.Operation) *owner.Request {
 	isDone := false
-	request := &ownership.Request{
+	request := &owner.Request{
 		Key:     largestKey,
-		Payload: newPayload(action, ownership.Step{Operations: operations}),
-		Done:    func(*ownership.Request) { isDone = true },
+		Payload: newPayload(action, owner.Step{Operations: operations}),
+		Done:    func(*owner.Request) { isDone = true },
 	}
 	p.recordNotices(request)
 	p.runStep(func() { p.core.Submit(request) })
@@ -34,13 +34,13 @@ func (e *experiment) runLargestStep(p *process, action clientapi.Action, operati
 func (e *experiment) shareLargestRecord() {
 	e.stop()
 	maxBytes, nodes := e.invariants.newest.Settings.GetParameters().MaxRecordBytes, e.shuffleNodes(func(*node) bool { return false })
-	owner, expected := nodes[0], ""
-	requireValue := func(request *ownership.Request, description string) {
+	ownerNode, expected := nodes[0], ""
+	requireValue := func(request *owner.Request, description string) {
 		if request.Err != nil || request.GetResults()[len(request.GetResults())-1].Record().Value() != expected {
 			e.fail("O10: %s did not return the %d bytes of the last write; its error is %v", description, len(expected), request.Err)
 		}
 	}
-	e.runLargestStep(owner.process, clientapi.Acquire, record.Read())
+	e.runLargestStep(ownerNode.process, clientapi.Acquire, record.Read())
 	for index, n := range nodes {
 		expected = strings.Repeat(string(rune('a'+index)), maxBytes)
 		requireValue(e.runLargestStep(n.process, clientapi.Execute, record.Set(expected, 0), record.Read()), "a write at "+n.name)
@@ -49,8 +49,8 @@ func (e *experiment) shareLargestRecord() {
 	if !errors.Is(refused.Err, clientapi.ErrTooLarge) && (refused.Err != nil || !errors.Is(refused.GetResults()[0].Err(), record.ErrTooLarge)) {
 		e.fail("a write of %d bytes was not refused as too large; its error is %v", maxBytes+1, refused.Err)
 	}
-	e.expellable, e.demotable = []*node{owner}, []*node{owner}
-	e.crashUntilExpelled(owner)
+	e.expellable, e.demotable = []*node{ownerNode}, []*node{ownerNode}
+	e.crashUntilExpelled(ownerNode)
 	requireValue(e.runLargestStep(nodes[2].process, clientapi.Acquire, record.Read()), "an acquire after the owner's crash")
-	e.startNode(owner)
+	e.startNode(ownerNode)
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // This file has the experiments about single links: their relays (M15), and what their speed says about a node (D2).
@@ -43,7 +43,7 @@ func (e *experiment) keepMoving(nodes []*node) {
 	if e.isRunning {
 		for _, n := range nodes {
 			e.sendToEveryHome(n.process)
-			n.process.submitUnchecked(ownership.Request{Key: "moving", Payload: &ownership.Acquire{}}, func(error) {})
+			n.process.submitUnchecked(owner.Request{Key: "moving", Payload: &owner.Acquire{}}, func(error) {})
 		}
 		e.schedule(e.lease/4, func() { e.keepMoving(nodes) })
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // This file has the experiments in which an operator changes the cluster, or makes a mistake.
@@ -125,8 +125,8 @@ func (e *experiment) decommissionNode() {
 		n, e.settings.maxReadTime = e.findNode(e.invariants.newest.Partitions[0].Voters[0].Incarnation), e.lease/3
 		defer func() { e.settings.maxReadTime = time.Millisecond }()
 		keys := e.listKeysOf(0, keyCount)
-		e.submitBurst(n.process, keyCount, func(index int) ownership.Request {
-			return ownership.Request{Key: keys[index], Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}}}
+		e.submitBurst(n.process, keyCount, func(index int) owner.Request {
+			return owner.Request{Key: keys[index], Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Increment(1)}}}}
 		})()
 	}
 	e.expellable = []*node{n}

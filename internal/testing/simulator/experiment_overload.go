@@ -8,7 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // This file has the experiments in which a node gets more requests than its windows admit.
@@ -34,7 +34,7 @@ const burstKeyPrefix = "burst-"
 func getBurstKey(index int) string { return fmt.Sprint(burstKeyPrefix, index) }
 
 // submitBurst submits requestCount requests at once. The function that it returns waits for them.
-func (e *experiment) submitBurst(p *process, requestCount int, buildRequest func(index int) ownership.Request) (await func() []completion) {
+func (e *experiment) submitBurst(p *process, requestCount int, buildRequest func(index int) owner.Request) (await func() []completion) {
 	completions, startedAt := make([]completion, requestCount), e.now
 	for index := range completions {
 		p.submitUnchecked(buildRequest(index), func(err error) { completions[index] = completion{err, e.now - startedAt, true} })
@@ -61,8 +61,8 @@ func (e *experiment) prepareOverload() *process {
 func (e *experiment) overloadWithAcquires() {
 	const abandonedCount, awaitedCount = 55, 24
 	p, abandonedTimeout := e.prepareOverload(), drawOne(e.random, time.Millisecond, verificationTimeout)
-	await := e.submitBurst(p, abandonedCount+awaitedCount, func(index int) ownership.Request {
-		request := ownership.Request{Key: getBurstKey(index), Payload: &ownership.Acquire{}, Unordered: true, Timeout: verificationTimeout}
+	await := e.submitBurst(p, abandonedCount+awaitedCount, func(index int) owner.Request {
+		request := owner.Request{Key: getBurstKey(index), Payload: &owner.Acquire{}, Unordered: true, Timeout: verificationTimeout}
 		if index < abandonedCount {
 			request.Timeout = abandonedTimeout
 		}
@@ -89,11 +89,11 @@ func (e *experiment) overloadWithWrites() {
 	const uncheckedBurstCount, checkedBurstCount = 14, 4
 	p := e.prepareOverload()
 	submitWrites := func(timeout time.Duration) func() []completion {
-		return e.submitBurst(p, keyCount*writesPerKey, func(index int) ownership.Request {
+		return e.submitBurst(p, keyCount*writesPerKey, func(index int) owner.Request {
 			increment := []record.Operation{record.Increment(1)}
-			return ownership.Request{
+			return owner.Request{
 				Key:     getBurstKey(index / writesPerKey),
-				Payload: &ownership.Execute{Step: ownership.Step{Operations: increment}},
+				Payload: &owner.Execute{Step: owner.Step{Operations: increment}},
 				Timeout: timeout, FinishTimeout: e.lease,
 			}
 		})
@@ -103,10 +103,10 @@ func (e *experiment) overloadWithWrites() {
 		maxCommitTime += overloadSyncDelay // A batch also waits for its turn (L3).
 	}
 	submitWrites(verificationTimeout)()
-	lone := e.submitBurst(p, 1, func(int) ownership.Request {
-		return ownership.Request{
+	lone := e.submitBurst(p, 1, func(int) owner.Request {
+		return owner.Request{
 			Key:     getBurstKey(0),
-			Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}},
+			Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Increment(1)}}},
 			Timeout: time.Millisecond, FinishTimeout: e.lease,
 		}
 	})()[0]
@@ -160,8 +160,8 @@ func (e *experiment) overtakeBacklogs() {
 		}
 	}
 
-	reconnects := e.submitBurst(n.process, reconnectCount, func(index int) ownership.Request {
-		return ownership.Request{Key: "reconnecting", Payload: &ownership.Acquire{Generation: uint64(1 + index)}, Unordered: true, Timeout: verificationTimeout}
+	reconnects := e.submitBurst(n.process, reconnectCount, func(index int) owner.Request {
+		return owner.Request{Key: "reconnecting", Payload: &owner.Acquire{Generation: uint64(1 + index)}, Unordered: true, Timeout: verificationTimeout}
 	})()
 	if succeeded := slices.DeleteFunc(reconnects, func(acquire completion) bool { return acquire.err != nil }); len(succeeded) > 2 {
 		e.fail("O3: %d of %d acquires of one key committed, expected the first and the newest", len(succeeded), reconnectCount)
@@ -176,9 +176,9 @@ func (e *experiment) overtakeBacklogs() {
 	// The window of logged writes clears this backlog in the time of one takeover.
 	if !e.invariants.newest.MayHaveLogs() {
 		awaitBacklog := submitBacklog(clientapi.Execute, 0)
-		n.process.submitUnchecked(ownership.Request{
+		n.process.submitUnchecked(owner.Request{
 			Key:         key,
-			Payload:     &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Read()}}},
+			Payload:     &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Read()}}},
 			ConfirmRead: true, Timeout: verificationTimeout,
 		}, func(error) {})
 		expectToOvertake("an acquire behind a read of its key", awaitBacklog, &operation{key: key, action: actionAcquire})
@@ -197,9 +197,9 @@ func (e *experiment) beginOverload(p *process) (end func()) {
 	read = func(error) {
 		if isActive {
 			e.counters["reads of an overload"]++
-			p.submitUnchecked(ownership.Request{
+			p.submitUnchecked(owner.Request{
 				Key:     fmt.Sprint("absent-", e.counters["reads of an overload"]),
-				Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Read()}}},
+				Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Read()}}},
 			}, read)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // This file has the experiments in which a purge comes between two commands of a client (O23).
@@ -22,9 +22,9 @@ func hastenPurges(s *settings, random *rand.Rand) {
 // executeUnchecked repeats a read-only operation on key at random processes until it has a result.
 func (e *experiment) executeUnchecked(key string, operation record.Operation) record.Result {
 	for {
-		request := ownership.Request{
+		request := owner.Request{
 			Key:     key,
-			Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{operation}, Results: make([]record.Result, 1)}},
+			Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{operation}, Results: make([]record.Result, 1)}},
 		}
 		var isDone, hasFailed bool
 		e.drawProcess().submitUnchecked(request, func(err error) { isDone, hasFailed = true, err != nil })
@@ -44,7 +44,7 @@ func (e *experiment) isPurgedEverywhere(key string) bool {
 		}
 	}
 	return !slices.ContainsFunc(e.listProcesses(), func(p *process) bool {
-		return slices.ContainsFunc(p.core.ListOwned(), func(owned ownership.OwnedRecord) bool { return owned.Key == key })
+		return slices.ContainsFunc(p.core.ListOwned(), func(owned owner.OwnedRecord) bool { return owned.Key == key })
 	})
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // This file has the experiments about the operations on queues that the history does not model (Q2 to Q4).
@@ -20,10 +20,10 @@ const queueKey = "queue"
 // runQueueStep returns the result of the last of operations, which run on a random node.
 func (e *experiment) runQueueStep(action clientapi.Action, operations ...record.Operation) record.Result {
 	p, isDone := e.drawProcess(), false
-	request := &ownership.Request{
+	request := &owner.Request{
 		Key:     queueKey,
-		Payload: newPayload(action, ownership.Step{Operations: operations}),
-		Timeout: verificationTimeout, Done: func(*ownership.Request) { isDone = true },
+		Payload: newPayload(action, owner.Step{Operations: operations}),
+		Timeout: verificationTimeout, Done: func(*owner.Request) { isDone = true },
 	}
 	p.recordNotices(request)
 	p.runStep(func() { p.core.Submit(request) })

@@ -3,7 +3,7 @@ package simulator
 import (
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // This file has the experiments about which nodes join or stay with some of their links broken (M8, M15).
@@ -62,9 +62,9 @@ func (e *experiment) cutOffIdleNode() {
 	e.takeOver(nodes[0].process, graceKey)
 	e.runFor(4 * e.lease)
 	defer e.dropAllDataFrames(nodes[0])()
-	nodes[1].process.submitUnchecked(ownership.Request{
+	nodes[1].process.submitUnchecked(owner.Request{
 		Key:     graceKey,
-		Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Read()}}},
+		Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Read()}}},
 		Timeout: verificationTimeout,
 	}, func(error) {})
 	e.expectWithin(20*e.lease, "M8: the resignation of an idle member", e.watchExpulsion(nodes[0]))

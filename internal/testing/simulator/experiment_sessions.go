@@ -8,7 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // This file has the experiments in which sessions lose their handles and continue.
@@ -56,7 +56,7 @@ func (e *experiment) rejoinWithHandles() {
 		case *health.Ping:
 			isFromHolder := sent.source == holder.node && e.invariants.newest.IsMember(sent.getSender())
 			hasAnswered = hasAnswered || message.IsReply && isFromHolder && sent.toAddress == successor.address
-		case *ownership.TokenReport:
+		case *owner.TokenReport:
 			if isReported = isReported || message.Key == takenKey; isReported && !hasAnswered {
 				e.fail("H19: a kept report preceded the first answer of its receiver")
 			}
@@ -81,7 +81,7 @@ func (e *experiment) rejoinWithHandles() {
 // rejoinAfterLimit expects that the ended handles do not wait for the sweep, even without reports (H17).
 func (e *experiment) rejoinAfterLimit() {
 	holder, _, rejoin := e.acquireAndPause(clientapi.TokenOptions{GracePeriod: e.lease})
-	defer e.network.addCut(&cut{sources: e.nodes, targets: []*node{holder.node}, kind: ownership.KindTokenReport})()
+	defer e.network.addCut(&cut{sources: e.nodes, targets: []*node{holder.node}, kind: owner.KindTokenReport})()
 	e.runFor(e.drawDuration(e.lease, 2*e.lease))
 	rejoin()
 	e.expectWithin(e.lease, "H17: the verification of detached tokens", func() bool {

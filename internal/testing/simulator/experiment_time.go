@@ -8,7 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // This file has the experiments in which clocks are wrong. Each begins with exact
@@ -56,7 +56,7 @@ func (e *experiment) shiftAllClocks() {
 	})
 	absoluteExpiry := record.Set("1", e.nodes[0].clock.Now().Wall.Milliseconds()+time.Minute.Milliseconds())
 	absoluteExpiry.Flags |= record.AbsoluteTime
-	p.submitUnchecked(ownership.Request{Key: "absolute", Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{absoluteExpiry}}}}, func(err error) {
+	p.submitUnchecked(owner.Request{Key: "absolute", Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{absoluteExpiry}}}}, func(err error) {
 		if err == nil && direction < 0 {
 			e.fail("T7: an absolute expiry was accepted while cluster time is an hour ahead")
 		}

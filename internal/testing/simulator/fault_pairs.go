@@ -8,7 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // This file checks the table of faults in docs/guarantees.md, with the production settings.
@@ -125,7 +125,7 @@ func (r *faultPairRun) sendRequests() {
 		}
 		timed := &timedRequest{source: p.node, key: fmt.Sprint("traffic-", r.random.IntN(256)), startedAt: r.now}
 		r.requests = append(r.requests, timed)
-		p.submitUnchecked(ownership.Request{Key: timed.key, Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Increment(1)}}}}, func(err error) {
+		p.submitUnchecked(owner.Request{Key: timed.key, Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Increment(1)}}}}, func(err error) {
 			if err == nil {
 				timed.endedAt = r.now
 			}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // This file drives and checks the promises about handles (H1 to H13).
@@ -60,7 +60,7 @@ func (w *workload) drawDetach(p *process, held keyToken) {
 }
 
 // checkLoss asserts that a handle ends only for the reason that it gives.
-func (a *attempt) checkLoss(lost *ownership.Handle) {
+func (a *attempt) checkLoss(lost *owner.Handle) {
 	p, held, reason := a.process, keyToken{lost.Key(), lost.Token()}, lost.LossReason()
 	if p.isDead {
 		return
@@ -203,7 +203,7 @@ func (w *workload) awaitResumes() {
 
 // holdsKey reports whether p has a current or unverified handle of key.
 func (p *process) holdsKey(key string) bool {
-	return slices.ContainsFunc(p.handles, func(h *ownership.Handle) bool { return h.Key() == key && h.LossReason() == clientapi.NotLost })
+	return slices.ContainsFunc(p.handles, func(h *owner.Handle) bool { return h.Key() == key && h.LossReason() == clientapi.NotLost })
 }
 
 // findToken returns the token of the current handle that p has for key, or 0.

@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
-func (s *script) acquireHandle(n *node, key string) *ownership.Handle {
+func (s *script) acquireHandle(n *node, key string) *owner.Handle {
 	acquire := s.startOperation(n, &operation{key: key, action: actionAcquire})
 	require.NoError(s.t, s.awaitResult(acquire))
 	return acquire.request.GetHandle()

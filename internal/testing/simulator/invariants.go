@@ -9,7 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -24,7 +24,7 @@ type invariants struct {
 	// maps has the first map that was seen for each epoch.
 	maps         map[uint64]*clustermap.Map
 	incarnations map[clustermap.Incarnation]*process
-	owners       map[string]*owner
+	owners       map[string]*ownerNode
 	// lastHeldAt has when each token last had a current handle on a member. For one that an
 	// expelled node acquired, it has when that node was last a member (N6).
 	lastHeldAt map[keyToken]time.Duration
@@ -66,8 +66,8 @@ type invariants struct {
 	time           timeChecker
 }
 
-// owner is the last member that was seen with a record.
-type owner struct {
+// ownerNode is the last member that was seen with a record.
+type ownerNode struct {
 	process  *process
 	self     clustermap.Incarnation
 	sequence uint64
@@ -82,7 +82,7 @@ func newInvariants(c *cluster) *invariants {
 		removedSequences:  map[string]uint64{},
 		releasedSequences: map[string]uint64{},
 		commits:           map[string]versioned.Header{},
-		owners:            map[string]*owner{},
+		owners:            map[string]*ownerNode{},
 		lastHeldAt:        map[keyToken]time.Duration{},
 		leaders:           map[uint64]*process{},
 		starts:            map[membership.Start]*process{},
@@ -215,7 +215,7 @@ func (v *invariants) checkExpelled(p *process) {
 
 // checkOwner asserts that p is the only member with the record (P2), and that
 // the record's sequence rises with every change of owner (O1).
-func (v *invariants) checkOwner(p *process, self clustermap.Incarnation, owned ownership.OwnedRecord) {
+func (v *invariants) checkOwner(p *process, self clustermap.Incarnation, owned owner.OwnedRecord) {
 	last := v.owners[owned.Key]
 	if last != nil && last.self == self && last.sequence == owned.Sequence {
 		return
@@ -228,11 +228,11 @@ func (v *invariants) checkOwner(p *process, self clustermap.Incarnation, owned o
 		v.cluster.fail("O1: %q went from incarnation %d with sequence %#x to %d with %#x",
 			owned.Key, last.self, last.sequence, self, owned.Sequence)
 	}
-	v.owners[owned.Key] = &owner{p, self, owned.Sequence}
+	v.owners[owned.Key] = &ownerNode{p, self, owned.Sequence}
 }
 
 // isOwner reports whether candidate is a live member that still has the record.
-func (v *invariants) isOwner(candidate *owner, key string) bool {
+func (v *invariants) isOwner(candidate *ownerNode, key string) bool {
 	p := candidate.process
 	if p.isDead || p.core.Self() != candidate.self || !v.newest.IsMember(candidate.self) {
 		return false
@@ -246,7 +246,7 @@ func (v *invariants) isOwner(candidate *owner, key string) bool {
 }
 
 // checkHops asserts the hop bound (F3) over the life of p's incarnation.
-func (v *invariants) checkHops(p *process, stats ownership.Stats) {
+func (v *invariants) checkHops(p *process, stats owner.Stats) {
 	if stats.MaxHops > maxHops {
 		v.cluster.fail("F3: a lookup of %s took %d hops, expected at most %d", p.node.name, stats.MaxHops, maxHops)
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // action is what an operation does to a record that holds an integer, and has
@@ -170,11 +170,11 @@ func (o *operation) describeOutcome() string {
 	}
 }
 
-func (o *operation) buildRequest() ownership.Request {
-	request := ownership.Request{Key: o.key, ConfirmRead: o.confirmRead, Unordered: o.isUnordered}
+func (o *operation) buildRequest() owner.Request {
+	request := owner.Request{Key: o.key, ConfirmRead: o.confirmRead, Unordered: o.isUnordered}
 	switch o.action {
 	case actionAcquire:
-		acquire := &ownership.Acquire{Generation: o.generation, Condition: o.condition, Options: o.options}
+		acquire := &owner.Acquire{Generation: o.generation, Condition: o.condition, Options: o.options}
 		if o.setsValue || o.hasFailingWrite {
 			set := operation{id: o.id, action: actionSet, isHash: o.isHash}
 			acquire.Operations = append([]record.Operation{record.Read()}, set.buildWrite()...)
@@ -184,12 +184,12 @@ func (o *operation) buildRequest() ownership.Request {
 		}
 		request.Payload = acquire
 	case actionRelease:
-		request.Payload = &ownership.Release{Token: o.token, IsAbandoned: o.isAbandoned}
+		request.Payload = &owner.Release{Token: o.token, IsAbandoned: o.isAbandoned}
 	case actionLocate:
-		request.Payload = new(ownership.Locate)
+		request.Payload = new(owner.Locate)
 	default:
-		step := ownership.Step{Operations: append([]record.Operation{record.Read()}, o.buildWrite()...)}
-		request.Payload = &ownership.Execute{Step: step, Token: o.token, Turn: o.turn}
+		step := owner.Step{Operations: append([]record.Operation{record.Read()}, o.buildWrite()...)}
+		request.Payload = &owner.Execute{Step: step, Token: o.token, Turn: o.turn}
 	}
 	if o.hasID {
 		request.GetStep().RequestID = o.getRequestID()
@@ -231,7 +231,7 @@ func (o *operation) buildWrite() []record.Operation {
 }
 
 // parseResult returns the result of a request that succeeded.
-func (o *operation) parseResult(request *ownership.Request) result {
+func (o *operation) parseResult(request *owner.Request) result {
 	var parsed result
 	if len(request.GetOperations()) > 0 {
 		last := &request.GetResults()[len(request.GetResults())-1]

@@ -7,29 +7,29 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // This file has the requests that change no record of the history.
 
 // newPayload returns an Acquire or an Execute.
-func newPayload(action clientapi.Action, step ownership.Step) ownership.Payload {
+func newPayload(action clientapi.Action, step owner.Step) owner.Payload {
 	if action == clientapi.Acquire {
-		return &ownership.Acquire{Step: step}
+		return &owner.Acquire{Step: step}
 	}
-	return &ownership.Execute{Step: step}
+	return &owner.Execute{Step: step}
 }
 
 // recordNotices tells the rules about the notices of the handle that request may acquire.
-func (p *process) recordNotices(request *ownership.Request) {
+func (p *process) recordNotices(request *owner.Request) {
 	if acquire := request.AsAcquire(); acquire != nil {
-		acquire.OnChange = func(handle *ownership.Handle) { p.step.notifiedKeys = append(p.step.notifiedKeys, handle.Key()) }
+		acquire.OnChange = func(handle *owner.Handle) { p.step.notifiedKeys = append(p.step.notifiedKeys, handle.Key()) }
 	}
 }
 
 // submitUnchecked runs then after request, unless p dies first.
-func (p *process) submitUnchecked(request ownership.Request, then func(error)) {
-	request.Done = func(*ownership.Request) { p.cluster.schedule(0, func() { then(request.Err) }) }
+func (p *process) submitUnchecked(request owner.Request, then func(error)) {
+	request.Done = func(*owner.Request) { p.cluster.schedule(0, func() { then(request.Err) }) }
 	p.recordNotices(&request)
 	p.runStep(func() { p.core.Submit(&request) })
 }
@@ -38,9 +38,9 @@ func (p *process) submitUnchecked(request ownership.Request, then func(error)) {
 // be in use (O16), unless a guard refused o (O15).
 func (w *workload) reuseRequestID(p *process, o *operation) {
 	isUsed := o.action != actionUpdate || o.result.isApplied
-	request := ownership.Request{
+	request := owner.Request{
 		Key:     o.key,
-		Payload: &ownership.Execute{Step: ownership.Step{RequestID: o.getRequestID(), Operations: []record.Operation{record.Read(), record.GetType()}}},
+		Payload: &owner.Execute{Step: owner.Step{RequestID: o.getRequestID(), Operations: []record.Operation{record.Read(), record.GetType()}}},
 	}
 	p.submitUnchecked(request, func(err error) {
 		if isUsed && err == nil || !isUsed && errors.Is(err, clientapi.ErrRequestIDReused) {
@@ -83,7 +83,7 @@ func (o *operation) checkRefusalIsFinal(c *cluster) {
 
 // repeatRestore asserts that a cluster that serves clients refuses the requests of a restore (M10).
 func (w *workload) repeatRestore(p *process, key string) {
-	p.submitUnchecked(ownership.Request{Key: key, Payload: &ownership.Execute{Step: ownership.Step{Operations: []record.Operation{record.Read()}}, IsRestore: true}}, func(err error) {
+	p.submitUnchecked(owner.Request{Key: key, Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Read()}}, IsRestore: true}}, func(err error) {
 		if err == nil {
 			w.fail("M10: %s ran the request of a restore", p.node.name)
 		}
@@ -93,7 +93,7 @@ func (w *workload) repeatRestore(p *process, key string) {
 // sendToEveryHome makes p await an answer from the home of each partition.
 func (w *workload) sendToEveryHome(p *process) {
 	for id := range w.invariants.newest.Partitions {
-		p.submitUnchecked(ownership.Request{Key: w.listKeysOf(clustermap.PartitionID(id), 1)[0], Payload: &ownership.Locate{}}, func(error) {})
+		p.submitUnchecked(owner.Request{Key: w.listKeysOf(clustermap.PartitionID(id), 1)[0], Payload: &owner.Locate{}}, func(error) {})
 	}
 }
 

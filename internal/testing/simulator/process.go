@@ -10,7 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/core"
 	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 const tickInterval = 10 * time.Millisecond
@@ -55,7 +55,7 @@ type process struct {
 	onControlWrite func()
 
 	// handles has the recent handles of the process's clients, stale ones too.
-	handles []*ownership.Handle
+	handles []*owner.Handle
 	// hadFreeEventSlots is set once the process may have given a credit for events.
 	hadFreeEventSlots bool
 	// attempts has the requests in progress.

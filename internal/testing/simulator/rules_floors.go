@@ -3,7 +3,7 @@ package simulator
 import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -33,7 +33,7 @@ func (r floorRules) checkStep(s *step) {
 	for key, copied := range s.listWrites() {
 		id := keySequence{key, copied.Version.Sequence}
 		if cutoff := r.cutoffs[id]; cutoff != 0 {
-			if floor := ownership.DecodeMetadata(copied.Metadata).Floor; floor < cutoff-r.cluster.settings.config.Ownership.BatchWindow.Milliseconds() {
+			if floor := owner.DecodeMetadata(copied.Metadata).Floor; floor < cutoff-r.cluster.settings.config.Ownership.BatchWindow.Milliseconds() {
 				r.failRule("O13", "created %q with the floor %d under the cutoff %d", key, floor, cutoff)
 			}
 			r.cutoffs[id] = 0

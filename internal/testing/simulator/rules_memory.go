@@ -6,7 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // admissionPercent is the share of Config.MaxMemoryBytes from which a node refuses acquires.
@@ -17,7 +17,7 @@ const admissionPercent = 90
 type memoryRules struct {
 	*process
 	// unverified is the list after the last step.
-	unverified []ownership.UnverifiedRecord
+	unverified []owner.UnverifiedRecord
 }
 
 func (r *memoryRules) checkStep(s *step) {
@@ -60,7 +60,7 @@ func (r *memoryRules) checkStep(s *step) {
 }
 
 // checkUnverifiedSize asserts that a handle which s has made unverified counts as much as its record did.
-func (r *memoryRules) checkUnverifiedSize(s *step, record ownership.UnverifiedRecord) {
+func (r *memoryRules) checkUnverifiedSize(s *step, record owner.UnverifiedRecord) {
 	owned, _ := s.before.findOwned(record.Key)
 	if record.MemoryBytes == owned.MemoryBytes {
 		return
@@ -87,12 +87,12 @@ func estimateRecordBytes(key string, copied *versioned.Copy) int64 {
 	return int64(overheadBytes + len(key) + len(copied.Value) + len(copied.Metadata) + heapBytesPerLogByte*len(copied.Log.Data))
 }
 
-func hasUnverified(records []ownership.UnverifiedRecord, key string) bool {
-	return slices.ContainsFunc(records, func(record ownership.UnverifiedRecord) bool { return record.Key == key })
+func hasUnverified(records []owner.UnverifiedRecord, key string) bool {
+	return slices.ContainsFunc(records, func(record owner.UnverifiedRecord) bool { return record.Key == key })
 }
 
 // sumReservedBytes returns the memory that no eviction can free.
-func sumReservedBytes(owned []ownership.OwnedRecord, unverified []ownership.UnverifiedRecord) (total int64) {
+func sumReservedBytes(owned []owner.OwnedRecord, unverified []owner.UnverifiedRecord) (total int64) {
 	for _, record := range owned {
 		if !record.IsIdle || record.Token != 0 {
 			total += record.MemoryBytes

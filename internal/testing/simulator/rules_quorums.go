@@ -6,8 +6,8 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -88,7 +88,7 @@ func (r *quorumRules) checkStep(s *step) {
 
 // checkTrustedPage asserts that a page needs no owner only if every voter has listed its unsettled copies (R16).
 func (r *quorumRules) checkTrustedPage(s *step, last *replication.ScanReply) {
-	isOwnedHere := func(owned ownership.OwnedRecord) bool { return s.after.installed.HashKey(owned.Key) == last.Partition }
+	isOwnedHere := func(owned owner.OwnedRecord) bool { return s.after.installed.HashKey(owned.Key) == last.Partition }
 	if len(last.Entries) == 0 || s.installsMap() || slices.ContainsFunc(s.before.owned, isOwnedHere) {
 		return
 	}

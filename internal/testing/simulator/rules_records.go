@@ -9,7 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -19,7 +19,7 @@ import (
 type recordVersion struct {
 	versioned.Copy
 	// metadata is decoded on first use.
-	metadata *ownership.Metadata
+	metadata *owner.Metadata
 }
 
 // findVersion returns nil unless a voter whose reads work has stored version.
@@ -29,9 +29,9 @@ func (v *invariants) findVersion(key string, version versioned.Version) *recordV
 
 func getRecord(copied *versioned.Copy) record.Record { return record.Record(copied.Value) }
 
-func (r *recordVersion) getMetadata() *ownership.Metadata {
+func (r *recordVersion) getMetadata() *owner.Metadata {
 	if r.metadata == nil {
-		r.metadata = ownership.DecodeMetadata(r.Metadata)
+		r.metadata = owner.DecodeMetadata(r.Metadata)
 	}
 	return r.metadata
 }
@@ -155,7 +155,7 @@ func (h *history) checkExpiry(p *process, key string, previous, next *recordVers
 // checkEventTimers asserts that the tick of an idle owner leaves no event overdue (N5).
 func (v *invariants) checkEventTimers(p *process) {
 	s, interval := &p.step, v.cluster.settings.config.Ownership.EventRetryInterval
-	isBusy := func(owned ownership.OwnedRecord) bool { return !owned.IsIdle }
+	isBusy := func(owned owner.OwnedRecord) bool { return !owned.IsIdle }
 	if !s.isDataTick || v.time.getDeadlineError() > interval/2 || slices.ContainsFunc(s.after.owned, isBusy) {
 		return
 	}

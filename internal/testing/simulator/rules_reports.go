@@ -9,7 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -51,7 +51,7 @@ func (r *reportRules) checkStep(s *step) {
 	r.checkRepeats(s)
 	r.checkReceivedReport(s)
 	r.checkEarlyResumes(s)
-	for _, report := range listSent[*ownership.TokenReport](s) {
+	for _, report := range listSent[*owner.TokenReport](s) {
 		delete(r.unreported, keySequence{report.Key, report.Sequence})
 		if report.Token > r.getCommittedSequence(report.Key) {
 			r.failRule("H19", "reported the token %#x of %q before its commit", report.Token, report.Key)
@@ -109,7 +109,7 @@ func (r *reportRules) checkRepeats(s *step) {
 		}
 		return nil
 	}
-	for sent, report := range listSent[*ownership.TokenReport](s) {
+	for sent, report := range listSent[*owner.TokenReport](s) {
 		if id := (keySequence{report.Key, report.Sequence}); findHolder(id) != nil && findHolder(id).Incarnation == sent.getRecipient() {
 			r.reportedAt[id] = s.now.Monotonic
 		}
@@ -129,7 +129,7 @@ func (r *reportRules) checkRepeats(s *step) {
 
 // checkReceivedReport asserts that the report of a higher or an ended token ends an unverified handle.
 func (r *reportRules) checkReceivedReport(s *step) {
-	report, isReport := s.getHandled().(*ownership.TokenReport)
+	report, isReport := s.getHandled().(*owner.TokenReport)
 	if !isReport {
 		return
 	}
@@ -148,7 +148,7 @@ func (r *reportRules) checkEarlyResumes(s *step) {
 		clear(r.handedOverAt)
 		return
 	}
-	if report, isReport := s.getReceived().(*ownership.TokenReport); isReport {
+	if report, isReport := s.getReceived().(*owner.TokenReport); isReport {
 		maps.DeleteFunc(r.handedOverAt, func(held keyToken, _ time.Duration) bool { return held.key == report.Key })
 	}
 	for _, handover := range listSent[*lookup.Handover](s) {

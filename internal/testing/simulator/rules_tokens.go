@@ -9,7 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // This file checks what may detach, end or replace a token (H16, H21, N6).
@@ -58,7 +58,7 @@ func (h *history) checkDetach(p *process, key string, previous, next *recordVers
 	if slices.ContainsFunc(h.operations[key], func(o *operation) bool { return o.action == actionSetIdleTimeout }) {
 		limit = v.time.getDeadlineError() + 1
 	}
-	hasHandle := slices.ContainsFunc(holder.handles, func(handle *ownership.Handle) bool {
+	hasHandle := slices.ContainsFunc(holder.handles, func(handle *owner.Handle) bool {
 		return handle.Key() == key && handle.Token() == token.Token && handle.LossReason() == clientapi.NotLost
 	})
 	if longest := v.getLongestAbsence(previous.getHolder()); hasHandle && !holder.isDead && longest < limit-v.time.getDeadlineError() {

@@ -6,7 +6,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -82,12 +82,12 @@ func (r *transferRules) checkHandover(s *step, message *lookup.Handover) {
 	transfer := r.transfers[keySequence{message.Key, message.Sequence}]
 	hasTimedOut := !transfer.wasHeld && s.now.Monotonic-transfer.receivedAt >= r.cluster.settings.config.Ownership.DeferredTransferTimeout
 	if owned, _ := s.before.findOwned(message.Key); owned.Token != 0 && !r.core.IsDraining() && !hasTimedOut {
-		r.checkHeldHandover(transfer.Transfer, ownership.DecodeMetadata(message.Copy.Metadata))
+		r.checkHeldHandover(transfer.Transfer, owner.DecodeMetadata(message.Copy.Metadata))
 	}
 }
 
 // checkHeldHandover asserts that only an acquire that can succeed takes a record from its handle (O2, O12, H3).
-func (r *transferRules) checkHeldHandover(transfer *lookup.Transfer, metadata *ownership.Metadata) {
+func (r *transferRules) checkHeldHandover(transfer *lookup.Transfer, metadata *owner.Metadata) {
 	switch condition := transfer.Condition; {
 	case transfer.Purpose == lookup.PurposeMove:
 		r.failRule("O12", "handed over the held record %q for an operation by key", transfer.Claim.Key)

@@ -10,7 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -63,7 +63,7 @@ type processState struct {
 	// installed is nil before the first map.
 	installed         *clustermap.Map
 	hasUninstalledMap bool
-	owned             []ownership.OwnedRecord
+	owned             []owner.OwnedRecord
 }
 
 // storeMutation changes the copy of key or, if that is empty, the sync mark.
@@ -88,8 +88,8 @@ func (s *step) erasesPartition(partition clustermap.PartitionID) bool {
 	return slices.ContainsFunc(s.mutations, func(mutation storeMutation) bool { return mutation.partition == partition && mutation.isErasure() })
 }
 
-func (s *processState) findOwned(key string) (owned ownership.OwnedRecord, found bool) {
-	if index := slices.IndexFunc(s.owned, func(owned ownership.OwnedRecord) bool { return owned.Key == key }); index >= 0 {
+func (s *processState) findOwned(key string) (owned owner.OwnedRecord, found bool) {
+	if index := slices.IndexFunc(s.owned, func(owned owner.OwnedRecord) bool { return owned.Key == key }); index >= 0 {
 		return s.owned[index], true
 	}
 	return owned, false

@@ -8,7 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 const (
@@ -265,7 +265,7 @@ func (w *workload) run(p *process, k *key, o *operation, then func()) {
 // readOnFormerOwners reads k after a write, on every other process that still
 // has it in memory. Some also continue the newest session there (H4).
 func (w *workload) readOnFormerOwners(k *key) {
-	hasKey := func(owned ownership.OwnedRecord) bool { return owned.Key == k.name }
+	hasKey := func(owned owner.OwnedRecord) bool { return owned.Key == k.name }
 	last := w.invariants.owners[k.name]
 	for _, p := range w.listProcesses() {
 		if last != nil && p != last.process && p.paused.depth == 0 && slices.ContainsFunc(p.core.ListOwned(), hasKey) {

@@ -12,7 +12,7 @@
 //	grep -vE ' (recv|lost|cut|call|return) ' trace.txt    faults, maps and log lines
 //	grep -E 'k0|fault| map ' trace.txt                    one key
 //
-// Each line starts with the simulated time. In "recv n1:2>n0:1 (5>3 e12) ownership.lookup",
+// Each line starts with the simulated time. In "recv n1:2>n0:1 (5>3 e12) lookup.Request",
 // n1:2 and n0:1 are addresses, 5 and 3 are incarnations, and 12 is the sender's epoch.
 // In a history, "!" marks the operations that could not be ordered.
 package main

@@ -1,0 +1,214 @@
+package owner
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/admission"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
+)
+
+// This file tells the scheduler the class and the peers of the shard's work (B2, B5).
+// Requests wait at their origin before they run, and keys take turns. All that waited for
+// one key then start together and share a commit, so an operation costs less as the load grows.
+
+// errOverloaded is the class of a request that ended while it waited for a slot.
+var errOverloaded = fmt.Errorf("%w: the node is overloaded", clientapi.ErrUnavailable)
+
+// errPeersCongested replaces errOverloaded if the request waited for congested peers (B5).
+var errPeersCongested = fmt.Errorf("%w: the node's peers are overloaded or unreachable", clientapi.ErrUnavailable)
+
+// scheduled is embedded in each implementation of admission.Work.
+type scheduled struct{ slot admission.Slot }
+
+func (s *scheduled) GetSlot() *admission.Slot { return &s.slot }
+
+func (o *origin) IsAwaited() bool { return o.dropCompletedTasks() }
+
+// IsAwaited is false only for a load. A write may have changed the record already.
+func (p *pipeline) IsAwaited() bool {
+	return !p.isLoading || slices.ContainsFunc(p.queued, func(j job) bool { return !j.isAbandoned() })
+}
+
+// singleTask is a locate, or an acquire that waits for its first slot. It shares no commit,
+// so it needs no origin, which is most of what a waiting request costs under the shard's lock.
+type singleTask struct {
+	scheduled
+	*task
+}
+
+func (s *singleTask) IsAwaited() bool { return !s.isDone() }
+
+// admitter decides whether work starts at once, or in which class and for which peers it waits.
+// It starts nothing itself.
+type admitter struct {
+	*shardState
+	scheduler  *admission.Scheduler
+	replicator Replicator
+	entries    *entryTable
+}
+
+// deferAcquire reports whether t waits as a singleTask. Later requests for its key
+// overtake it there, so it must be unordered.
+func (a *admitter) deferAcquire(t *task) bool {
+	if t.request.GetAction() != clientapi.Acquire || !t.request.Unordered || a.scheduler.CountFreeSlots(admission.Acquires) > 0 {
+		return false
+	}
+	t.isSkipped = !a.scheduler.Admit(&singleTask{task: t}, admission.Acquires, admission.Peers{a.findPartition(t.request.Key).Home}, a.now.Monotonic)
+	return t.isSkipped
+}
+
+// admitLookup reports whether o may send a lookup of class. If not, o waits.
+func (a *admitter) admitLookup(o *origin, class admission.Class) bool {
+	home := a.findPartition(o.key).Home
+	if !a.scheduler.IsQueued(o, class) && a.host.IsCongested(home) {
+		a.scheduler.Block(o, class, admission.Peers{home, home})
+		return false
+	}
+	return a.scheduler.Admit(o, class, admission.Peers{home}, a.now.Monotonic)
+}
+
+// needsLocalSlot reports whether t would run here and may cause a commit of its
+// own. Releases and the ends of turns finish work that others wait for.
+func (a *admitter) needsLocalSlot(t *task) bool {
+	if t.request.GetAction() != clientapi.Execute || t.request.GetTurn() == clientapi.EndTurn {
+		return false
+	}
+	e := a.entries.findServing(t.request.Key)
+	if e == nil || isFenced(t.request, e) {
+		return false
+	}
+	p := e.pipeline
+	return p == nil || p.slot.IsWaiting() || !p.isDirty && !p.isLoading && len(p.queued) == 0
+}
+
+// canStartAtOnce reports whether t, which is the only task of its key, need not wait.
+func (a *admitter) canStartAtOnce(t *task) bool {
+	if a.scheduler.CountFreeSlots(admission.Writes) > 0 {
+		if _, isBlocked := a.findBlockingVoters(t.request.Key); !isBlocked {
+			return true
+		}
+	}
+	return !a.needsLocalSlot(t)
+}
+
+// admitLocalTasks reports whether the requests of o may run on its owned record. If not, o
+// waits. A record that has just arrived needs no second slot.
+func (a *admitter) admitLocalTasks(o *origin) bool {
+	class := admission.Writes
+	if a.delaysTakeover(o) {
+		class = admission.FirstWrites
+	}
+	if held, isAdmitted := o.slot.GetClass(); isAdmitted && held != class {
+		return true
+	}
+	// First writes are as few as the acquires before them, which do not wait for voters either.
+	if class == admission.Writes && !a.scheduler.IsQueued(o, class) {
+		if voters, isBlocked := a.findBlockingVoters(o.key); isBlocked {
+			a.scheduler.Block(o, class, voters)
+			return false
+		}
+	}
+	return a.scheduler.Admit(o, class, getVoterGroup(a.findPartition(o.key)), a.now.Monotonic)
+}
+
+// delaysTakeover reports whether a device has no service until the local requests of o have
+// run: its handle has yet to write, or its acquire is queued behind them.
+func (a *admitter) delaysTakeover(o *origin) bool {
+	h, newest := a.entries.find(o.key).handle, o.queue[len(o.queue)-1]
+	return a.scheduler.IsQueued(o, admission.FirstWrites) ||
+		!newest.isDone() && (newest.request.GetAction() == clientapi.Acquire || h != nil && h.awaitsFirstWrite && h.token == newest.request.GetToken())
+}
+
+// getVoterGroup returns one voter that stands for all of those of partition.
+func getVoterGroup(partition *clustermap.Partition) admission.Peers {
+	return admission.Peers{partition.FindNewestVoter()}
+}
+
+// findBlockingVoters returns congested voters without which key has no write quorum.
+func (a *admitter) findBlockingVoters(key string) (congested admission.Peers, isBlocked bool) {
+	if a.replicator.CanLog(key) {
+		return congested, false
+	}
+	partition := a.findPartition(key)
+	voters := partition.Voters
+	responsiveCount := len(voters)
+	for index := range voters {
+		if voter := voters[index].Incarnation; a.host.IsCongested(voter) {
+			if responsiveCount--; congested[0] == 0 {
+				congested[0] = voter
+			}
+			congested[1] = voter
+		}
+	}
+	return congested, congested[0] != 0 && responsiveCount < partition.CountRequiredVoters()
+}
+
+// isStillBlocked reports whether work, which is an origin, still needs peers, and they are still congested.
+func (a *admitter) isStillBlocked(work admission.Work, class admission.Class, peers admission.Peers) bool {
+	return a.host.IsCongested(peers[0]) && a.host.IsCongested(peers[1]) &&
+		(class != admission.Writes || !a.replicator.CanLog(work.(*origin).key))
+}
+
+// admitCommit reports whether e may send its load or write now. If not, e waits.
+func (a *admitter) admitCommit(e *entry) bool {
+	p := e.pipeline
+	// A write-back completes a load, and local operations waited before they ran.
+	if p.loaded != nil || hasLocalOperation(p.uncommitted) {
+		a.holdSlot(p, p.uncommitted)
+	}
+	return p.slot.IsHeld() || a.scheduler.Admit(p, admission.Commits, getVoterGroup(a.clusterMap.Partitions[e.partition]), a.now.Monotonic)
+}
+
+// admitLoad reports whether e, which was granted to o, may send its load now. If not, e waits.
+// Acquires leave in groups by home, whose records have many different voters. So their loads
+// wait again, in groups by voters, or none of them would share a packet.
+func (a *admitter) admitLoad(o *origin, e *entry) bool {
+	if o.purpose != lookup.PurposeAcquire || o.acquirer.isDone() || o.acquirer.request.getLookupClass() != admission.Acquires {
+		o.slot.MoveTo(&e.pipeline.slot)
+		return a.admitCommit(e)
+	}
+	o.slot.Complete(a.now.Monotonic)
+	return a.scheduler.Admit(e.pipeline, admission.Loads, getVoterGroup(a.clusterMap.Partitions[e.partition]), a.now.Monotonic)
+}
+
+// holdSlot gives a slot to the write or the confirmation of jobs, without a wait.
+func (a *admitter) holdSlot(p *pipeline, jobs []job) {
+	switch {
+	case p.slot.IsHeld():
+	case hasLocalOperation(jobs):
+		a.scheduler.Hold(&p.slot, admission.Writes, a.now.Monotonic)
+	default:
+		a.scheduler.Hold(&p.slot, admission.Commits, a.now.Monotonic)
+	}
+}
+
+func hasLocalOperation(jobs []job) bool {
+	return slices.ContainsFunc(jobs, func(j job) bool {
+		return j.task != nil && !j.task.isDone() && j.task.request.GetAction() == clientapi.Execute
+	})
+}
+
+// holdUntilDone makes the internal task t hold a slot of class until it completes, and returns t.
+func (a *admitter) holdUntilDone(t *task, class admission.Class) *task {
+	held, done := new(admission.Slot), t.request.Done
+	a.scheduler.Hold(held, class, a.now.Monotonic)
+	t.request.Done = func(request *Request) {
+		if request.Err == nil {
+			held.Complete(a.now.Monotonic)
+		}
+		held.Release()
+		done(request)
+	}
+	return t
+}
+
+// skipLateTask reports whether t has completed, or is too near its deadline to begin (B3).
+// It then still waits for its deadline, because its caller would only retry sooner.
+func (a *admitter) skipLateTask(t *task, class admission.Class) bool {
+	t.isSkipped = t.isDone() ||
+		t.request.GetAction() != clientapi.Release && !a.scheduler.CheckDeadline(class, t.deadline-a.now.Monotonic, a.config.GetTimeout(t.request))
+	return t.isSkipped
+}

@@ -1,0 +1,185 @@
+package owner
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
+)
+
+// minDrainTime is a delay that no device notices.
+const minDrainTime = 100 * time.Millisecond
+
+// drainSchedule spreads the ends of handles over period, from the monotonic time startedAt.
+type drainSchedule struct {
+	startedAt time.Duration
+	period    time.Duration
+	// handleCount is the number of current and unverified handles at the start.
+	handleCount int
+	// endedTokens has the token of each key whose handle the drain has ended.
+	endedTokens map[string]uint64
+}
+
+func (s *drainSchedule) recordEndedHandle(h *Handle) {
+	if s.endedTokens == nil {
+		s.endedTokens = map[string]uint64{}
+	}
+	s.endedTokens[h.key] = h.token
+}
+
+// drainedError is the error of a request whose token belongs to a drained handle.
+type drainedError uint64
+
+func (token drainedError) Error() string {
+	return fmt.Sprintf("%v: the node is stopping, and has ended the handle of token %d; continue with that token on another node", clientapi.ErrDrained, uint64(token))
+}
+
+func (drainedError) Unwrap() []error { return []error{clientapi.ErrDrained, clientapi.ErrFenced} }
+
+// MarkIfDrained returns err, the result of request. It adds ErrDrained to an ErrFenced that the drain has caused.
+func (p *Process) MarkIfDrained(request *Request, err error) error {
+	if p.drain != nil && request.GetAction() == clientapi.Execute && errors.Is(err, clientapi.ErrFenced) &&
+		request.GetToken() != 0 && p.drain.endedTokens[request.Key] == request.GetToken() {
+		return drainedError(request.GetToken())
+	}
+	return err
+}
+
+func (s *drainSchedule) getRemainingTime(now time.Duration) time.Duration {
+	return max(0, s.startedAt+s.period-now)
+}
+
+// countKeptHandles returns how many handles may be left at now.
+func (s *drainSchedule) countKeptHandles(now time.Duration) int {
+	return int(float64(s.handleCount) * float64(s.getRemainingTime(now)) / float64(max(s.period, 1)))
+}
+
+// drain is one shard's progress of giving up every record (M9).
+type drain struct {
+	*drainSchedule
+	handles *handleTable
+	// overdueAt is the monotonic time from which records no longer delay the departure.
+	overdueAt time.Duration
+	// isAbrupt is set if one node cannot commit and hand over that many records within
+	// period. It then drops them, and their next owners load them from all voters.
+	isAbrupt bool
+	// tokens are those of the handles that have ended. The node's absence will detach
+	// them (H16), so they enter the detach queue only if it is slow to leave.
+	tokens []queuedDetachment
+}
+
+// Drain refuses new acquires, ends the handles evenly over period so that their
+// devices reconnect elsewhere, and then releases the records. Their tokens stay
+// valid for the grace period. If the process is draining already, the rest of its period applies.
+func (shard *Shard) Drain(period time.Duration) {
+	if !shard.beginCall() || shard.drain != nil {
+		return
+	}
+	if shard.process.drain == nil {
+		shard.process.drain = &drainSchedule{startedAt: shard.now.Monotonic, period: period, handleCount: shard.stats.Handles + len(shard.handles.unverified.all)}
+	}
+	period = shard.process.drain.getRemainingTime(shard.now.Monotonic)
+	shard.drain = &drain{drainSchedule: shard.process.drain, handles: &shard.handles, overdueAt: shard.now.Monotonic + period + shard.config.RequestTimeout}
+	shard.drain.isAbrupt = time.Duration(shard.stats.Handles)*shard.config.HandoverCost > max(period, minDrainTime)
+	shard.drain.drainUnverifiedHandles(shard.drain.countKeptHandles(shard.now.Monotonic))
+}
+
+// drainUnverifiedHandles ends unverified handles while the node has more than keptCount of both kinds.
+// They go before the current ones, since that saves their resumes.
+func (d *drain) drainUnverifiedHandles(keptCount int) {
+	for len(d.handles.unverified.all) > max(0, keptCount-d.handles.stats.Handles) {
+		d.drainUnverifiedHandle(d.handles.unverified.all[0])
+	}
+}
+
+func (d *drain) addToken(h *Handle) {
+	d.recordEndedHandle(h)
+	d.tokens = append(d.tokens, queuedDetachment{h.key, makeDetachment(h)})
+}
+
+func (d *drain) drainUnverifiedHandle(h *unverifiedHandle) {
+	d.addToken(h.Handle)
+	d.handles.unverified.End(h.key, h.token, clientapi.Drained)
+}
+
+func (shard *Shard) isDrainOverdue() bool {
+	return shard.host.Now().Monotonic >= shard.drain.overdueAt
+}
+
+// HasEndedDrainPeriod reports whether the node has no handle left, and no reason to keep a record.
+func (shard *Shard) HasEndedDrainPeriod() bool {
+	if shard.drain == nil {
+		return false
+	}
+	hasHandles := shard.stats.Handles > 0 || len(shard.handles.unverified.all) > 0
+	return shard.isDrainOverdue() || !hasHandles && (len(shard.entries.all) == 0 || shard.drain.getRemainingTime(shard.host.Now().Monotonic) == 0)
+}
+
+// HasClientRequests reports whether a request of a client is in progress.
+func (shard *Shard) HasClientRequests() bool {
+	return slices.ContainsFunc(shard.tasks.all, func(t *task) bool { return !t.request.isInternal })
+}
+
+// HasHandle reports whether the handle with token is current or unverified.
+func (shard *Shard) HasHandle(key string, token uint64) bool {
+	e := shard.entries.find(key)
+	return e != nil && e.hasHandle(token) || shard.process.IsUnverified(key, token)
+}
+
+// IsDrained reports whether the node has given up its records, or cannot do so in time.
+func (shard *Shard) IsDrained() bool {
+	if shard.drain == nil {
+		return false
+	}
+	return shard.isDrainOverdue() || len(shard.entries.all) == 0 && len(shard.tasks.all) == 0 && len(shard.handles.unverified.all) == 0
+}
+
+func (shard *Shard) tickDrain() {
+	if shard.drain == nil {
+		return
+	}
+	if shard.isDrainOverdue() {
+		shard.process.detachQueue, shard.drain.tokens = append(shard.process.detachQueue, shard.drain.tokens...), nil
+	}
+	remaining, keptCount := shard.drain.getRemainingTime(shard.now.Monotonic), shard.drain.countKeptHandles(shard.now.Monotonic)
+	shard.drain.drainUnverifiedHandles(keptCount)
+	// A record stays until the period ends, because a handover costs its next
+	// owner less than a load.
+	const maxVisitsPerTick = 1024
+	visitCount := 0
+	var released []lookup.Claim
+	for index := len(shard.entries.all) - 1; index >= 0 && visitCount < maxVisitsPerTick; index-- {
+		if remaining > 0 && shard.stats.Handles <= keptCount {
+			break
+		}
+		e := shard.entries.all[index]
+		if !e.isServing() || e.pipeline != nil && e.pipeline.hasAcquirer() || remaining > 0 && !e.isHeld() {
+			continue
+		}
+		if e.handle != nil {
+			shard.drain.addToken(e.handle)
+			shard.handles.revokeHandle(e, clientapi.Drained)
+		}
+		if shard.drain.isAbrupt && e.pipeline == nil && !shard.replicator.Flush(e.key) {
+			released = append(released, shard.releaseEntry(e))
+			continue
+		}
+		visitCount++
+		shard.runJob(e, job{})
+		if remaining > 0 {
+			continue
+		}
+		if e.pipeline == nil && !shard.replicator.Flush(e.key) {
+			released = append(released, shard.releaseEntry(e))
+		} else if e.hasCommitted() && shard.startPipeline(e).transfer == nil {
+			shard.stopServing(e)
+			shard.advancePipeline(e)
+		}
+	}
+	shard.reporter.SendDisowns(released...)
+}
+
+func (shard *Shard) isDraining() bool { return shard.drain != nil }

@@ -1,0 +1,54 @@
+package owner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+func newAbruptDrainCluster(t *testing.T) *testCluster {
+	return newTestCluster(t, func(config *Config) { config.HandoverCost = time.Second })
+}
+
+func TestAbruptDrainDropsRecordsWithoutCommits(t *testing.T) {
+	c := newAbruptDrainCluster(t)
+	c.acquireKeys(100)
+	handle := c.acquire(nodeB)
+	c.nodes[nodeB].Drain(0)
+
+	c.tick(time.Millisecond)
+
+	require.True(t, c.nodes[nodeB].IsDrained())
+	require.Equal(t, clientapi.Drained, handle.LossReason())
+	require.Empty(t, c.nodes[nodeB].quorumCalls)
+	require.Len(t, c.packets, 1)
+	c.runUntilIdle()
+	c.requireSuccess(c.call(nodeA, Request{Payload: &Acquire{Condition: clientapi.Condition{Token: handle.Token()}}}))
+}
+
+// While the node is a member, no voter hints at its tokens.
+func TestAbruptDrainThatCannotLeaveStillDetachesTokens(t *testing.T) {
+	c := newAbruptDrainCluster(t)
+	c.acquire(nodeB)
+	c.nodes[nodeB].Drain(0)
+
+	c.runFor(DefaultConfig().RequestTimeout + time.Second)
+
+	require.NotZero(t, c.getStoredToken().GraceDeadline)
+}
+
+func TestAbruptDrainHandsNothingOver(t *testing.T) {
+	c := newAbruptDrainCluster(t)
+	c.acquire(nodeB)
+	c.execute(nodeB, record.Increment(1))
+	c.nodes[nodeB].Drain(500 * time.Millisecond)
+
+	c.acquire(nodeA)
+
+	require.Zero(t, c.nodes[nodeB].Stats().MovesOut)
+	require.EqualValues(t, 2, c.execute(nodeA, record.Increment(1)).Number)
+}

@@ -1,0 +1,36 @@
+package owner
+
+import (
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/session"
+)
+
+// This file serves only clusters in format 5, whose nodes of the previous release still undo failed acquires.
+
+// finalFormatVersion is the first format in which no node restores a replaced token, and tokens store their arrival.
+const finalFormatVersion = 6
+
+// finalizeToken runs when the record of e has arrived. If an earlier release could still restore a
+// replaced token, it starts a write that rules that out. Every answer and report then awaits that write (H21).
+func (shard *Shard) finalizeToken(e *entry) {
+	if shard.clusterMap.GetFormatVersion() >= finalFormatVersion {
+		return
+	}
+	if p := shard.startPipeline(e); p.latest.getMetadata().IsRevocable {
+		p.markChanged()
+	}
+}
+
+// mayBeLateInFormat5 stands in for session.Token.ArrivedAt, which format 5 cannot store. An unconditional
+// acquire from old input then fences no handle of a member, however old that is (H24).
+func (n *shardState) mayBeLateInFormat5(p *pipeline, acquire *Acquire) bool {
+	if n.clusterMap.GetFormatVersion() >= finalFormatVersion || acquire.MaxInputAge <= n.config.MaxAcquireWait {
+		return false
+	}
+	process, _ := session.DecodeAttachment(p.latest.holder)
+	isOrdered := acquire.Condition.Token != 0 || acquire.Generation > p.latest.getMetadata().Generation
+	return !isOrdered && process != 0 && !n.host.GetTimeline().IsAbsent(process)
+}
+
+// ownersCheckKeySize reports whether every owner applies the key limit to a request with an id (O14).
+func ownersCheckKeySize(clusterMap *clustermap.Map) bool { return clusterMap.GetFormatVersion() > 5 }

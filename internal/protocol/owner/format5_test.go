@@ -1,0 +1,45 @@
+package owner
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
+)
+
+// makeRevocable returns metadata as the previous release would have stored it, with a replaced token that it may restore.
+func makeRevocable(t *testing.T, metadata string) string {
+	// The chain is last, and its token ends with IsFinal and one more flag.
+	encoded := []byte(metadata)
+	encoded[len(encoded)-2] = 0
+	require.True(t, decodeMetadata(string(encoded)).IsRevocable)
+	return string(encoded)
+}
+
+func TestRevocableTokenBecomesFinalBeforeAnyAnswer(t *testing.T) {
+	c := newEventCluster(t)
+	c.useFormat5()
+	c.requireSuccess(c.call(nodeB, Request{Payload: &Acquire{AwaitsDelivery: true}}))
+	owned, stored := c.nodes[nodeB].entries.find(testKey), c.stored[testKey]
+	stored.Metadata = makeRevocable(t, stored.Metadata)
+	c.stored[testKey] = stored
+	c.nodes[nodeB].setCommitted(owned, &stored)
+
+	c.nodes[nodeC].isQuorumBlocked = true
+	stale := c.submit(nodeC, makeConditionalAcquire(c.handle))
+	c.runUntilIdle()
+	require.False(t, stale.isDone, "the previous release could still restore the token")
+	c.nodes[nodeC].unblockQuorum()
+
+	require.ErrorIs(t, stale.Err, clientapi.ErrFenced)
+	require.False(t, decodeMetadata(c.stored[testKey].Metadata).IsRevocable)
+}
+
+func TestUnsentReplyOfPreviousReleaseIsDiscard(t *testing.T) {
+	var decoded lookup.Detachment
+	require.NoError(t, wire.Header{Version: finalFormatVersion - 1}.Decode([]byte{7, 0, 1, 0}, &decoded))
+	require.Equal(t, lookup.Detachment{Token: 7, IsDiscarded: true}, decoded)
+}

@@ -1,0 +1,69 @@
+package owner
+
+import (
+	"runtime"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+// Prefetch loads the local records of keys into the processor's cache, and has
+// no other effect. A read is a chain of dependent cache misses: the slot, the
+// entry, then its key and value. Following one link for every key at a time lets
+// the misses of different keys overlap.
+func (shard *Shard) Prefetch(keys []string) {
+	var entryBuffer [clientapi.MaxPrefetchKeys]*entry
+	entries := shard.entries.guessEntries(entryBuffer[:0], keys[:min(len(keys), clientapi.MaxPrefetchKeys)])
+	var storedKeys [clientapi.MaxPrefetchKeys]string
+	var values [clientapi.MaxPrefetchKeys]record.Record
+	for index, e := range entries {
+		storedKeys[index] = e.key
+		values[index], _ = e.readable.load()
+	}
+	var sum byte
+	for index := range entries {
+		sum += touchCacheLines(storedKeys[index]) + touchCacheLines(string(values[index]))
+	}
+	runtime.KeepAlive(sum)
+}
+
+// touchCacheLines reads the first cache lines of text.
+func touchCacheLines(text string) (sum byte) {
+	const cacheLineBytes, maxBytes = 64, 256
+	for offset := 0; offset < min(len(text), maxBytes); offset += cacheLineBytes {
+		sum += text[offset]
+	}
+	return sum
+}
+
+// guessEntries appends the entries whose hashes equal those of keys. Unlike find
+// it reads no entry.
+func (t *entryTable) guessEntries(entries []*entry, keys []string) []*entry {
+	s := t.slots.Load()
+	if s == nil {
+		return entries
+	}
+	var hashes [clientapi.MaxPrefetchKeys]uint32
+	for index, key := range keys {
+		hashes[index] = hashEntryKey(key)
+	}
+	mask := s.getMask()
+	for _, hash := range hashes[:len(keys)] {
+		// The compiler keeps an atomic load whose result is unused.
+		s.hashes[hash&mask].Load()
+		s.entries[hash&mask].Load()
+	}
+	for _, hash := range hashes[:len(keys)] {
+		for slot := hash & mask; ; slot = (slot + 1) & mask {
+			e := s.entries[slot].Load()
+			if e == nil {
+				break
+			}
+			if s.hashes[slot].Load() == hash {
+				entries = append(entries, e)
+				break
+			}
+		}
+	}
+	return entries
+}

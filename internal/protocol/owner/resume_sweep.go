@@ -1,0 +1,91 @@
+package owner
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/presence"
+	"github.com/roamkv/roamkv/internal/support/collections"
+)
+
+// resumeSweep schedules the resumes for which no caller waits (H17). Its window
+// leaves half of the resumes' slots to callers. A handle that has resumed or ended
+// stays in a queue until it reaches the head.
+type resumeSweep struct {
+	// urgent has the handles that resume as soon as a slot is free.
+	urgent  []*unverifiedHandle
+	handles *unverifiedHandles
+	// unreported has the handles that await a report, oldest first (H20).
+	unreported []unreportedHandle
+	// paced has the others, whose tokens stay valid however long they wait.
+	paced []*unverifiedHandle
+}
+
+type unreportedHandle struct {
+	handle       *unverifiedHandle
+	recordLeftAt time.Duration
+}
+
+// newResumeSweep returns the sweep of a process that was absent for at most absence.
+func newResumeSweep(handles *unverifiedHandles, absence time.Duration) resumeSweep {
+	s := resumeSweep{handles: handles}
+	for _, h := range handles.all {
+		if h.isUrgent || absence >= h.absenceLimit {
+			s.expedite(h)
+		} else {
+			s.paced = append(s.paced, h)
+		}
+	}
+	return s
+}
+
+func (s *resumeSweep) expedite(h *unverifiedHandle) {
+	h.isUrgent, h.recordLeftAt = true, 0
+	s.urgent = append(s.urgent, h)
+}
+
+// expeditePaced follows the departure of a member, which may have had reports for this process (H19).
+func (s *resumeSweep) expeditePaced() {
+	for _, h := range s.paced {
+		if !h.isUrgent && s.handles.isPending(h) {
+			s.expedite(h)
+		}
+	}
+	s.paced = nil
+}
+
+// expediteAfterDepartures resumes the handles that await the report of a process that is absent (H20).
+func (s *resumeSweep) expediteAfterDepartures(timeline *presence.Timeline) {
+	for _, next := range s.unreported {
+		if h := next.handle; h.recordLeftAt == next.recordLeftAt && s.handles.isPending(h) && h.successor != 0 && timeline.IsAbsent(h.successor) {
+			s.expedite(h)
+		}
+	}
+}
+
+// countDepartures returns how many incarnations were members in or after previous, and are none in next.
+func countDepartures(previous, next *clustermap.Map) int {
+	return len(previous.Members) + int(next.LastIncarnation-previous.LastIncarnation) - len(next.Members)
+}
+
+func (s *resumeSweep) awaitReport(h *unverifiedHandle, now time.Duration) {
+	h.isUrgent, h.recordLeftAt = true, now
+	s.unreported = append(s.unreported, unreportedHandle{h, now})
+}
+
+// tick expedites the handles whose records left until overdueUntil, and one paced handle.
+func (s *resumeSweep) tick(overdueUntil time.Duration) {
+	for ; len(s.unreported) > 0; collections.TakeFirst(&s.unreported) {
+		if next := s.unreported[0]; next.handle.recordLeftAt == next.recordLeftAt && s.handles.isPending(next.handle) {
+			if next.recordLeftAt > overdueUntil {
+				break
+			}
+			s.expedite(next.handle)
+		}
+	}
+	for len(s.paced) > 0 && len(s.urgent) == 0 {
+		if h := collections.TakeFirst(&s.paced); !h.isUrgent && s.handles.isPending(h) {
+			s.expedite(h)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package owner
+
+import (
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/presence"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
+)
+
+// shardState is what all parts of a shard share.
+type shardState struct {
+	config     Config
+	self       clustermap.Incarnation
+	clusterMap *clustermap.Map
+	host       Host
+	// now is the time at which the current call into the shard began.
+	now clock.Instant
+
+	stats Stats
+	// lastID numbers lookups and confirmations.
+	lastID uint64
+	// scratch is the buffer of each encoding.
+	scratch []byte
+}
+
+// findPartition returns the placement of key in the installed map.
+func (n *shardState) findPartition(key string) *clustermap.Partition {
+	return n.clusterMap.Partitions[n.clusterMap.HashKey(key)]
+}
+
+// isCurrentTerm reports whether the present home of key issued sequence.
+func (n *shardState) isCurrentTerm(key string, sequence uint64) bool {
+	return n.clusterMap.Settings.GetTerm(sequence) == n.findPartition(key).HomeTerm
+}
+
+func (n *shardState) allocateID() uint64 {
+	n.lastID++
+	return n.lastID
+}
+
+func (n *shardState) sendToHome(message *lookup.Request) {
+	if partition := n.findPartition(message.Key); partition.Home != 0 {
+		message.Term = partition.HomeTerm
+		n.host.Send(partition.Home, message)
+	}
+}
+
+// lacksQuorum reports whether the map shows that the voters of key cannot commit.
+func (n *shardState) lacksQuorum(key string) bool {
+	return n.host.GetTimeline().LacksQuorum(n.clusterMap.HashKey(key))
+}
+
+func (n *shardState) getName(incarnation clustermap.Incarnation) string {
+	if member := n.clusterMap.FindMember(incarnation); member != nil {
+		return member.Name
+	}
+	return ""
+}
+
+// isPartitionAvailable reports whether the maps show no outage of the partition of key.
+func (n *shardState) isPartitionAvailable(key string) bool {
+	return n.host.GetTimeline().GetAcquirableSince(n.clusterMap.HashKey(key)) != presence.Never
+}

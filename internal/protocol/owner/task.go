@@ -1,0 +1,193 @@
+package owner
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/support/collections"
+)
+
+// task is a request in progress. Queues keep pointing to a task after it has
+// timed out, by which time the client may have reused the request.
+type task struct {
+	collections.SetIndex
+	// request is nil once the task has completed.
+	request *Request
+	// serial rises in the order of submission.
+	serial      uint64
+	submittedAt time.Duration
+	deadline    time.Duration
+	// inDoubt is set while the request may have been applied.
+	inDoubt bool
+	// hasEndedHandle makes a release that fails a partly applied one (H10).
+	hasEndedHandle bool
+	// newToken is the token of an acquire that has run. A resume has none.
+	newToken uint64
+	// isSkipped is set while an overload lets later requests go first (B2, B3).
+	isSkipped bool
+	// locate is the outstanding lookup of a Locate, or nil.
+	locate *locateAttempt
+}
+
+func (t *task) isDone() bool { return t.request == nil }
+
+// getFailureTime returns the deadline, or a later time if work has been done for t (B3).
+func (t *task) getFailureTime() time.Duration {
+	if t.inDoubt || t.request.AttemptCount > 0 && t.request.GetAction() == clientapi.Acquire {
+		return t.deadline + t.request.FinishTimeout
+	}
+	return t.deadline
+}
+
+// Submit starts a request. Requests for one key run in the order of submission.
+func (shard *Shard) Submit(request *Request) {
+	request.Err, request.AttemptCount = nil, 0
+	acquire := request.AsAcquire()
+	if acquire != nil {
+		acquire.Handle = nil
+	}
+	if err := shard.validateRequest(request); err != nil {
+		request.Err = err
+		request.Done(request)
+		return
+	}
+	if acquire != nil {
+		acquire.Trace.BeginStage(clientapi.StageAdmission, shard.now.Monotonic)
+	}
+	if t := shard.tasks.add(request); !shard.admitter.deferAcquire(t) {
+		shard.origins.dispatch(t)
+		shard.admitWaitingWork()
+	}
+}
+
+// Cancel completes request now, unless it has completed already.
+func (shard *Shard) Cancel(request *Request) {
+	if shard.beginCall() && request.task != nil {
+		shard.failTask(request.task, "the request was cancelled")
+	}
+}
+
+// FailAcquires fails the acquires of clients that are in progress. Those that have run get an unknown outcome.
+func (shard *Shard) FailAcquires(reason string) {
+	if !shard.beginCall() {
+		return
+	}
+	shard.tasks.all.VisitAll(func(t *task) {
+		if t.request.GetAction() == clientapi.Acquire && !t.request.isInternal {
+			shard.failTask(t, reason)
+		}
+	})
+}
+
+// validateRequest checks request against the limits.
+func (shard *Shard) validateRequest(request *Request) error {
+	if !shard.beginCall() {
+		return fmt.Errorf("%w: the node has left the cluster", clientapi.ErrUnavailable)
+	}
+	if err := checkSizes(request, shard.clusterMap); err != nil {
+		return err
+	}
+	switch {
+	case request.GetAction() == clientapi.Release && request.GetToken() == 0:
+		return newFencedError(request)
+	case request.GetAction() == clientapi.Acquire && shard.drain != nil:
+		return fmt.Errorf("%w: the node is draining", clientapi.ErrUnavailable)
+	}
+	return nil
+}
+
+// runWithoutLookup reports whether t could start without an acquire or a forward.
+func (shard *Shard) runWithoutLookup(t *task) bool {
+	request := t.request
+	switch request.GetAction() {
+	case clientapi.Acquire:
+		return shard.refuseAcquireAtMemoryLimit(t)
+	case clientapi.Locate:
+		shard.locator.startLocate(t)
+		return true
+	case clientapi.Release:
+		// Calls that share the commit of a resume need the handle until they have run.
+		if !shard.handles.isResuming(shard.entries.findServing(request.Key), request.GetToken()) && shard.process.EndUnverified(request.Key, request.GetToken(), clientapi.Released) {
+			t.hasEndedHandle = true
+		}
+	}
+	if shard.handles.awaitsHandle(t) {
+		return false
+	}
+	e := shard.entries.findServing(request.Key)
+	// A fenced request with an id must still get the result of its first run.
+	if isFenced(request, e) && request.GetRequestID() == "" {
+		shard.tasks.complete(t, newFencedError(request))
+		return true
+	}
+	if e != nil {
+		shard.runJob(e, job{task: t})
+	}
+	return e != nil
+}
+
+// isFenced reports whether request needs a handle that e, which may be nil, lacks.
+func isFenced(request *Request, e *entry) bool {
+	needsHandle := request.GetToken() != 0 && request.GetAction() == clientapi.Execute
+	return needsHandle && (e == nil || !e.hasHandle(request.GetToken()))
+}
+
+func newFencedError(request *Request) error {
+	return fmt.Errorf("%w: token %d is not current on this node", clientapi.ErrFenced, request.GetToken())
+}
+
+// failTask completes t with the error class that its progress allows (R3).
+func (shard *Shard) failTask(t *task, reason string) {
+	if t.isDone() {
+		return
+	}
+	shard.sessions.stalls.recordFailedTask(t)
+	class := clientapi.ErrUnavailable
+	// A release that fails must not leave its handle behind (H10).
+	if request := t.request; request.EndsHandle() && shard.handles.endLocalHandle(request.Key, request.GetToken(), clientapi.Released) {
+		t.hasEndedHandle = true
+	}
+	if t.newToken != 0 {
+		shard.handles.discardFailedToken(t.request.Key, t.newToken)
+	}
+	if t.inDoubt || t.hasEndedHandle {
+		class = clientapi.ErrOutcomeUnknown
+		shard.stats.UnknownOutcomes++
+		shard.entries.find(t.request.Key).recordAnswer(t)
+	} else if o := shard.origins.byKey[t.request.Key]; t.isSkipped || o != nil && o.slot.IsWaiting() {
+		if class = errOverloaded; o != nil && shard.scheduler.IsBlocked(o) {
+			class = errPeersCongested
+		}
+		shard.stats.Refusals++
+	}
+	shard.tasks.complete(t, &taskError{class, reason})
+}
+
+// taskError formats its message on demand, because most are only retried.
+type taskError struct {
+	class  error
+	reason string
+}
+
+func (e *taskError) Error() string { return e.class.Error() + ": " + e.reason }
+
+func (e *taskError) Unwrap() error { return e.class }
+
+// tickTasks reads only the tasks that are due, because most of a backlog is not in the cache.
+func (shard *Shard) tickTasks() {
+	for index := len(shard.tasks.all) - 1; index >= 0; index = min(index, len(shard.tasks.all)) - 1 {
+		if shard.now.Monotonic < shard.tasks.timers[index] {
+			continue
+		}
+		switch t := shard.tasks.all[index]; {
+		case shard.now.Monotonic >= t.getFailureTime():
+			shard.stats.Timeouts++
+			shard.failTask(t, "the request timed out")
+		case t.locate == nil:
+			shard.tasks.timers[index] = t.getFailureTime()
+		case t.locate.timer.IsDue(shard.now.Monotonic, shard.host, shard.findPartition(t.request.Key).Home):
+			shard.locator.sendLocate(t)
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/session"
+	"github.com/roamkv/roamkv/internal/support/collections"
+)
+
+// This file tells a process what has become of a token that was attached to it (H19).
+// A report may be lost. The handle's next use or the sweep then finds the same answer.
+
+// tokenReport has the committed token of a record that its sender owns under Sequence.
+type tokenReport struct {
+	Key      string
+	Sequence uint64
+	// Token is 0 if the sender is of format 5, and may still restore an earlier token.
+	Token     uint64
+	EndReason clientapi.LossReason
+}
+
+func (*tokenReport) Kind() wire.Kind { return KindTokenReport }
+
+func (m *tokenReport) Code(c *wire.Codec) {
+	wire.String(c, &m.Key)
+	wire.Uint(c, &m.Sequence)
+	wire.Uint(c, &m.Token)
+	wire.Uint(c, &m.EndReason)
+}
+
+func newTokenReport(e *entry) *tokenReport {
+	token := &decodeMetadata(e.metadata).Token
+	return &tokenReport{Key: e.key, Sequence: e.sequence, Token: token.Token, EndReason: token.EndReason}
+}
+
+// tokenReporter is the owner's side of the reports.
+type tokenReporter struct {
+	*shardState
+	// repeats has the records whose holders have yet to resume, ordered by dueAt.
+	repeats  []repeatedReport
+	backlogs []*reportBacklog
+}
+
+type repeatedReport struct {
+	entry   *entry
+	process clustermap.Incarnation
+	dueAt   time.Duration
+}
+
+// reportBacklog has the reports for a process that was absent. After expiresAt its
+// absence exceeds the limits of their tokens, so it would resume those handles at once (H17).
+type reportBacklog struct {
+	process           clustermap.Incarnation
+	reports           []*tokenReport
+	sentAt, expiresAt time.Duration
+}
+
+// reportToken sends the report that is due since the arrival of the record of p, if any.
+func (r *tokenReporter) reportToken(p *pipeline) {
+	e, process := p.entry, p.unreportedProcess
+	if p.unreportedProcess = 0; process == 0 || e.handle != nil && e.isAttachedTo(process) {
+		return
+	}
+	if !r.sendReport(e, process) {
+		backlog := r.getBacklog(process)
+		backlog.expiresAt = max(backlog.expiresAt, r.now.Monotonic+r.config.addDrift(p.unreportedLimit))
+		backlog.reports = append(backlog.reports, newTokenReport(e))
+	}
+}
+
+// sendReport returns false if process is absent.
+func (r *tokenReporter) sendReport(e *entry, process clustermap.Incarnation) bool {
+	if e.isAttachedTo(process) {
+		r.repeats = append(r.repeats, repeatedReport{e, process, r.now.Monotonic + r.config.MaxRetryInterval})
+	}
+	member := r.clusterMap.FindMemberByProcess(process)
+	if member != nil {
+		r.host.Send(member.Incarnation, newTokenReport(e))
+	}
+	return member != nil
+}
+
+func (e *entry) isAttachedTo(process clustermap.Incarnation) bool {
+	holder, _ := session.DecodeAttachment(e.holder)
+	return holder == process
+}
+
+func (r *tokenReporter) getBacklog(process clustermap.Incarnation) *reportBacklog {
+	index := slices.IndexFunc(r.backlogs, func(b *reportBacklog) bool { return b.process == process })
+	if index < 0 {
+		index = len(r.backlogs)
+		r.backlogs = append(r.backlogs, &reportBacklog{process: process})
+	}
+	return r.backlogs[index]
+}
+
+func (r *tokenReporter) tick() {
+	for len(r.repeats) > 0 && r.repeats[0].dueAt <= r.now.Monotonic {
+		// An entry that has been removed has no committed copy.
+		if next := collections.TakeFirst(&r.repeats); next.entry.hasCommitted() {
+			r.sendReport(next.entry, next.process)
+		}
+	}
+	r.backlogs = slices.DeleteFunc(r.backlogs, r.advanceBacklog)
+}
+
+// advanceBacklog sends the next reports once the receiver has answered a marker (B4),
+// since a connection to a node that has just returned may not work yet.
+func (r *tokenReporter) advanceBacklog(b *reportBacklog) (isFinished bool) {
+	member := r.clusterMap.FindMemberByProcess(b.process)
+	if member == nil {
+		return r.now.Monotonic >= b.expiresAt
+	}
+	if r.host.HasConsumed(member.Incarnation, b.sentAt) {
+		b.sentAt = r.now.Monotonic
+		for range min(len(b.reports), r.config.MaxKeysPerMessage) {
+			r.host.Send(member.Incarnation, collections.TakeFirst(&b.reports))
+		}
+	}
+	return len(b.reports) == 0
+}
+
+// handleTokenReport is the holder's side. A lower token is from before the handle's acquire.
+func (t *handleTable) handleTokenReport(message *tokenReport) {
+	switch h := t.unverified.byKey[message.Key]; {
+	case h == nil:
+	case message.Token > h.token:
+		t.unverified.End(h.key, h.token, clientapi.TakenOver)
+	case message.Token == h.token && message.EndReason != clientapi.NotLost:
+		t.unverified.End(h.key, h.token, message.EndReason)
+	case !h.isUrgent || h.recordLeftAt != 0:
+		t.sweep.expedite(h)
+	}
+}
