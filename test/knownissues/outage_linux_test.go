@@ -24,7 +24,7 @@ func (c *cluster) killVoters(observer *node, voters []*node) {
 
 // startLoggingCluster returns the holders of each node's log.
 func startLoggingCluster(t *testing.T) (*cluster, map[*node][]*node) {
-	// Six voters and five coordinators leave two nodes of some log without those roles.
+	// With six voters, some log has two holders that are none. Nine coordinators keep a majority without any three.
 	const nodeCount = 18
 	c := startCluster(t, clusterOptions{
 		nodeCount: nodeCount, executable: loggingExecutable, initFlags: []string{"--nodes-per-voter", "3"}, serveFlags: []string{"--timeout", "2s"},
@@ -41,23 +41,23 @@ func containsAny(nodes, candidates []*node) bool {
 	return slices.ContainsFunc(nodes, func(n *node) bool { return slices.Contains(candidates, n) })
 }
 
-// findHoldersWithoutRoles returns the holders of a log. The first two are no voters or coordinators.
-func (c *cluster) findHoldersWithoutRoles(holders map[*node][]*node) []*node {
+// findHoldersWithFewVoters returns the holders of a log. The first two are no voters.
+func (c *cluster) findHoldersWithFewVoters(holders map[*node][]*node) []*node {
 	status := c.waitUntilHealthy()
 	for _, owner := range c.nodes {
-		var roleless, others []*node
+		var nonVoters, others []*node
 		for _, holder := range holders[owner] {
-			if member := status.FindMember(holder.name); member.Replicas == 0 && !member.IsCoordinator {
-				roleless = append(roleless, holder)
+			if status.FindMember(holder.name).Replicas == 0 {
+				nonVoters = append(nonVoters, holder)
 			} else {
 				others = append(others, holder)
 			}
 		}
-		if len(roleless) >= 2 {
-			return append(roleless, others...)
+		if len(nonVoters) >= 2 {
+			return append(nonVoters, others...)
 		}
 	}
-	c.skipUnlessTriggered(false, "no log has two holders without another role")
+	c.skipUnlessTriggered(false, "no log has two holders that are no voters")
 	return nil
 }
 
@@ -71,7 +71,7 @@ func (n *node) listKeysAvoiding(keys []string, avoided []*node) []string {
 
 func TestBlockedLogDelaysNeitherWillsNorScans(t *testing.T) {
 	c, holders := startLoggingCluster(t)
-	crashed := c.findHoldersWithoutRoles(holders)
+	crashed := c.findHoldersWithFewVoters(holders)
 	owner := c.listRunning(crashed...)[0]
 	keys, holder := owner.listKeysAvoiding(listKeys("device", 50), crashed), owner.connect()
 	c.skipUnlessTriggered(len(keys) > 0, "every key needs a holder of the log")
@@ -93,7 +93,7 @@ func TestBlockedLogDelaysNeitherWillsNorScans(t *testing.T) {
 
 func TestReadinessFailsWhileBlockedLogStopsEveryKey(t *testing.T) {
 	c, holders := startLoggingCluster(t)
-	restarted := c.listRunning(c.findHoldersWithoutRoles(holders)[:2]...)
+	restarted := c.listRunning(c.findHoldersWithFewVoters(holders)[:2]...)
 	c.killTogether(c.nodes...)
 	for _, n := range restarted {
 		n.start()
