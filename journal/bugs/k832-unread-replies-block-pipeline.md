@@ -9,6 +9,8 @@ State: fixed
 **Fix.** If a client at the limit reads nothing and still sends, the node reads on and refuses its commands with `TRYAGAIN`. That case now ends after 1.0 s with each counter at 1 (three runs).
 Reading the input ahead would let more such pipelines succeed, but it takes the memory that is short at that moment.
 
+**Wrong guess.** The first fix took a client for blocked only if 16 KiB waited in the kernel. Over TLS the test still hung at times, since the rest of one segment can keep the receive window closed.
+
 **Cost.** Such a pipeline fails in part. The refusals can add up to `max_output_bytes` to a connection's unread replies.
 
 **Tests.** `TestGoRedisAppliesPipelineWithLargeRepliesOnce`, `TestClientThatWritesBeforeItReadsGetsEveryReply`.

@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"io"
 	"strings"
 	"testing"
 
@@ -41,4 +42,16 @@ func TestClientThatWritesBeforeItReadsGetsEveryReply(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestOfBacklogCountsAsPendingInput(t *testing.T) {
+	client, socket := connectSocket(t)
+	client.SendRaw("x")
+	require.False(t, socket.hasPendingInput())
+	client.SendRaw(strings.Repeat("x", backlogBytes))
+
+	_, err := io.ReadFull(socket, make([]byte, backlogBytes))
+
+	require.NoError(t, err)
+	require.True(t, socket.hasPendingInput())
 }

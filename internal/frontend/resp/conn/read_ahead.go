@@ -53,12 +53,13 @@ func (s *socket) mayReadAhead() bool {
 // hasBlockedInput reports whether the limits leave so much input in the kernel that more may wait at the client.
 func (s *socket) hasBlockedInput() bool { return !s.mayReadAhead() && s.hasPendingInput() }
 
-// hasPendingInput reports whether the kernel has at least a chunk of input. Any goroutine may call it.
+// hasPendingInput reports whether the kernel's input may keep the receive window closed. Any goroutine may call it.
+// After a backlog even one byte can, because the kernel frees a segment only once all of it has been read.
 func (s *socket) hasPendingInput() (hasInput bool) {
 	var chunk [readAheadChunkBytes]byte
 	_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which IsDisconnected reports
 		size, _, _ := unix.Recvfrom(int(descriptor), chunk[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
-		hasInput = size == len(chunk)
+		hasInput = size == len(chunk) || size > 0 && s.age.mayHaveBacklog()
 	})
 	return hasInput
 }
