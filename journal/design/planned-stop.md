@@ -20,6 +20,9 @@ The core knows only that it is ready to leave, and whether front ends are awaite
 The silence is 0.3 s, above one TCP retransmission. It is needed only after a burst of 1,200 bytes, because a smaller write is neither split by TCP or TLS, nor a piece of a longer pipeline.
 So single commands and short pipelines are not delayed.
 
+**Wrong guesses.** The first version closed a socket fully once the peer's kernel had acknowledged the last reply. A busy ioredis then wrote twice more, got `EPIPE`, dropped that unread reply and resent its command. So input is discarded for 2 s after the last reply.
+It also let a healthy pipeline of go-redis 8 outlast its `ReadTimeout`, after which the resend went to another node. In a stop, such a pipeline now has its deadline.
+
 **Result.** The reproduction of K830 had no error and no repeat in six runs with pipelines of 1 to 5,000. Neither had go-redis 8, ioredis with 200 commands in progress, or redis-py, at SIGTERM or SIGINT (one run each).
 
 **Limit.** A client that is suspended for over 0.3 s between two writes of a pipeline, exactly after a command, looks like one that has finished.

@@ -78,6 +78,23 @@ func repeatCommand(count int, command ...any) (commands [][]any) {
 	return commands
 }
 
+// inUpperCase spells the names of all commands as callers of Do usually do.
+func inUpperCase(run runPipeline) runPipeline {
+	return func(ctx context.Context, address string, commands [][]any) error {
+		for index, command := range commands {
+			commands[index] = append([]any{strings.ToUpper(command[0].(string))}, command[1:]...)
+		}
+		return run(ctx, address, commands)
+	}
+}
+
+// withTransaction puts the first command between MULTI and EXEC.
+func withTransaction(run runPipeline) runPipeline {
+	return func(ctx context.Context, address string, commands [][]any) error {
+		return run(ctx, address, append([][]any{{"multi"}, commands[0], {"exec"}}, commands[1:]...))
+	}
+}
+
 // requireAtMostOnce runs INCR and then commands on pipelineCount connections at once.
 func requireAtMostOnce(t *testing.T, store resp.Store, config resp.Config, run runPipeline, pipelineCount int, commands [][]any) {
 	config.Address = "127.0.0.1:0"
@@ -101,8 +118,11 @@ func requireAtMostOnce(t *testing.T, store resp.Store, config resp.Config, run r
 func TestGoRedisAppliesBlockedPipelineOnce(t *testing.T) {
 	store := blockingStore{testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)}
 	for name, run := range map[string]runPipeline{
-		"8":                      useVersion8(redisv8.Options{}),
-		"8 with a lower timeout": useVersion8(redisv8.Options{ReadTimeout: time.Second}),
+		"8":                                    useVersion8(redisv8.Options{}),
+		"8 with a lower timeout":               useVersion8(redisv8.Options{ReadTimeout: time.Second}),
+		"8 in upper case":                      inUpperCase(useVersion8(redisv8.Options{})),
+		"8 in upper case with a lower timeout": inUpperCase(useVersion8(redisv8.Options{ReadTimeout: time.Second})),
+		"9 with a transaction and a lower timeout": withTransaction(useVersion9(redis.Options{ReadTimeout: time.Second})),
 		"9":                      useVersion9(redis.Options{}),
 		"9.0":                    useVersion9(redis.Options{DisableIdentity: true, ReadTimeout: 3 * time.Second}),
 		"9 with a lower timeout": useVersion9(redis.Options{ReadTimeout: time.Second}),

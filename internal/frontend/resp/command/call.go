@@ -49,7 +49,7 @@ func (pending *call) Recycle() {
 }
 
 func (pending *call) WouldApplyTwice() bool {
-	return pending.Request.GetRequestID() == "" && pending.errorCount == 0 &&
+	return pending.Request.GetRequestID() == "" &&
 		slices.ContainsFunc(pending.invocations, func(queued invocation) bool { return queued.command.parse != nil && queued.command.hasFlag(isWrite) })
 }
 

@@ -36,7 +36,7 @@ func (c *client) RunCommand(line []string) {
 		found = findPrefixedCommand(line)
 	case c.transaction.isOpen && !found.hasFlag(allowedInMulti):
 		err = c.queueInTransaction(found, arguments, options)
-	case found.run == nil && c.CheckOutput() != nil:
+	case found.run == nil && !found.hasFlag(isWrite) && c.CheckOutput() != nil:
 		err = c.CheckOutput()
 	case found.parse != nil:
 		err = c.runRecordCommand(found, arguments, options)
@@ -168,7 +168,7 @@ func (c *client) runRecordCommand(found *command, arguments []string, options re
 			return c.answerLocally(found, arguments, current)
 		}
 	}
-	if err := c.CheckPipelineTime(); err != nil {
+	if err := c.CheckPipelineTime(); err != nil && !found.hasFlag(isWrite) {
 		return err
 	}
 	pending := c.newCall(respondToCommand)

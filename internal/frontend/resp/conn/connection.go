@@ -13,7 +13,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,8 +39,7 @@ const (
 	maxUnauthenticatedBytes = 16 << 10
 	// lingerTimeout is how long a closing connection discards input, so that
 	// the kernel does not answer it with a reset that destroys the last reply.
-	lingerTimeout       = 2 * time.Second
-	lingerCheckInterval = 50 * time.Millisecond
+	lingerTimeout = 2 * time.Second
 )
 
 // lastConnectionID is shared by all servers, because a node can have several and tells their acquires apart by it.
@@ -328,14 +326,11 @@ func (c *Conn) closeStream() {
 		_ = secure.CloseWrite()
 	}
 	_ = c.socket.Conn.(interface{ CloseWrite() error }).CloseWrite()
-	for startedAt := time.Now(); time.Since(startedAt) < lingerTimeout; {
+	lingerTime := lingerTimeout
+	if c.server.isStopping() {
 		// A stop does not wait for idle clients, which notice a close only at their next command.
-		if c.server.isStopping() && c.socket.isOutputDelivered() {
-			return
-		}
-		_ = c.socket.SetReadDeadline(time.Now().Add(lingerCheckInterval))
-		if _, err := io.Copy(io.Discard, c.socket.Conn); !errors.Is(err, os.ErrDeadlineExceeded) {
-			return
-		}
+		lingerTime -= c.socket.getOutputAge()
 	}
+	_ = c.socket.SetReadDeadline(time.Now().Add(lingerTime))
+	_, _ = io.Copy(io.Discard, c.socket.Conn)
 }

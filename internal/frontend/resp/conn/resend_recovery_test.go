@@ -318,7 +318,7 @@ func TestCommandsAfterBudgetAreRefusedWithoutCalls(t *testing.T) {
 		store := &virtualStore{timeout: defaultNodeTimeout}
 		client := connectInVirtualTime(t, store, "go-redis(read_timeout=5s,go1.26)")
 
-		sendAndDelayRead(client, goRedisReadTimeout, "INCR key", "ROAM.ACQUIRE key", "INCR key")
+		sendAndDelayRead(client, goRedisReadTimeout, "INCR key", "ROAM.ACQUIRE key", "GET key")
 
 		require.Equal(t, slices.Repeat([]any{resptest.ErrorReply(codec.RetryPrefix)}, 3), client.ReceiveElements(3))
 		require.EqualValues(t, 1, store.callCount.Load())

@@ -260,3 +260,21 @@ func TestInputAfterStallStartsNewPipelineEvenIfReadDoesNotWait(t *testing.T) {
 
 	require.Equal(t, []uint64{0, 1, 1}, []uint64{readByte(), readByte(), readByte()})
 }
+
+func TestRefusalOfResentWriteSaysThatItMayHaveRun(t *testing.T) {
+	t.Parallel()
+	store := &timeoutRecorder{Node: testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)}
+	server := serveStore(t, store)
+	original, resent := resptest.ConnectClient(t, server), resptest.ConnectClient(t, server)
+	original.SendCommands("incr counter", "get "+blockedKey)
+	require.Equal(t, int64(1), original.ReceiveReply())
+	resent.RequireReply("CLIENT SETINFO LIB-NAME go-redis(read_timeout=500ms,go1.26)", resptest.OKReply)
+	resent.SendRaw("*") // uses up the budget of the resend
+	time.Sleep(500 * time.Millisecond)
+	require.NoError(t, original.Close())
+	resent.SendRaw(resptest.EncodeCommand("get", blockedKey)[1:] + resptest.EncodeCommand("incr", "counter") + resptest.EncodeCommand("incr", "other"))
+
+	resptest.RequireErrorReply(t, resent.ReceiveReply(), codec.RetryPrefix)
+	resptest.RequireErrorReply(t, resent.ReceiveReply(), "UNKNOWN")
+	resptest.RequireErrorReply(t, resent.ReceiveReply(), codec.RetryPrefix)
+}

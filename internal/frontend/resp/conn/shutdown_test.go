@@ -140,3 +140,20 @@ func TestShutdownRefusesRestOfEndlessPipeline(t *testing.T) {
 	client.RequireClosed()
 	resptest.ConnectClient(t, serveStore(t, store)).RequireReply("GET key", "1")
 }
+
+// Node.js destroys a socket with its unread replies if a write fails, and ioredis then resends their commands.
+func TestShutdownAcceptsInputWhileReplyMayBeUnread(t *testing.T) {
+	server := startSingleNode(t, Config{})
+	client, observer := resptest.ConnectClient(t, server), resptest.ConnectClient(t, server)
+	client.SendCommands("INCR key")
+	observer.WaitForReply("GET key", "1")
+	startShutdown(t, server)
+	observer.RequireClosed()
+
+	for range 3 {
+		time.Sleep(lingerTimeout / 50)
+		client.SendCommands("PING")
+	}
+
+	require.Equal(t, int64(1), client.ReceiveReply())
+}

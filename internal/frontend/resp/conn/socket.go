@@ -73,7 +73,9 @@ type socket struct {
 	maxBacklogBytes int
 	// chunkSentAt is when the backlog began, or a whole chunk of it last left.
 	chunkSentAt time.Time
-	err         error
+	// wroteAt is the time of the latest Write.
+	wroteAt time.Time
+	err     error
 }
 
 // newSocket takes a connection that has arrived after acceptedAfter.
@@ -113,10 +115,11 @@ func (s *socket) interruptReads() { _ = s.SetReadDeadline(time.Now()) } // fails
 
 func (s *socket) setNonblocking() { s.isNonblocking = true }
 
-// isOutputDelivered reports whether the peer's kernel is known to have all output that this kernel has got.
-func (s *socket) isOutputDelivered() (isDelivered bool) {
-	_ = s.raw.Control(func(descriptor uintptr) { isDelivered = hasEmptySendQueue(descriptor) }) // fails only if closed
-	return isDelivered
+// getOutputAge returns the time since the kernel last got output.
+func (s *socket) getOutputAge() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(getLaterTime(s.wroteAt, s.chunkSentAt))
 }
 
 // receiveOnce is the Read of raw without its wait and its deadline.
@@ -163,7 +166,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unsent = data
+	s.unsent, s.wroteAt = data, time.Now()
 	s.acceptedBytes.Add(int64(len(data)))
 	isDraining := s.backlogBytes > 0
 	if !isDraining && s.err == nil {

@@ -14,9 +14,3 @@ func getMinRoundTrip(descriptor uintptr) time.Duration {
 	}
 	return time.Duration(info.Min_rtt) * time.Microsecond
 }
-
-// hasEmptySendQueue reports whether the peer has acknowledged all output.
-func hasEmptySendQueue(descriptor uintptr) bool {
-	size, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
-	return err == nil && size == 0
-}

@@ -6,5 +6,3 @@ import "time"
 
 // getMinRoundTrip returns 0, which stands for no measurement.
 func getMinRoundTrip(uintptr) time.Duration { return 0 }
-
-func hasEmptySendQueue(uintptr) bool { return false }

@@ -43,27 +43,31 @@ func (c *Conn) recordStall(done *Call) {
 }
 
 // CheckPipelineTime refuses a command before its call is built. That is faster, and needs no space in the pipeline.
+// Like CheckOutput, it is not for a write that may be a resend, whose first run may have been applied.
 func (c *Conn) CheckPipelineTime() error { return c.Library.CheckBudget(c.socket.unreadBytes) }
 
 // admitCall sets the Timeout and the Deadline of a call's request, or returns the error with which it must not start.
 func (c *Conn) admitCall(pending *Call) error {
+	// This comes first, because every other refusal says that the command was not applied.
+	if pending.command.WouldApplyTwice() {
+		if err := c.Library.CheckWrite(pending.describeWrite); err != nil {
+			return err
+		}
+	}
 	if err := cmp.Or(c.checkStop(), c.CheckOutput()); err != nil {
 		return err
 	}
 	// The time is read first, so that a pause cannot postpone the deadline.
 	now := c.server.node.ReadMonotonicTime()
-	maxTimeout, err := c.Library.GetCallTimeout(c.socket.unreadBytes)
+	maxTimeout, err := c.Library.GetCallTimeout(c.socket.unreadBytes, c.pipeline.getBlockedTime())
 	if err != nil {
 		return err
 	}
 	if maxTimeout != 0 {
 		pending.Request.Timeout, pending.Request.Deadline = min(maxTimeout, c.server.node.GetTimeout()), now+maxTimeout
 	}
-	if pending.isPureRead() {
-		return nil
-	}
-	if c.Library.RecordWrite(pending.startedAt); pending.command.WouldApplyTwice() {
-		return c.Library.CheckWrite(pending.describeWrite)
+	if !pending.isPureRead() {
+		c.Library.RecordWrite(pending.startedAt)
 	}
 	return nil
 }

@@ -26,7 +26,8 @@ const (
 	maxEarlyReservePercent = 20
 	// A probable client may be a bulk load by another program, so its pipeline has a deadline only after a gap of maxProgressGap.
 	maxProgressGap = 500 * time.Millisecond
-	// A possible client only gets possibleCallTimeout for each call, and not if the node's timeout was raised above its default.
+	// A possible client gets possibleCallTimeout for each call, and a deadline once a call has timed out.
+	// It gets neither if the node's timeout was raised above its default.
 	possibleCallTimeout = 2500 * time.Millisecond
 	defaultNodeTimeout  = 5 * time.Second
 )
@@ -85,6 +86,7 @@ func (c *Client) RecordInput(input Input) {
 		c.writes.startPipeline(startedAt)
 	}
 	c.writes.isUnanswered.Store(true)
+	c.recordProgress()
 	b.readAt, b.inputBytes = now, b.inputBytes+input.Size
 	if b.exhaustedAt.IsZero() && c.hasDeadline() && c.getShare(b.startedAt) < c.getMinTimeout() {
 		b.exhaustedAt = now
@@ -113,7 +115,10 @@ func (c *Client) RecordError(err error, startedAt time.Time) {
 }
 
 // RecordTimeout follows a wait that has reached its deadline.
-func (c *Client) RecordTimeout() { c.budget.hasTimedOut, c.budget.delayedAt = true, time.Now() }
+func (c *Client) RecordTimeout() {
+	c.budget.hasTimedOut, c.budget.delayedAt = true, time.Now()
+	c.recordProgress()
+}
 
 // RecordBlockedInput follows a stall during which the client could not finish its write.
 func (c *Client) RecordBlockedInput() { c.budget.delayedAt = time.Now() }
@@ -124,11 +129,13 @@ func (c *Client) isBulkLoad() bool {
 	return c.certainty != named && time.Since(c.budget.startedAt) >= 2*c.readTimeout
 }
 
-func (c *Client) hasBudget() bool { return c.isResending() && !c.isBulkLoad() }
+func (c *Client) hasBudget() bool {
+	return c.isResending() && !c.isBulkLoad() || c.budget.hasTimedOut && c.getTimeoutWithoutBudget() != 0
+}
 
 // hasDeadline reports whether the pipeline as a whole is limited, and not only each call.
 func (c *Client) hasDeadline() bool {
-	return c.certainty == named || (c.budget.hasStalled || c.budget.hasTimedOut) && c.hasBudget()
+	return c.certainty == named || (c.budget.hasStalled || c.budget.hasTimedOut || c.isStopping) && c.hasBudget()
 }
 
 // GetDeadline returns the time at which all waits of the pipeline end, if there is one.
@@ -179,10 +186,11 @@ func (c *Client) IsSlow() bool {
 }
 
 // GetCallTimeout returns the limit for a request that starts now, or 0 for none. Its error is ErrBudgetExhausted.
-// unreadBytes is the known input behind the request.
-func (c *Client) GetCallTimeout(unreadBytes int) (time.Duration, error) {
+// unreadBytes is the known input behind the request, and blockedTime the age of the oldest request in progress.
+func (c *Client) GetCallTimeout(unreadBytes int, blockedTime time.Duration) (time.Duration, error) {
 	if !c.hasBudget() {
-		return c.getTimeoutWithoutBudget(), nil
+		timeout := c.getTimeoutWithoutBudget()
+		return max(timeout-blockedTime, min(timeout, MinStallTime)), nil
 	}
 	timeout := c.getShare(c.updateStart()) - c.getRefusalTime(unreadBytes)
 	if timeout < c.getMinTimeout() {
@@ -202,7 +210,7 @@ func (c *Client) getTimeoutWithoutBudget() time.Duration {
 // CheckBudget returns the error of GetCallTimeout once a call has timed out, so that the rest of a pipeline is refused cheaply.
 func (c *Client) CheckBudget(unreadBytes int) (err error) {
 	if c.budget.hasTimedOut {
-		_, err = c.GetCallTimeout(unreadBytes)
+		_, err = c.GetCallTimeout(unreadBytes, 0)
 	}
 	return err
 }

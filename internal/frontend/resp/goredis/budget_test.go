@@ -40,7 +40,7 @@ func TestFirstCommandsSelectTimeoutOfCall(t *testing.T) {
 		"hello 3,name=ioredis,incr key":             0,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			timeout, err := startPipeline(t, commands, 1).GetCallTimeout(0)
+			timeout, err := startPipeline(t, commands, 1).GetCallTimeout(0, 0)
 			require.NoError(t, err)
 			require.Equal(t, expected, timeout, commands)
 		})
@@ -53,7 +53,7 @@ func TestBudgetCountsWholeDurationOfPipeline(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startPipeline(t, commands, 1)
 				time.Sleep(duration)
-				if timeout, err := c.GetCallTimeout(0); err == nil {
+				if timeout, err := c.GetCallTimeout(0, 0); err == nil {
 					require.Less(t, duration+timeout, readTimeout)
 				}
 			})
@@ -69,7 +69,7 @@ func TestBulkLoadOfUnnamedClientHasNoDeadline(t *testing.T) {
 				time.Sleep(maxProgressGap)
 			}
 			c.RecordInput(Input{Size: minSplitBytes, SentAfter: startedAt})
-			timeout, err := c.GetCallTimeout(12 << 20)
+			timeout, err := c.GetCallTimeout(12<<20, 0)
 			require.NoError(t, err)
 			require.Equal(t, time.Since(startedAt) >= 2*earlyReadTimeout, timeout == 0)
 		}
@@ -104,4 +104,22 @@ func TestOnlyLargePipelineWithTimeoutContinuesAfterItsReplies(t *testing.T) {
 	require.False(t, mayContinue(minSplitBytes-1, true, 0))
 	require.False(t, mayContinue(minSplitBytes, false, 0))
 	require.False(t, mayContinue(minSplitBytes, true, time.Hour))
+}
+
+func TestPipelineOfUnnamedClientGetsDeadlineAtTimeoutOrStop(t *testing.T) {
+	for command, record := range map[string]func(*Client){"INCR key": (*Client).RecordTimeout, "incr key": (*Client).RecordStop} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startPipeline(t, command, 1)
+			for range earlyReadTimeout / MinStallTime {
+				time.Sleep(MinStallTime)
+				_, err := c.GetCallTimeout(0, 0)
+				require.NoError(t, err)
+			}
+
+			record(c)
+
+			_, err := c.GetCallTimeout(0, 0)
+			require.ErrorIs(t, err, ErrBudgetExhausted, command)
+		})
+	}
 }

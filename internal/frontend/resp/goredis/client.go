@@ -41,7 +41,9 @@ const (
 type Client struct {
 	certainty certainty
 	// isVersion9 is set by the lower-case HELLO with which that version starts.
-	isVersion9    bool
+	isVersion9 bool
+	// isStopping is set once a resend would go to another node.
+	isStopping    bool
 	hasCommands   bool
 	name, version string
 	// nodeTimeout is the default timeout of a request.
@@ -131,6 +133,9 @@ func (c *Client) updateReadTimeout() error {
 
 func (c *Client) isResending() bool { return c.certainty == probable || c.certainty == named }
 
+// RecordStop follows the close of the server's listeners. A resend then reaches another node, whose Guard does not know it.
+func (c *Client) RecordStop() { c.isStopping = true }
+
 // OmitsRetryReason reports whether TRYAGAIN must have no text after it. Version 9 would otherwise resend
 // the applied commands of its pipeline, or repeat a refused transaction without its WATCH.
 func (c *Client) OmitsRetryReason() bool {
@@ -145,7 +150,7 @@ func (c *Client) IsTxPipeline(line []string) bool {
 
 // LimitDelay returns delay, for which the server would hold up a pipeline on purpose, or less if the client would resend.
 func (c *Client) LimitDelay(delay time.Duration) time.Duration {
-	const maxDelayDivisor = 8
+	const maxDelayDivisor = 12 // less than a budget leaves
 	if c.isResending() {
 		return min(delay, c.readTimeout/maxDelayDivisor)
 	}

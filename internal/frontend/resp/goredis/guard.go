@@ -46,7 +46,8 @@ type Peer interface {
 
 // Guard remembers the writes of abandoned pipelines for all connections of a server. It is safe for concurrent use.
 type Guard struct {
-	seed maphash.Seed
+	seed      maphash.Seed
+	createdAt time.Time
 	// fingerprintCount counts the capacity of all logs, and of those in expiries.
 	fingerprintCount atomic.Int64
 	// logs has keys of type *writeLog, and no values.
@@ -89,7 +90,7 @@ type pipelineBucket struct {
 
 // NewGuard returns an empty Guard.
 func NewGuard() *Guard {
-	g := &Guard{seed: maphash.MakeSeed()}
+	g := &Guard{seed: maphash.MakeSeed(), createdAt: time.Now()}
 	g.index.Store(new(pipelineIndex))
 	return g
 }
@@ -101,6 +102,8 @@ type writeLog struct {
 	peer  Peer
 	// isUnanswered is set from any input until all of it has its replies.
 	isUnanswered atomic.Bool
+	// progressAt is the latest read or write of a possible client, as the time since the Guard's creation, and otherwise 0.
+	progressAt atomic.Int64
 	// Only the connection uses these.
 	isRegistered bool
 	hash         maphash.Hash
@@ -114,9 +117,10 @@ type writeLog struct {
 // CheckWrite precedes a write that a repeat would apply again, and returns the error with which it must not run.
 // describe passes everything that identifies the write to its argument.
 func (c *Client) CheckWrite(describe func(*maphash.Hash)) error {
-	if !c.isResending() {
+	if c.certainty == excluded {
 		return nil
 	}
+	c.recordProgress()
 	l, g := &c.writes, c.writes.guard
 	if !l.isRegistered {
 		l.isRegistered = true
@@ -135,6 +139,21 @@ func (c *Client) CheckWrite(describe func(*maphash.Hash)) error {
 		return errResent
 	}
 	return nil
+}
+
+// recordProgress serves a possible client, which may close only its output and still read.
+// Its pipeline counts as abandoned only after a timeout, or maxProgressGap without progress.
+func (c *Client) recordProgress() {
+	var progressAt time.Duration
+	if c.certainty == possible && !c.budget.hasTimedOut {
+		progressAt = max(time.Since(c.writes.guard.createdAt), 1)
+	}
+	c.writes.progressAt.Store(int64(progressAt))
+}
+
+func (l *writeLog) mayHaveTimedOut() bool {
+	progressAt := time.Duration(l.progressAt.Load())
+	return time.Since(l.startedAt) >= minAbandonedAge && (progressAt == 0 || time.Since(l.guard.createdAt)-progressAt >= maxProgressGap)
 }
 
 // RecordAnswered precedes the sending of the last reply for the input so far.
@@ -210,7 +229,7 @@ func (l *writeLog) growLocked() bool {
 func (l *writeLog) isInProgress() bool { return l.isUnanswered.Load() || l.peer.HasUnsentOutput() }
 
 func (l *writeLog) checkCloseLocked() {
-	if !l.isAbandoned && l.isInProgress() && time.Since(l.startedAt) >= minAbandonedAge && l.peer.IsDisconnected() {
+	if !l.isAbandoned && l.isInProgress() && l.mayHaveTimedOut() && l.peer.IsDisconnected() {
 		l.abandonLocked()
 	}
 }

@@ -121,3 +121,20 @@ func TestMemoryOfGuardIsBoundedAndFreed(t *testing.T) {
 		require.Empty(t, guard.abandoned)
 	})
 }
+
+func TestPossibleClientMayCloseItsOutputWhileItProgresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard := NewGuard()
+		original := connectPeer(guard, "")
+		original.certainty, original.isClosed = possible, true
+		for range 10 {
+			time.Sleep(maxProgressGap / 2)
+			require.Equal(t, []error{nil}, original.checkWrites("key"))
+		}
+		require.Equal(t, []error{nil}, connectPeer(guard, "").checkWrites("key"))
+
+		time.Sleep(maxProgressGap)
+
+		require.Equal(t, []error{errResent}, connectPeer(guard, "").checkWrites("key"))
+	})
+}
