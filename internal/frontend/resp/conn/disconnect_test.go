@@ -194,6 +194,7 @@ func TestAcquireOfDisconnectedClientDoesNotFenceItsRetry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster, servers := startThreeNodes(t)
 			abandoned, retry := resptest.ConnectClient(t, servers[0]), resptest.ConnectClient(t, servers[1])
+			retry.RequireReply("SET key earlier", resptest.OKReply) // so that node 0 cannot load the record from its own disk
 			cluster.Isolate(0)
 			abandoned.SendCommands(commands...)
 			retry.CallForString("ROAM.ACQUIRE key GENERATION 7")
