@@ -24,9 +24,9 @@ func CreateCredentials(directory string) error {
 type Durability string
 
 const (
-	// DiskDurability acknowledges a write once two zones have synced it to
-	// disk. It survives the power loss of the whole cluster. In a cluster of
-	// one zone, two nodes there suffice.
+	// DiskDurability acknowledges a write once three nodes have synced it to
+	// disk, or two while the cluster has no usable third. It survives the power
+	// loss of the whole cluster.
 	DiskDurability Durability = "disk"
 
 	// MemoryDurability acknowledges a write once three nodes have it in memory,

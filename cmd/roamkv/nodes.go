@@ -17,8 +17,8 @@ func newSafeToStopCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "safe-to-stop [NODE...]",
 		Short: "Check that nodes can stop together without stalling the cluster",
-		Long: `Check that the nodes can stop together, without a drain, and leave every partition and the
-coordinators a quorum. A partition's must not need a slow or flapping node.
+		Long: `Check that the nodes can stop together, without a drain, and leave two copies of every write
+and a quorum of the coordinators. New writes must not need a slow or flapping node.
 The default is the node at --address. The exit code is 3 if not.`,
 	}
 	zones := command.Flags().StringArray("zone", nil, "check every member of this `zone`, as well as each NODE; may be repeated")

@@ -1,14 +1,14 @@
 # K24: a crash beside a slow voter stalls their partitions
 
-State: open
-
-The stall no longer lasts as long as the fault, with or without exit watchers, but it still takes a copy through the slow link.
+State: fixed
 
 - **Found by:** models that reviewed the project, in its journal or manual.
 - **Symptom:** a voter crashes in the 1.6 s before a slow fellow voter is demoted, and its devices resume after 7 to 20 s. One slow member also delays all records of a crashed home, by 0.4 s at 1 Mbit/s.
 - **Cause:** the slow survivor may have the only live copy of a write, so loads and the new voter's copy need it. A new home needs every member's report (O8).
 - **Tried:** [six changes](../design/slow-voter.md#what-failed) did not help.
-- **Test:** `TestCrashBesideSlowVoterStallsNoRecordForLong`, an expected failure. Its nodes have no exit watchers.
+- **Final fix:** a write is on all three members of a [replica set](../design/replica-sets.md), so the healthy survivor has it, and a [substitute](../design/substitutes.md) takes the slow one's writes without a copy.
+  In the simulator, 1,500 acquires end 1.4 to 1.9 s after a crash that comes 0 to 3 s after the slowness. New homes still wait for the slow member's report, 0.2 s there.
+- **Test:** `TestCrashBesideSlowVoterStallsNoRecordForLong`. Its nodes have no exit watchers.
 
 ## The stall without an end
 

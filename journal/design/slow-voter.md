@@ -1,5 +1,7 @@
 # A slow voter leaves the quorums at once
 
+Rule R17 served majorities of three. [Substitutes](substitutes.md) have replaced it.
+
 ## Problem
 
 A demoted voter kept its replicas for 32 s. If a fellow voter crashed or drained meanwhile, their partitions shrank onto the slow one, which then had to copy all that it had missed while it served every write.

@@ -56,12 +56,10 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 	signals, usualRoundTrip := FaultSignals{}, findUsualDelay(roundTrips)
 	for _, state := range d.members {
 		factor := time.Duration(slowDelayFactor)
-		if d.IsOverloaded(now) {
-			// An overload must not restore a demoted member, which would be demoted again after it.
-			// But writes must not lack a copy or a zone for all that time.
-			if factor = overloadDelayFactor; d.canSpareDemotedMembers {
-				signals[state.incarnation] = state.demotion & (clustermap.Slow | clustermap.SlowDisk)
-			}
+		// An overload must not restore a demoted member, which would be demoted again after it. But while
+		// writes lack a copy or a zone without that member, it stays demoted only by the usual limits.
+		if slowReasons := state.demotion & (clustermap.Slow | clustermap.SlowDisk); d.IsOverloaded(now) && (slowReasons == 0 || d.canSpareDemotedMembers) {
+			factor, signals[state.incarnation] = overloadDelayFactor, slowReasons
 		}
 		if observed := observations[state.incarnation]; observed.exceeds(max(d.config.SlowRoundTrip, factor*usualRoundTrip)) {
 			signals[state.incarnation] |= clustermap.Slow

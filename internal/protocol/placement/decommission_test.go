@@ -24,7 +24,7 @@ func TestDecommissionKeepsThreeCopiesDespiteReservations(t *testing.T) {
 
 		for id, partition := range c.current.Partitions {
 			if slices.Contains(listReplicaNames(before.Partitions[id].Voters), "n0") {
-				require.Len(t, partition.Voters, replicaCount, "partition %d", id)
+				require.Equal(t, replicaCount, CountCopies(c.current, partition), "partition %d", id)
 			}
 		}
 	}

@@ -103,9 +103,7 @@ type layout struct {
 	assignments []assignment
 	nodes       map[string]*node
 
-	// hasSplitTriples is set while lost nodes' slots are on nodes of other triples.
-	hasSplitTriples bool
-	// retireAt is when the surplus nodes lose their slots, and split triples are dissolved.
+	// retireAt is when the surplus nodes lose their slots.
 	retireAt time.Duration
 
 	// zoneRule is that of the map of the last update.

@@ -64,7 +64,7 @@ func (l *layout) selectNodes(draft *clustermap.Map, now time.Duration) (isChange
 		}
 		hasSurplus = hasSurplus || known.isSurplus()
 	}
-	if hasSurplus || l.hasSplitTriples && l.tripleCount > 0 {
+	if hasSurplus {
 		l.retireAt = min(l.retireAt, now+l.config.RetirementDelay)
 	} else {
 		l.retireAt = never

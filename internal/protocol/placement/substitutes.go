@@ -40,7 +40,6 @@ func (l *layout) reviewSubstitutes(now time.Duration) (isChanged bool) {
 				a.substitutes[slot] = nil
 			case !a.isFrozen && !holder.isReserved(now) && l.mayReplace(a, slot, substitute):
 				a.slots[slot], a.substitutes[slot], a.former, a.formerSlot, isChanged = substitute, nil, holder, slot, true
-				l.hasSplitTriples = l.hasSplitTriples || l.tripleCount > 0 && substitute != holder.successor
 			}
 		}
 	}

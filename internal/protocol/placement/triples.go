@@ -141,11 +141,10 @@ func comparePlanLoads(a, b *triplePlan) int { return cmp.Compare(a.load, b.load)
 // the number of moves. It waits while a selected node is absent or slow, and
 // for RetirementDelay after the selection has shrunk, because that may be temporary.
 func (l *layout) levelTriples(movable []*group, now time.Duration) (moveCount int) {
-	isShrinking := (l.hasSplitTriples || l.retireAt != never) && !slices.ContainsFunc(l.receivers, func(n *node) bool { return n.load == 0 })
+	isShrinking := l.retireAt != never && !slices.ContainsFunc(l.receivers, func(n *node) bool { return n.load == 0 })
 	if !l.hasCompleteTriples() || isShrinking && now < l.retireAt {
 		return 0
 	}
-	l.hasSplitTriples = false
 	plans := l.planTriples(movable)
 	for {
 		source, receiver := slices.MaxFunc(plans, comparePlanLoads), slices.MinFunc(plans, comparePlanLoads)

@@ -39,11 +39,12 @@ func (r *Readiness) IsAlive() bool {
 	}
 }
 
+// isAmongFewDemoted ignores clustermap.Late, whose evidence is too weak to turn devices away.
 func isAmongFewDemoted(self clustermap.Incarnation, members []clustermap.Member) bool {
 	isDemoted, healthyCount := false, 0
 	for _, member := range members {
-		isDemoted = isDemoted || member.Incarnation == self && member.Demotion != 0
-		if member.Demotion == 0 && !member.Draining {
+		isDemoted = isDemoted || member.Incarnation == self && member.Demotion&^clustermap.Late != 0
+		if member.Demotion&^clustermap.Late == 0 && !member.Draining {
 			healthyCount++
 		}
 	}

@@ -13,6 +13,10 @@ func TestDemotedNodeAcceptsUnlessMostMembersAreHealthy(t *testing.T) {
 	require.True(t, isAmongFewDemoted(1, members))
 	require.False(t, isAmongFewDemoted(2, members))
 
+	members[1].Demotion = clustermap.Late
+	require.True(t, isAmongFewDemoted(1, members))
+	require.False(t, isAmongFewDemoted(2, members))
+
 	members[1].Draining = true
 	require.False(t, isAmongFewDemoted(1, members))
 

@@ -136,7 +136,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"D3 an overload restores a slow member", "membership.TestOverloadRestoresNoSlowMember",
-		replaceText("protocol/health", "state.demotion & (clustermap.Slow | clustermap.SlowDisk)", "0"),
+		replaceText("protocol/health", "overloadDelayFactor, slowReasons", "overloadDelayFactor, 0"),
 	},
 	{
 		"M15 a silent data lane gets no relay", "simulator.TestPartialPartitionExpelsNobody",

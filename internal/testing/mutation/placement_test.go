@@ -117,7 +117,7 @@ var placementMutations = []mutation{
 		forceFalse("protocol/placement", "otherCount < minVoterCount"),
 	},
 	{
-		"M9 the replicas of a decommissioning member stay reserved", "placement.TestDecommissionKeepsThreeCopies placement.TestDecommissionKeepsThreeCopiesDespiteReservations",
+		"M9 the replicas of a decommissioning member stay reserved", "placement.TestDecommissionKeepsThreeCopies",
 		slices.Concat(
 			replaceText("protocol/placement", "return member.Decommissioning || set.IsMajority", "return set.IsMajority"),
 			replaceText("protocol/placement#updateNodes", " || member.Decommissioning", ""),

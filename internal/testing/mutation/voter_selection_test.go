@@ -15,10 +15,6 @@ var voterSelectionMutations = []mutation{
 		forceFalse("protocol/placement#addSubstitutes", "substitute.isIdle()"),
 	},
 	{
-		"R15 the loss of a zone dissolves triples at once", "placement.TestTriplesReturnAfterZoneLoss",
-		forceFalse("protocol/placement", "substitute != holder.successor"),
-	},
-	{
 		"R15 overlapping groups stay", "placement.TestOverlappingLayoutConvergesToTriples",
 		forceFalse("protocol/placement#rebalance", "l.tripleCount > 0"),
 	},
