@@ -14,7 +14,7 @@ import (
 // This file has the experiments that show which time counts towards a grace period or an idle timeout.
 
 var graceExperiments = []experimentKind{
-	{"outage of a partition within a grace period", 7, 8, (*experiment).interruptPartition},
+	{"outage of a partition within a grace period", 8, 8, (*experiment).interruptPartition},
 	{"loss of the Raft quorum within a grace period", 7, 8, (*experiment).interruptGrants},
 	{"restart of one node within a grace period", 7, 8, (*experiment).restartNextOwner},
 	{"absence without clients", 7, 8, (*experiment).awaitHint},

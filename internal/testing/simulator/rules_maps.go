@@ -122,6 +122,14 @@ func isExpectedInZone(m *clustermap.Map, voter clustermap.Replica) bool {
 	if member := m.FindMemberByName(voter.Name); member != nil {
 		return member.Zone == voter.Zone && !member.Decommissioning
 	}
+	// The change that declares a disk lost may also close its set.
+	for _, partition := range m.Partitions {
+		for replica := range partition.ListReplicas() {
+			if replica.Incarnation == voter.Incarnation && replica.DiskLost {
+				return false
+			}
+		}
+	}
 	return !voter.DiskLost
 }
 

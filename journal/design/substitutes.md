@@ -1,0 +1,43 @@
+# A substitute takes a voter's writes, and copies only if the voter stays away
+
+## Problem
+
+A write commits on every member of a [replica set](replica-sets.md). So a voter that has failed, or is only slow, stops its partitions' writes until a set without it opens, and the spare no longer hides it.
+The planner used to replace a voter by a copy of all its data. That is too slow for the first case, and too costly for a delay of a second.
+
+## Design
+
+The layout keeps the voter's slot, and adds a substitute. The new set opens in the change that expels, drains or demotes the voter. Whether its members copy is a separate flag of the partition, which needs no new configuration number.
+One rule then covers a restart, a roll and a slow node, and they differ only in the length of the reservation (R21). Every successor is first a substitute, so the second mechanism that chose successors is gone, with the timer for split triples.
+
+| Option for a slow voter | Result |
+|---|---|
+| Keep it until the demotion of D3 | Writes wait for 1.6 s |
+| Shorten that delay for all roles | Not built. A wrong demotion moves homes and the coordinator role, and its back-off grows to 256 s |
+| **A separate reason, `late`, that only opens sets** | A slow disk delayed writes for one sync. In the simulator a narrow link became `late` 0.7 s before it would be `slow` |
+| Two members without a substitute | Used only in a cluster of three, and only for `slow` and `slow_disk`. The status then says that one failure is tolerated |
+| Four of five voters, with a spare | Not built, since the figures below are not much worse. It needs 67% more disk |
+
+## Measurements
+
+RESULTS
+
+## What failed
+
+- **Lateness at the first signal.** The median of the round trips already ignores a pause. But at the start of an overload, the first member to show it was marked and its work went to the others. The signal must now last 150 ms.
+- **Keeping a late member out for the whole of an overload,** to spare the comparison at its return. That kept such a wrong choice for as long as the overload lasted.
+- **Keeping every slow member demoted in an overload,** as before. That now costs a copy in a cluster of three, and a zone if all of its nodes are slow. Such a member stays demoted only while it exceeds the usual limits.
+- **Sets of two in a power cut.** As the watchers reported the exits, the map fell to two members, and a set opened on two that were already dead. It never took a write, but blocked for ever if either stayed down.
+  A new leader did the same with the incarnations from before the cut, which it also marked as late. Both now need a sign of life (R20).
+- **A late disk that looked healthy.** Without sets it synced nothing, so its signal ended before the demotion. It now probes its disk as a demoted one does.
+- **A failed disk that became a slow one.** Its last sync had lasted for the whole failure, and counted as a relapse after the repair.
+- **Copying at once where nobody copies everything,** as in a cluster of three. It dropped the absent node from the map within a tick, so that node was ready after a restart before it had compared anything.
+- **Readiness after the whole copy.** With one node down after a power cut, its two partners were not ready until its substitute had copied all of their data.
+
+## Wrong guess
+
+A restart of all nodes used to copy nothing however slowly they started, because each partition waited for all three disks. It now serves from two, so a node that starts over 6 s after its partners is replaced by a full copy.
+
+## Not done
+
+The layouts of partitions and of logs still form their groups separately. They share the planner, the count of members and the test of whether a member may join a set.
