@@ -14,13 +14,13 @@ One rule then covers a restart, a roll and a slow node, and they differ only in 
 |---|---|
 | Keep it until the demotion of D3 | Writes wait for 1.6 s |
 | Shorten that delay for all roles | Not built. A wrong demotion moves homes and the coordinator role, and its back-off grows to 256 s |
-| **A separate reason, `late`, that only opens sets** | A slow disk delayed writes for one sync. In the simulator a narrow link became `late` 0.7 s before it would be `slow` |
+| **A separate reason, `late`, that only opens sets** | See below |
 | Two members without a substitute | Used only in a cluster of three, and only for `slow` and `slow_disk`. The status then says that one failure is tolerated |
 | Four of five voters, with a spare | Not built, since the figures below are not much worse. It needs 67% more disk |
 
 ## Measurements
 
-RESULTS
+To follow.
 
 ## What failed
 
@@ -33,6 +33,7 @@ RESULTS
 - **A failed disk that became a slow one.** Its last sync had lasted for the whole failure, and counted as a relapse after the repair.
 - **Copying at once where nobody copies everything,** as in a cluster of three. It dropped the absent node from the map within a tick, so that node was ready after a restart before it had compared anything.
 - **Readiness after the whole copy.** With one node down after a power cut, its two partners were not ready until its substitute had copied all of their data.
+  Readiness at the start of that copy still took 8 s. They are now ready at once if their own disks have the sync marks.
 
 ## Wrong guess
 

@@ -140,6 +140,14 @@ var placementMutations = []mutation{
 		forceFalse("protocol/placement", "zoneSizes[successor.Zone] == 1"),
 	},
 	{
+		"R21 a restarted node is not ready while another is absent", "simulator.TestRestartedNodeIsReadyWithoutAbsentVoter",
+		forceFalse("protocol/core", "slices.ContainsFunc(partition.GetCopiedSet(), isAbsent)"),
+	},
+	{
+		"R21 a node with an empty disk is ready while another is absent", "simulator.TestEmptiedNodeIsNotReadyWhileItsPartitionsWait",
+		forceFalse("protocol/core", "getSyncMark(uint32(id)) < partition.CopiedConfigNumber"),
+	},
+	{
 		"D6 a late member stays in its sets", "placement.TestDemotedMemberLosesOnlyAffectedRoles",
 		replaceText("model/clustermap", "d.Has(Saturated|Late)", "d.Has(Saturated)"),
 	},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -138,6 +139,19 @@ func TestEmptiedNodeIsNotReadyWhileItsPartitionsWait(t *testing.T) {
 		require.False(t, emptied.process.core.IsReady())
 		s.startNode(absent)
 		s.awaitHealth()
+	})
+}
+
+func TestRestartedNodeIsReadyWithoutAbsentVoter(t *testing.T) {
+	chosen := newStaticSettings(9)
+	chosen.config.Membership.Placement.ReplacementDelay = time.Minute
+	runWithPlainVoters(t, chosen, func(s *script, key string, voters []*node) {
+		s.cutPower(voters...)
+		s.startNode(voters[0])
+		s.startNode(voters[1])
+		s.runFor(10 * s.settings.leaseDuration)
+		require.NotEmpty(t, s.getPartition(key).ClosedSets)
+		require.True(t, voters[0].process.core.IsReady())
 	})
 }
 
