@@ -7,12 +7,12 @@ The close of the connection cannot prevent that, since a proxy or a full buffer 
 
 ## Options
 
-These were compared by reasoning. Each rejected one in the second table has a test in `late_acquire_test.go` that it fails.
+These were compared by reasoning. Mutations of H24 cover the last three rows of the second table.
 
 | Option | Result |
 |---|---|
 | Require a condition or a generation | Exact, but breaks every client that sends a plain `ROAM.ACQUIRE` |
-| Refuse every acquire that has waited long | A storm, in which all wait long, starves. Format 5 has to do this for old input and a member's token |
+| Refuse every acquire that has waited long | A storm, in which all wait long, starves. Format 5, which stores no time, first did this for old input and a member's token, and refused 83% of a healthy pipeline of 20,000 takeovers. It now does so only after a pause of the node |
 | **Store a time with the token, and refuse only if that is later than the acquire's arrival** | Chosen. It adds about 10 bytes to a record |
 
 The hard part was to refuse no ordinary takeover:
@@ -27,3 +27,8 @@ The hard part was to refuse no ordinary takeover:
 ## Limits
 
 A request that the network delays before it reaches the node looks new, in any system. So does one whose client gives up within 200 ms. `GENERATION` and `IFTOKEN` cover both.
+
+## Measured
+
+Four processes on four busy cores, one run each. Four pipelines in a row that each took over the same 20,000 keys had no refusal. Nor had 8, 50 or 150 clients that contended for one key, with waits of up to 0.74 s.
+After pauses of 0.25, 1 and 2 s, an acquire whose retry had succeeded elsewhere was refused, and the retry's handle kept writing.

@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"time"
+
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/session"
 )
@@ -21,15 +23,31 @@ func (shard *Shard) finalizeToken(e *entry) {
 	}
 }
 
-// mayBeLateInFormat5 stands in for session.Token.ArrivedAt, which format 5 cannot store. An unconditional
-// acquire from old input then fences no handle of a member, however old that is (H24).
-func (n *shardState) mayBeLateInFormat5(p *pipeline, acquire *Acquire) bool {
-	if n.clusterMap.GetFormatVersion() >= finalFormatVersion || acquire.MaxInputAge <= n.config.MaxAcquireWait {
+// tickGaps finds the times in which the shard did not run, as in a pause or before its creation. Both are monotonic.
+type tickGaps struct{ lastTickAt, lastGapEndedAt time.Duration }
+
+func (g *tickGaps) recordTick(now, minGap time.Duration) {
+	g.lastGapEndedAt, g.lastTickAt = g.getLastGapEnd(now, minGap), now
+}
+
+func (g *tickGaps) getLastGapEnd(now, minGap time.Duration) time.Duration {
+	if now-g.lastTickAt > minGap {
+		return now
+	}
+	return g.lastGapEndedAt
+}
+
+// mayBeLateInFormat5 stands in for session.Token.ArrivedAt, which format 5 cannot store. An unconditional acquire
+// that has waited through a pause then fences no handle of a member, however old that is (H24).
+func (shard *Shard) mayBeLateInFormat5(p *pipeline, t *task) bool {
+	acquire, maxWait := t.request.AsAcquire(), shard.config.MaxAcquireWait
+	if shard.clusterMap.GetFormatVersion() >= finalFormatVersion || acquire.MaxInputAge <= maxWait {
 		return false
 	}
 	process, _ := session.DecodeAttachment(p.latest.holder)
 	isOrdered := acquire.Condition.Token != 0 || acquire.Generation > p.latest.getMetadata().Generation
-	return !isOrdered && process != 0 && !n.host.GetTimeline().IsAbsent(process)
+	wasPaused := t.getArrivalTime()-acquire.MaxInputAge < shard.tickGaps.getLastGapEnd(shard.now.Monotonic, maxWait)
+	return wasPaused && !isOrdered && process != 0 && !shard.host.GetTimeline().IsAbsent(process)
 }
 
 // ownersCheckKeySize reports whether every owner applies the key limit to a request with an id (O14).

@@ -10,7 +10,7 @@ import (
 
 // This file keeps an acquire that its client may have abandoned from fencing that client's retry (H24).
 
-var errLateAcquire = fmt.Errorf("%w: the acquire has waited in this node, and the record has been acquired since", clientapi.ErrUnavailable)
+var errLateAcquire = fmt.Errorf("%w: the acquire has waited in this node, and the record may have been acquired since", clientapi.ErrUnavailable)
 
 // getArrivalCutoff returns the cluster time, in Unix milliseconds, after which an acquire that
 // arrived anywhere may be the retry of t. It is 0 if t need not yield to any.
@@ -56,7 +56,7 @@ func (t *handleTable) followsOwnAcquire(request *Request, token uint64) bool {
 // isLateAcquire is the check of the new owner.
 func (shard *Shard) isLateAcquire(p *pipeline, t *task) bool {
 	acquire := t.request.AsAcquire()
-	isLate := p.latest.getMetadata().IsAcquiredAfter(shard.getArrivalCutoff(t), acquire.Generation, shard.now.UnixMilli()) || shard.mayBeLateInFormat5(p, acquire)
+	isLate := p.latest.getMetadata().IsAcquiredAfter(shard.getArrivalCutoff(t), acquire.Generation, shard.now.UnixMilli()) || shard.mayBeLateInFormat5(p, t)
 	return isLate && !shard.handles.followsOwnAcquire(t.request, p.latest.getToken().Token)
 }
 

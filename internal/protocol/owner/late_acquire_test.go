@@ -154,15 +154,25 @@ func TestContendedAcquiresSucceedAfterLongWaits(t *testing.T) {
 	}
 }
 
-func TestFormat5RefusesAcquireFromOldInputOnlyForHandleOfMember(t *testing.T) {
+func TestFormat5RefusesAcquireAfterPauseOnlyForHandleOfMember(t *testing.T) {
 	c := newTestCluster(t)
 	c.useFormat5()
 	holder := c.acquire(nodeA)
 	require.Zero(t, c.getStoredToken().ArrivedAt, "the previous release could not decode it")
+	c.tick(time.Second)
 
 	require.ErrorIs(t, c.call(nodeB, makeRemoteAcquire(time.Second)).Err, errLateAcquire)
 	c.requireSuccess(c.callWithTicks(nodeA, makeFencedRequest(holder, record.Increment(1))))
 
 	c.expel(nodeA)
+	c.requireSuccess(c.call(nodeB, makeRemoteAcquire(time.Second)))
+}
+
+func TestFormat5AcceptsAcquireFromLongPipeline(t *testing.T) {
+	c := newTestCluster(t)
+	c.useFormat5()
+	c.acquire(nodeA)
+	c.runFor(2 * time.Second)
+
 	c.requireSuccess(c.call(nodeB, makeRemoteAcquire(time.Second)))
 }

@@ -77,6 +77,7 @@ type Shard struct {
 	handles       handleTable
 	sessions      sessionEditor
 	tokenReporter tokenReporter
+	tickGaps      tickGaps
 	// membershipSeenAt is when a lease or a quorum last showed that the node is a member.
 	membershipSeenAt time.Duration
 
@@ -221,6 +222,7 @@ func (shard *Shard) Tick() {
 	if !shard.beginCall() {
 		return
 	}
+	shard.tickGaps.recordTick(shard.now.Monotonic, shard.config.MaxAcquireWait)
 	shard.expireSlots()
 	shard.tickTasks()
 	shard.origins.tick()

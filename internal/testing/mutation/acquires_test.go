@@ -87,8 +87,12 @@ var acquireMutations = []mutation{
 		forceFalse("protocol/owner", "h.connectionID == connectionID"),
 	},
 	{
-		"H24 format 5 accepts a late acquire", "owner.TestFormat5RefusesAcquireFromOldInputOnlyForHandleOfMember",
-		forceFalse("protocol/owner", "shard.mayBeLateInFormat5(p, acquire)"),
+		"H24 format 5 accepts a late acquire", "owner.TestFormat5RefusesAcquireAfterPauseOnlyForHandleOfMember",
+		forceFalse("protocol/owner", "shard.mayBeLateInFormat5(p, t)"),
+	},
+	{
+		"H24 format 5 refuses a long pipeline", "owner.TestFormat5AcceptsAcquireFromLongPipeline",
+		replaceText("protocol/owner", "return wasPaused &&", "return (wasPaused || true) &&"),
 	},
 	{
 		"H9 each owner applies its own grace period", "owner.TestGracePeriodOfAcquirerAppliesAtEveryOwner",
