@@ -1,5 +1,7 @@
 # A failed acquire withdraws its token
 
+[Final acquires](final-acquires.md) have replaced this design.
+
 ## Problem
 
 An acquire can time out after its write was sent. It reported "not applied", but its token committed, with its options:

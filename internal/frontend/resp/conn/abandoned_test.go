@@ -93,7 +93,7 @@ func TestCloseCancelsAcquireBehindQueryForAppliedChanges(t *testing.T) {
 	require.Eventually(t, func() bool { return len(store.cancelled) > 0 }, testcluster.Timeout, time.Millisecond)
 }
 
-func TestExpiryEventAfterWithdrawalHasTokenOfHolder(t *testing.T) {
+func TestExpiryEventAfterDiscardHasTokenOfHolder(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Settings: testcluster.LongLease})
 	abandoned, holder := resptest.ConnectClient(t, startServer(t, cluster, 0, Config{})), resptest.ConnectClient(t, startServer(t, cluster, 1, Config{}))
 	token := holder.CallForString("ROAM.ACQUIRE key ONEXPIRY")
