@@ -93,6 +93,11 @@ func buildDetach(key string, token any) []any { return []any{"ROAM.RELEASE", key
 
 // requireWills subscribes only now, but events are stored until then. So it also gets those that came early.
 func (w willLedger) requireWills(subscriber *node, periodStart time.Time) {
+	w.requireWillsAfter(subscriber, func(string) time.Time { return periodStart })
+}
+
+// requireWillsAfter is requireWills for grace periods that start at different times.
+func (w willLedger) requireWillsAfter(subscriber *node, getPeriodStart func(key string) time.Time) {
 	c, received := subscriber.cluster, new(eventLog)
 	stop := sync.OnceFunc(received.startSubscriber(subscriber, true))
 	defer stop()
@@ -103,7 +108,7 @@ func (w willLedger) requireWills(subscriber *node, periodStart time.Time) {
 	stop()
 	require.NoError(c.t, w.checkWills(slices.Collect(maps.Keys(received.arrivedAt))))
 	for event, arrivedAt := range received.arrivedAt {
-		require.Greater(c.t, arrivedAt.Sub(periodStart), shortGracePeriod*19/20, "%v is early, although cluster time is at most 5%% fast", event)
+		require.Greater(c.t, arrivedAt.Sub(getPeriodStart(event[0].(string))), shortGracePeriod*19/20, "%v is early, although cluster time is at most 5%% fast", event)
 	}
 }
 
@@ -159,13 +164,21 @@ func TestFailedAcquiresLeaveSessionsOrCauseTheirWills(t *testing.T) {
 		require.GreaterOrEqual(t, len(keys), 3)
 		kept := w.listUnfenced(holder, keys)
 		require.Less(t, len(kept), len(keys), "no failed acquire has committed")
+		require.GreaterOrEqual(t, len(kept), 2, "too few sessions remain to be continued and lost")
 		continued, lost := kept[:len(kept)/2], kept[len(kept)/2:]
 
 		w.continueSessions(rival, continued)
 
+		c.logEvent("%d of %d failed acquires have left their sessions", len(kept), len(keys))
+		detachedAt := time.Now()
 		w.runForEach(holder, lost, buildDetach)
 		w.runForEach(rival, continued, buildDetach)
-		w.requireWills(holder, attemptedAt)
+		w.requireWillsAfter(holder, func(key string) time.Time {
+			if slices.Contains(kept, key) {
+				return detachedAt
+			}
+			return attemptedAt
+		})
 	})
 }
 
