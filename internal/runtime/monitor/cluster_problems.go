@@ -13,6 +13,9 @@ import (
 // maxSeparateWaits is the most awaited nodes that get a Problem each.
 const maxSeparateWaits = 3
 
+// unknownRisk follows the advice of a declaration while there is no leader (M22).
+const unknownRisk = "If that command can lose acknowledged writes, it says of how many partitions, and is refused without --accept-data-loss"
+
 // ListClusterProblems returns what the node knows about the cluster without asking another.
 func (r *Reporter) ListClusterProblems(view *ClusterView) (problems []Problem) {
 	status := r.source.Core.Status()
@@ -38,7 +41,7 @@ func (r *Reporter) ListClusterProblems(view *ClusterView) (problems []Problem) {
 			IsCritical: !r.source.Core.HasLease(), Nodes: names,
 			Cause: fmt.Sprintf("the restarted coordinator %s waits for the logs of %s", r.source.Name, FormatNames(names)),
 			Repair: "start those nodes with 'roamkv serve'. If a disk is lost, run 'roamkv remove NODE --disk-lost', " +
-				"or, if most coordinators' disks are, start empty nodes under their names",
+				"or, if most coordinators' disks are, start empty nodes under their names. " + unknownRisk,
 		})
 	}
 	if view.Map == nil {
@@ -70,7 +73,7 @@ func (r *Reporter) describeLostLeader(view *ClusterView, coordinators []clusterm
 		IsCritical: true, Nodes: slices.Concat(stopped, others),
 		Cause: fmt.Sprintf("%s cannot reach a majority of the coordinators: no answer from %s", r.source.Name, FormatNames(stopped)),
 		Repair: "start these nodes with 'roamkv serve'. If a disk is lost, start its node on an empty data directory, or, if most coordinators run, " +
-			"run 'roamkv remove NODE --disk-lost'. " +
+			"run 'roamkv remove NODE --disk-lost'. " + unknownRisk + ". " +
 			"If they are running, repair the network between them and " + r.source.Name,
 	}
 	if len(running) > len(absent) {
