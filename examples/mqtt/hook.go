@@ -28,27 +28,43 @@ func (*sessionHook) Provides(event byte) bool {
 // silently. MQTT 3.1.1 has no other way to refuse one.
 func (*sessionHook) OnPacketRead(client *mqtt.Client, packet packets.Packet) (packets.Packet, error) {
 	isSupported := true
-	switch header, connect := packet.FixedHeader, packet.Connect; header.Type {
+	switch header := packet.FixedHeader; header.Type {
 	case packets.Connect:
-		getSession(client).keepAlive = time.Duration(connect.Keepalive) * time.Second
-		isSupported = !connect.WillFlag || isPublishable(connect.WillTopic)
+		isSupported = getSession(client).parseConnect(&packet)
 	case packets.Publish:
 		isSupported = header.Qos <= 1 && isPublishable(packet.TopicName)
 	case packets.Pubrec, packets.Pubrel, packets.Pubcomp, packets.Auth:
 		isSupported = false
 	}
 	if !isSupported {
-		slog.Warn("disconnecting a client that uses QoS 2, MQTT 5 or an invalid topic", "address", client.Net.Remote, "packet_type", packets.PacketNames[packet.FixedHeader.Type])
+		slog.Warn("disconnecting a client that uses QoS 2, MQTT 5, an invalid CONNECT or an invalid topic", "address", client.Net.Remote, "packet_type", packets.PacketNames[packet.FixedHeader.Type])
 		return packet, packets.ErrRejectPacket
 	}
 	return packet, nil
+}
+
+// parseConnect takes the keep-alive and the will out of a CONNECT. It also hides an empty password,
+// because mochi-mqtt refuses that, like an empty will or one with QoS 2.
+func (s *session) parseConnect(packet *packets.Packet) (isValid bool) {
+	connect := &packet.Connect
+	if s.client != nil || connect.WillFlag && (connect.WillQos > 2 || !isPublishable(connect.WillTopic)) {
+		return false
+	}
+	s.keepAlive = time.Duration(connect.Keepalive) * time.Second
+	if connect.WillFlag {
+		s.will = encodeMessage(connect.WillTopic, connect.WillPayload)
+		connect.WillFlag, connect.WillRetain, connect.WillQos = false, false, 0
+	}
+	connect.PasswordFlag = len(connect.Password) > 0
+	code := packet.ConnectValidate()
+	return code == packets.CodeSuccess || code == packets.ErrProtocolViolationProtocolVersion // That gets a CONNACK.
 }
 
 func isPublishable(topic string) bool { return topic != "" && mqtt.IsValidFilter(topic, true) }
 
 func (*sessionHook) OnSessionEstablish(client *mqtt.Client, packet packets.Packet) {
 	s := getSession(client)
-	s.client, client.Properties.Clean, client.Properties.Will = client, true, mqtt.Will{} // mochi-mqtt keeps nothing
+	s.client, client.Properties.Clean = client, true // mochi-mqtt keeps nothing
 	// With equal ids, mochi-mqtt would close the other connection even if this one is refused.
 	s.clientID, client.ID = client.ID, rand.Text()
 	if packet.ProtocolVersion == 5 {
@@ -59,7 +75,16 @@ func (*sessionHook) OnSessionEstablish(client *mqtt.Client, packet packets.Packe
 }
 
 func (*sessionHook) OnPacketEncode(client *mqtt.Client, packet packets.Packet) packets.Packet {
+	if packet.FixedHeader.Type != packets.Connack {
+		return packet
+	}
 	packet.SessionPresent = getSession(client).isPresent
+	switch packet.ReasonCode { // mochi-mqtt refuses a CONNECT with these codes of MQTT 5.
+	case packets.ErrProtocolViolationProtocolVersion.Code:
+		packet.ReasonCode = packets.Err3UnsupportedProtocolVersion.Code
+	case packets.ErrUnspecifiedError.Code:
+		packet.ReasonCode = packets.Err3ClientIdentifierNotValid.Code
+	}
 	return packet
 }
 

@@ -61,3 +61,44 @@ func TestUnsupportedPacketClosesConnection(t *testing.T) {
 	client.writePackets(connect)
 	requireClosed(t, client)
 }
+
+func TestConnectGetsReturnCodeOfMQTT3(t *testing.T) {
+	b := startLocalBroker(t)
+	for name, testCase := range map[string]struct {
+		changeConnect func(*packets.ConnectPacket)
+		expectedCode  byte
+	}{
+		"empty-password": {func(c *packets.ConnectPacket) { c.UsernameFlag, c.Username, c.PasswordFlag = true, "user", true }, packets.Accepted},
+		"empty-id":       {func(c *packets.ConnectPacket) { c.ClientIdentifier = "" }, packets.ErrRefusedIDRejected},
+		"version-6":      {func(c *packets.ConnectPacket) { c.ProtocolVersion = 6 }, packets.ErrRefusedBadProtocolVersion},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, connect := dialBroker(t, b.address), buildConnect(name)
+			testCase.changeConnect(connect)
+			client.writePackets(connect)
+			require.Equal(t, testCase.expectedCode, client.readPacket().(*packets.ConnackPacket).ReturnCode)
+		})
+	}
+
+	client, connect := dialBroker(t, b.address), buildConnect("retain-without-will")
+	connect.WillFlag, connect.WillRetain = false, true
+	client.writePackets(connect)
+	requireClosed(t, client)
+}
+
+func TestEmptyWillWithQoS2IsPublished(t *testing.T) {
+	b := startLocalBroker(t)
+	monitor := b.connectClient("monitor", true)
+	require.EqualValues(t, 1, monitor.subscribeTopic(willTopic))
+
+	client, connect := dialBroker(t, b.address), buildConnect("device")
+	connect.WillMessage, connect.WillQos, connect.WillRetain = nil, 2, true
+	client.writePackets(connect)
+	require.Zero(t, client.readPacket().(*packets.ConnackPacket).ReturnCode)
+	client.writePackets(buildConnect("second-connect"))
+	requireClosed(t, client)
+
+	will := monitor.readMessage()
+	require.Equal(t, willTopic, will.TopicName)
+	require.Empty(t, will.Payload)
+}

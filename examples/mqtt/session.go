@@ -61,8 +61,7 @@ func (s *session) acquireHandle(connect packets.ConnectParams) error {
 		roamkv.OnChange(func(*roamkv.Handle) { s.wakeSender() }),
 		roamkv.OnLost(func(*roamkv.Handle) { s.closeOnError(roamkv.ErrFenced) }),
 	}
-	if connect.WillFlag {
-		s.will = encodeMessage(connect.WillTopic, connect.WillPayload)
+	if s.will != "" {
 		options = append(options, roamkv.WithHolderLossEvent(s.will))
 	}
 	var changes []roamkv.Change
