@@ -23,7 +23,7 @@ var tokenMutations = []mutation{
 		forceFalse("model/presence", "unseenJoinCount > 0"),
 	},
 	{
-		"H15 an unknown absence has lasted for ever", "presence.TestRaceObserverRestartsDuringAbsence simulator.TestRaceVotersRestartDuringAbsence",
+		"H15 an unknown absence has lasted for ever", "presence.TestRaceObserverRestartsDuringAbsence",
 		replaceText("model/presence", "return a.othersStartedAt", "return 0"),
 	},
 	{
