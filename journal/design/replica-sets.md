@@ -49,3 +49,22 @@ The goal was 8%. The profile puts the rise in socket writes and syncs: every wri
 That costs most at low rates, where a packet and a sync carry one write.
 
 With each of six nodes paused for 250 ms in turn, the slowest write of a pause took 255 to 277 ms in 17 of 18 pauses, and 306 ms in one. Before, it took 245 to 270 ms, because those figures include the paused node's own writes.
+
+The following are three alternating runs on an idle machine of 32 cores, of the third release and of 13d70fa9.
+
+| Workload | Figure | Before | After |
+|---|---|---|---|
+| `steady-24` | Cores | 8.60, 8.04, 8.05 | 8.31, 8.11, 8.28 |
+| `slow-voter-6` | Resume | 0.34 s | 0.29 s |
+| `short-pauses-24` | Slowest write | 304, 307, 326 ms | 336, 337, 344 ms |
+| | Median of the pauses' p99 | 63 ms | 124 ms |
+| `slow-disk-12` | Steady cores | 6.89, 6.53, 6.49 | 7.24, 7.13, 7.13 |
+| | Writes' p99 in the event | 8.7, 7.5, 14 ms | 184, 181, 167 ms |
+| | Slowest write | 29, 26, 101 ms | 514, 498, 454 ms |
+| `burst-crash-8` | Goodput in the burst, thousands/s | 151, 231, 223 | 168, 226, 190 |
+| | After the kill | 95, 199, 180 | 129, 171, 124 |
+
+**CPU.** Direct writes miss the goal here too, by one point. In one profile of each release, with six nodes at 12,000 operations/s, `replication` itself took the same 0.98 s of about 26 s. The rise was in system calls and the Go runtime, so only fewer packets or syncs would undo it.
+
+**Pauses.** Some pauses are unchanged, and others raise the p99 by half or more. The likely cause, not confirmed by a trace, is that the other path helps only if it avoids the paused node.
+A voter also holds the logs of two other owners, whose writes to its partitions need it on both paths. With 24 members and 12 voters that adds about 2% of the writes to the paused node's own 4%. Holders that are not voters would avoid this, and were not tried.
