@@ -30,7 +30,7 @@ func TestLargestCopiesCanBeScannedAndMoved(t *testing.T) {
 	for _, key := range keys {
 		acquireHandle(t, cluster.Node(0), key)
 		execute(0, key, "", record.SetField("small", small))
-		execute(0, key, "id", record.Read(), record.SetField("large", large), record.GetField("large"))
+		execute(0, key, cluster.Node(0).NewRequestID().String(), record.Read(), record.SetField("large", large), record.GetField("large"))
 		execute(0, key, "", record.SetField("state", "initial"))
 		reads := []record.Operation{record.GetField("large")}
 		for range 100 {
