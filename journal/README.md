@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one decision: the problem, the options with their figures, and what failed. Its figures belong to the commit that was measured.
-The [manual](../README.md#documentation) describes the present. The ids after an entry are the [rules](../docs/protocol.md) that it led to.
+Decisions are in `design/`, series of measurements in `measurements/`, and bugs in `bugs/`. The [manual](../README.md#documentation) describes the present. The ids after an entry are the [rules](../docs/protocol.md) that it led to.
 
 ## Architecture
 
@@ -10,6 +10,8 @@ The [manual](../README.md#documentation) describes the present. The ids after an
 - [One mutex for each role](design/locking.md)
 - [An own wire codec and Redis parser](design/codecs.md)
 - [One format version and one set of limits for the cluster](design/formats-and-settings.md): M11, M12
+- [The parts of the owner](design/parts-of-the-owner.md)
+- [Splitting membership and the node into packages](design/membership-and-node-packages.md)
 
 ## Membership and failures
 
@@ -23,13 +25,16 @@ The [manual](../README.md#documentation) describes the present. The ids after an
 - [A recovery from too few disks needs a declaration](design/lost-disks.md): R8, M6
 - [Echo requests find a connection that stopped delivering](design/silent-connections.md)
 - [The leader keeps the time for deadlines](design/cluster-time.md): T1 to T8
+- [Coordinators and two failures](design/coordinators-and-two-failures.md)
+- [Starting cluster time from synchronized clocks](design/synchronized-start.md)
+- [A ceiling for the home terms](design/term-ceiling.md)
 
 ## Sessions and records
 
 - [The record stores its token, so a handle outlasts an expulsion](design/handles.md): H1 to H13
 - [Handles resume when they are used](design/lazy-resumes.md): H14 to H20
 - [Grace periods count absences, and restart after outages](design/grace-periods.md): H16, N6
-- [A failed acquire withdraws its token](design/failed-acquires.md): H21 to H23
+- [Withdrawn tokens, which final acquires replaced](design/failed-acquires.md): H21 to H23
 - [A takeover is one commit](design/takeovers.md): H2
 - [How holders and subscribers are informed](design/notices.md): N1 to N8
 - [An isolated node fails, and a cursor reports its gaps](design/isolation.md): N9, N10
@@ -43,10 +48,13 @@ The [manual](../README.md#documentation) describes the present. The ids after an
 - [A local read takes no mutex](design/local-read.md): O7
 - [Reads that depend on no clock are optional](design/confirmed-reads.md): O7
 - [The first read of an absent key writes nothing](design/misses.md): O17
+- [A committed acquire is final](design/final-acquires.md)
+- [An acquire that has waited yields to newer ones](design/late-acquires.md)
+- [Request ids and queue cursors as types](design/typed-ids-and-cursors.md)
 
 ## Replication and placement
 
-- [Two voters and a spare, which small clusters still use](design/write-path.md): R3
+- [Two voters and a spare, which replica sets replaced](design/write-path.md): R3
 - [A write sends only the changed bytes](design/patches.md): R11
 - [Scans return only committed state](design/scans.md): R16, R18
 - [Partitions are placed greedily, in groups](design/placement.md): R10
@@ -55,6 +63,8 @@ The [manual](../README.md#documentation) describes the present. The ids after an
 - [Triples of voters, and the proxied writes that owner logs replaced](design/proxied-writes.md): R13, R15
 - [Writes commit in the log of their owner](design/owner-log.md): L1 to L14
 - [What that log costs, and what it replaces](measurements/owner-log-costs.md): L2
+- [Replica sets](design/replica-sets.md)
+- [A substitute takes a voter's writes, and copies only if the voter stays away](design/substitutes.md)
 
 ## Overload
 
@@ -99,6 +109,9 @@ The [write path](design/write-path.md) found that syncs and wake-ups dominate th
 - [A generated password by default](design/default-password.md)
 - [A backup is a scan, and a restore excludes clients](design/backup-and-restore.md): M10
 - [An import sizes its reads and verifies its source](design/import-safety.md)
+- [The age of a connection's input](design/input-age.md)
+- [Resends of go-redis](design/go-redis-resends.md)
+- [The end of a planned stop](design/planned-stop.md)
 
 ## Bugs
 
@@ -107,6 +120,7 @@ Each file `bugs/kN-TITLE.md` has one bug that was known at 54dce99 or found late
 - [What those fixes cost in speed](measurements/cost-of-fixes.md)
 - [Leads that were not run, and limits of fixes](bugs/open-leads.md)
 - [Leads that were no bugs](bugs/settled-leads.md)
+- [What each release fixed](bugs/fixes-by-release.md)
 - [Contradictions in the manual](bugs/contradictions.md)
 
 ## Testing and measuring
