@@ -17,9 +17,9 @@ import (
 // This file has the experiments about the share that each class of work gets of a node (B2, B5, B8, O11).
 
 var windowExperiments = []experimentKind{
-	{"acquires beside a backlog of writes", 3, 4, (*experiment).acquireBesideWrites},
-	{"writes to congested voters", 3, 4, (*experiment).congestVoters},
-	{"burst of scans", 3, 4, (*experiment).overloadWithScans},
+	{"acquires beside a backlog of writes", 3, 4, acquireBesideWrites},
+	{"writes to congested voters", 3, 4, congestVoters},
+	{"burst of scans", 3, 4, overloadWithScans},
 }
 
 func narrowWindows(s *settings, random *rand.Rand) {
@@ -70,7 +70,7 @@ func (e *experiment) watchBurstKeys() (isLookedUp, isLoading map[string]bool) {
 }
 
 // acquireBesideWrites expects acquires to get the window of writes while those wait.
-func (e *experiment) acquireBesideWrites() {
+func acquireBesideWrites(e *experiment) {
 	const keyCount = 30
 	p, expectedCount := e.drawIdleProcess(), e.settings.config.Ownership.MaxLocalWrites
 	e.submitBacklog(p, clientapi.Execute, 0, keyCount)()
@@ -85,7 +85,7 @@ func (e *experiment) acquireBesideWrites() {
 }
 
 // delayLoads expects lookups to continue until four windows of loads wait, and then to stop.
-func (e *experiment) delayLoads() {
+func delayLoads(e *experiment) {
 	e.network.lastArrivalTimes = map[connection]time.Duration{} // A lookup that another overtakes is lost (O10).
 	e.drawIdleProcess()
 	// A voter would load from its own disk.
@@ -103,7 +103,7 @@ func (e *experiment) delayLoads() {
 }
 
 // congestVoters expects only the first write of a handle to begin meanwhile.
-func (e *experiment) congestVoters() {
+func congestVoters(e *experiment) {
 	p := e.drawIdleProcess()
 	acquire := func(key string, setsValue bool) *operation {
 		return &operation{key: key, action: actionIncrement, token: e.execute(p, &operation{key: key, action: actionAcquire, setsValue: setsValue}).token}
@@ -127,7 +127,7 @@ func (e *experiment) congestVoters() {
 }
 
 // overloadWithScans relies on checkScanBudget.
-func (e *experiment) overloadWithScans() {
+func overloadWithScans(e *experiment) {
 	for range 2 * e.settings.config.Replication.WorkPerTick {
 		e.startScan(e.drawProcess())
 	}
@@ -139,7 +139,7 @@ func lowerMemoryLimit(s *settings, _ *rand.Rand) {
 }
 
 // fillMemory expects a node that refuses new records to replace its own handle (O6).
-func (e *experiment) fillMemory() {
+func fillMemory(e *experiment) {
 	const key, keyCount = "device", 20
 	p := e.drawIdleProcess()
 	e.releaseHandles()

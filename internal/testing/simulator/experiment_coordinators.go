@@ -11,10 +11,10 @@ import (
 // This file has the experiments in which a coordinator stays absent (M17 to M19).
 
 var coordinatorExperiments = []experimentKind{
-	{"restart with a long Raft log and without one coordinator", 5, 7, (*experiment).restartWithoutCoordinator},
-	{"restart of three nodes with one declared lost", 3, 3, (*experiment).declareAbsentCoordinator},
-	{"restart of two nodes after the third has stopped", 3, 3, (*experiment).restartBesideSuspendedCoordinator},
-	{"crash of one of three nodes while another is paused", 3, 3, (*experiment).crashBesidePausedCoordinator},
+	{"restart with a long Raft log and without one coordinator", 5, 7, restartWithoutCoordinator},
+	{"restart of three nodes with one declared lost", 3, 3, declareAbsentCoordinator},
+	{"restart of two nodes after the third has stopped", 3, 3, restartBesideSuspendedCoordinator},
+	{"crash of one of three nodes while another is paused", 3, 3, crashBesidePausedCoordinator},
 }
 
 func useDefaultCoordinators(s *settings, _ *rand.Rand) {
@@ -49,7 +49,7 @@ func (e *experiment) growRaftLog(entryCount int) {
 	})
 }
 
-func (e *experiment) restartWithoutCoordinator() {
+func restartWithoutCoordinator(e *experiment) {
 	e.expectWithin(5*e.lease, "M17: at least five coordinators", func() bool { return len(e.listCoordinators(e.findLeader().process)) >= 5 })
 	e.growRaftLog(drawOne(e.random, 0, 100, e.settings.config.Membership.MaxLogEntries/2))
 	absent := drawOne(e.random, e.listCoordinators(e.findLeader().process)...)
@@ -58,7 +58,7 @@ func (e *experiment) restartWithoutCoordinator() {
 	e.startNode(absent)
 }
 
-func (e *experiment) declareAbsentCoordinator() {
+func declareAbsentCoordinator(e *experiment) {
 	absent := e.drawNode()
 	e.restartAllExcept(absent)
 	e.expectThroughout(4*e.lease, "M6: the wait for the third coordinator", func() bool { return e.findLeader() == nil })
@@ -69,7 +69,7 @@ func (e *experiment) declareAbsentCoordinator() {
 	e.startNode(absent)
 }
 
-func (e *experiment) restartBesideSuspendedCoordinator() {
+func restartBesideSuspendedCoordinator(e *experiment) {
 	absent := e.drawNode()
 	e.expellable, e.demotable, e.settings.immediateNoticeRate = e.nodes, e.nodes, 1
 	e.stopNode(absent, false)
@@ -79,7 +79,7 @@ func (e *experiment) restartBesideSuspendedCoordinator() {
 	e.startNode(absent)
 }
 
-func (e *experiment) crashBesidePausedCoordinator() {
+func crashBesidePausedCoordinator(e *experiment) {
 	nodes := e.shuffleNodes(func(*node) bool { return false })
 	resume := e.pauseUntilAbsent(nodes[0], 8*e.lease)
 	e.expellable, e.demotable = e.nodes, e.nodes

@@ -9,7 +9,7 @@ import (
 
 // This file has the experiments in which an operator declares nodes lost that are only cut off (M20).
 
-var declarationExperiments = []experimentKind{{"declaration during a split", 6, 7, (*experiment).declareDuringSplit}}
+var declarationExperiments = []experimentKind{{"declaration during a split", 6, 7, declareDuringSplit}}
 
 // makeAllNodesVoters gives replicas to coordinators too.
 func makeAllNodesVoters(s *settings, _ *rand.Rand) {
@@ -31,7 +31,7 @@ func (e *experiment) drawSplit() (key string, group []*node) {
 
 // declareDuringSplit cuts off an owner with a write quorum. Once that quorum is declared lost,
 // the owner must answer nothing, and the other side must serve the key.
-func (e *experiment) declareDuringSplit() {
+func declareDuringSplit(e *experiment) {
 	e.stop()
 	e.awaitHealth()
 	key, group := e.drawSplit()

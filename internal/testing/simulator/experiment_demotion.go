@@ -13,19 +13,19 @@ import (
 // This file has the experiments in which nodes, disks or links are slow or partly broken.
 
 var demotionExperiments = []experimentKind{
-	{"slow node", 3, 5, (*experiment).slowDownNode},
-	{"crash beside a slow voter", 4, 6, (*experiment).crashBesideSlowVoter},
-	{"node that is slow twice", 4, 5, (*experiment).slowDownNodeTwice},
-	{"two slow nodes", 8, 8, (*experiment).slowDownTwoNodes},
-	{"slowness of all nodes", 4, 6, (*experiment).slowDownAllNodes},
-	{"two saturated nodes", 6, 7, (*experiment).saturateTwoNodes},
-	{"extremely slow node in an overload", 4, 5, (*experiment).slowDownNodeInOverload},
-	{"hung disk of the leader", 3, 4, (*experiment).hangLeaderDisk},
-	{"election over slow links", 3, 3, (*experiment).electOverSlowLinks},
-	{"failed disk", 3, 5, (*experiment).failDisk},
-	{"broken link", 4, 6, (*experiment).breakLink},
-	{"unreachable node", 4, 6, (*experiment).cutOffNode},
-	{"node without inbound traffic", 4, 6, (*experiment).cutInboundTraffic},
+	{"slow node", 3, 5, slowDownNode},
+	{"crash beside a slow voter", 4, 6, crashBesideSlowVoter},
+	{"node that is slow twice", 4, 5, slowDownNodeTwice},
+	{"two slow nodes", 8, 8, slowDownTwoNodes},
+	{"slowness of all nodes", 4, 6, slowDownAllNodes},
+	{"two saturated nodes", 6, 7, saturateTwoNodes},
+	{"extremely slow node in an overload", 4, 5, slowDownNodeInOverload},
+	{"hung disk of the leader", 3, 4, hangLeaderDisk},
+	{"election over slow links", 3, 3, electOverSlowLinks},
+	{"failed disk", 3, 5, failDisk},
+	{"broken link", 4, 6, breakLink},
+	{"unreachable node", 4, 6, cutOffNode},
+	{"node without inbound traffic", 4, 6, cutInboundTraffic},
 }
 
 func (e *experiment) expectDemotion(reason clustermap.Demotion, nodes ...*node) {
@@ -36,7 +36,7 @@ func (e *experiment) expectDemotion(reason clustermap.Demotion, nodes ...*node) 
 }
 
 // slowDownNode expects a demotion of that node alone, which costs no coordinator (D1, D2).
-func (e *experiment) slowDownNode() {
+func slowDownNode(e *experiment) {
 	n := e.shuffleFollowers()[0]
 	e.startTraffic()
 	if e.drawChance(0.7) || e.countVoters() < len(e.nodes) {
@@ -50,7 +50,7 @@ func (e *experiment) slowDownNode() {
 }
 
 // slowDownNodeTwice expects a relapse to lengthen the back-off (D3).
-func (e *experiment) slowDownNodeTwice() {
+func slowDownNodeTwice(e *experiment) {
 	n, backoff := e.shuffleFollowers()[0], e.settings.config.Membership.DemotionBackoff
 	isDemoted := func() bool { return e.getDemotion(n).Has(clustermap.Slow) }
 	slowDownUntilDemoted := func() {
@@ -66,7 +66,7 @@ func (e *experiment) slowDownNodeTwice() {
 }
 
 // crashBesideSlowVoter expects every key to be served after a crash, whether or not the slow voter has been demoted yet (R20).
-func (e *experiment) crashBesideSlowVoter() {
+func crashBesideSlowVoter(e *experiment) {
 	voters := e.shuffleNodes(func(n *node) bool {
 		return n == e.findLeader() || !clustermap.HasReplica(e.invariants.newest.Partitions[0].Voters, n.process.core.Self())
 	})
@@ -83,7 +83,7 @@ func (e *experiment) crashBesideSlowVoter() {
 
 // slowDownTwoNodes slows one pair after another. A demotion outlasts its cause (D3), so only
 // the limit keeps them to a third of the members (D4). A pair can make another node seem slow.
-func (e *experiment) slowDownTwoNodes() {
+func slowDownTwoNodes(e *experiment) {
 	e.demotable = e.nodes
 	e.startTraffic()
 	for pair := range slices.Chunk(e.shuffleFollowers()[:6], 2) {
@@ -104,7 +104,7 @@ func (e *experiment) beginCongestion(delay time.Duration) {
 }
 
 // slowDownAllNodes expects that only an extreme outlier is demoted, and keeps its replicas (D4).
-func (e *experiment) slowDownAllNodes() {
+func slowDownAllNodes(e *experiment) {
 	config, n := &e.settings.config.Membership, e.shuffleFollowers()[0]
 	switch e.random.IntN(3) {
 	case 0:
@@ -126,7 +126,7 @@ func (e *experiment) slowDownAllNodes() {
 }
 
 // saturateTwoNodes expects one of them to shed work in an overload, since two would exceed a quarter (B10).
-func (e *experiment) saturateTwoNodes() {
+func saturateTwoNodes(e *experiment) {
 	config := &e.settings.config.Membership.Health
 	e.beginCongestion(config.SlowRoundTrip / 6)
 	e.demotable = e.shuffleFollowers()[:2]
@@ -138,7 +138,7 @@ func (e *experiment) saturateTwoNodes() {
 }
 
 // slowDownNodeInOverload expects extreme slowness to demote even then (D4).
-func (e *experiment) slowDownNodeInOverload() {
+func slowDownNodeInOverload(e *experiment) {
 	n := e.shuffleFollowers()[0]
 	e.beginCongestion(e.settings.config.Membership.Health.SlowRoundTrip / 6)
 	defer n.process.beginSlowLink(e.drawDuration(e.lease*3/2, e.lease*7/4))()
@@ -146,7 +146,7 @@ func (e *experiment) slowDownNodeInOverload() {
 }
 
 // hangLeaderDisk expects another leader before the disk counts as hung (M6).
-func (e *experiment) hangLeaderDisk() {
+func hangLeaderDisk(e *experiment) {
 	leader, hasSameLeader := e.findLeader(), e.watchLeader()
 	e.demotable = []*node{leader}
 	defer leader.process.beginStall(&leader.process.syncStall)()
@@ -155,7 +155,7 @@ func (e *experiment) hangLeaderDisk() {
 }
 
 // electOverSlowLinks expects a leader although a round trip exceeds the election timeout (M6).
-func (e *experiment) electOverSlowLinks() {
+func electOverSlowLinks(e *experiment) {
 	// maxTermCount is several more than the doublings of the election timeout.
 	const maxTermCount = 10
 	leader, latency, hasSameLeader := e.findLeader(), e.network.maxLatency, e.watchLeader()
@@ -174,7 +174,7 @@ func (e *experiment) electOverSlowLinks() {
 }
 
 // failDisk expects a demotion only if the failure lasts (D2, D3).
-func (e *experiment) failDisk() {
+func failDisk(e *experiment) {
 	n := e.drawNode()
 	n.process.core.SetDiskFailed(true)
 	e.runFor(e.drawDuration(0, e.settings.config.Membership.DemotionDelay/3))
@@ -198,7 +198,7 @@ func (e *experiment) dropDataFrames(n *node, peers []*node, keepsControlLane boo
 }
 
 // breakLink expects that its ends keep working together, and that nobody is expelled or demoted (M15).
-func (e *experiment) breakLink() {
+func breakLink(e *experiment) {
 	ends := e.shuffleFollowers()[:2]
 	e.dropDataFrames(ends[0], ends[1:], false)
 	e.sendToEveryHome(ends[0].process)
@@ -210,7 +210,7 @@ func (e *experiment) breakLink() {
 
 // cutOffNode expects the expulsion of a node that renews but that no peer reaches, and of
 // no other. In an overload that must wait (M8).
-func (e *experiment) cutOffNode() {
+func cutOffNode(e *experiment) {
 	n, variant := e.shuffleFollowers()[0], e.random.IntN(4)
 	e.demotable = e.nodes
 	if variant == 0 {
@@ -237,7 +237,7 @@ func (e *experiment) expectAbsence(n *node, description string) {
 }
 
 // cutInboundTraffic expects a prompt expulsion although the renewals arrive (M16), and no admission afterwards (M8).
-func (e *experiment) cutInboundTraffic() {
+func cutInboundTraffic(e *experiment) {
 	n := e.shuffleNodes(e.isCoordinator)[0]
 	e.expellable, e.demotable = []*node{n}, []*node{n}
 	e.stop()

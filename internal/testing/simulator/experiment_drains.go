@@ -9,14 +9,14 @@ import (
 // This file has the experiments in which a drain does not end as planned (M9).
 
 var drainExperiments = []experimentKind{
-	{"expulsion during a drain", 4, 5, (*experiment).expelDuringDrain},
-	{"drain without successors", 2, 2, (*experiment).drainWithoutSuccessors},
+	{"expulsion during a drain", 4, 5, expelDuringDrain},
+	{"drain without successors", 2, 2, drainWithoutSuccessors},
 }
 
 func makeDrainsAbrupt(s *settings, _ *rand.Rand) { s.config.Ownership.HandoverCost = time.Minute }
 
 // expelDuringDrain expects the handles to end over the rest of the period, neither sooner nor later (H6).
-func (e *experiment) expelDuringDrain() {
+func expelDuringDrain(e *experiment) {
 	n, keys := e.shuffleNodes(e.isCoordinator)[0], e.listKeysOf(0, 3)
 	e.stop()
 	for _, key := range keys {
@@ -35,7 +35,7 @@ func (e *experiment) expelDuringDrain() {
 }
 
 // drainWithoutSuccessors expects a node that cannot leave to detach its tokens itself (H18).
-func (e *experiment) drainWithoutSuccessors() {
+func drainWithoutSuccessors(e *experiment) {
 	p := e.drawIdleProcess()
 	e.takeOver(p, graceKey)
 	p.core.Drain(0)

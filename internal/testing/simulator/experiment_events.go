@@ -15,13 +15,13 @@ import (
 // among other faults can require only that an event is not early, and that it arrives.
 
 var eventExperiments = []experimentKind{
-	{"lost holder", 4, 6, (*experiment).loseHolderOnTime},
-	{"drain of all nodes", 3, 7, (*experiment).drainAllNodes},
+	{"lost holder", 4, 6, loseHolderOnTime},
+	{"drain of all nodes", 3, 7, drainAllNodes},
 }
 
 // loseHolderOnTime expects the event one grace period after the holder's expulsion, whoever
 // reads the record meanwhile (H16), and then at each interval until it is acknowledged (N5, N11).
-func (e *experiment) loseHolderOnTime() {
+func loseHolderOnTime(e *experiment) {
 	const key, repeatCount = "session", 3
 	config, holder := &e.settings.config, e.shuffleNodes(e.isCoordinator)[0]
 	options := clientapi.TokenOptions{ReportsLoss: true, GracePeriod: e.drawDuration(4*e.lease, 20*e.lease).Truncate(time.Millisecond)}
@@ -56,7 +56,7 @@ func (e *experiment) loseHolderOnTime() {
 
 // drainAllNodes expects that each session, however it has lost its handle, has exactly one
 // whole grace period after a planned restart of the cluster (N6).
-func (e *experiment) drainAllNodes() {
+func drainAllNodes(e *experiment) {
 	config := &e.settings.config
 	period := e.drawDuration(12*e.lease, 20*e.lease).Truncate(time.Millisecond)
 	e.stop()

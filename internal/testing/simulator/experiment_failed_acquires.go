@@ -13,10 +13,10 @@ import (
 // tokens (H21, H22). They run without logs, since a dirty record would not leave its acquirer.
 
 var failedAcquireExperiments = []experimentKind{
-	{"failed acquires", 4, 5, (*experiment).failAcquires},
-	{"failed acquire of a node that pauses", 5, 6, (*experiment).refuseDuringPause},
-	{"unsent replies of acquires", 4, 5, (*experiment).discardUnsentTokens},
-	{"crash after a takeover", 5, 6, (*experiment).crashAfterTakeover},
+	{"failed acquires", 4, 5, failAcquires},
+	{"failed acquire of a node that pauses", 5, 6, refuseDuringPause},
+	{"unsent replies of acquires", 4, 5, discardUnsentTokens},
+	{"crash after a takeover", 5, 6, crashAfterTakeover},
 }
 
 const (
@@ -83,7 +83,7 @@ func (e *experiment) expectOneEvent() (token uint64) {
 }
 
 // failAcquires expects any number of failed acquires to cause one event, unless none has committed.
-func (e *experiment) failAcquires() {
+func failAcquires(e *experiment) {
 	nodes := e.shuffleNodes(func(*node) bool { return false })
 	holder, acquirers := nodes[0], nodes[1:]
 	token := e.startContestedSession(holder)
@@ -98,7 +98,7 @@ func (e *experiment) failAcquires() {
 }
 
 // refuseDuringPause expects a refusal during the absence of a failed acquirer to be prompt and final.
-func (e *experiment) refuseDuringPause() {
+func refuseDuringPause(e *experiment) {
 	acquirer := e.shuffleNodes(e.isCoordinator)[0]
 	others := e.shuffleNodes(func(n *node) bool { return n == acquirer })
 	token := e.startContestedSession(others[0])
@@ -120,7 +120,7 @@ func (e *experiment) refuseDuringPause() {
 }
 
 // discardUnsentTokens expects the event of the holder after a chain of acquires whose replies are never sent.
-func (e *experiment) discardUnsentTokens() {
+func discardUnsentTokens(e *experiment) {
 	nodes := e.shuffleNodes(func(*node) bool { return false })
 	token := e.startContestedSession(nodes[0])
 	var discards []func()
@@ -141,7 +141,7 @@ func (e *experiment) discardUnsentTokens() {
 }
 
 // crashAfterTakeover expects no event if the successor of the holder has asked for none.
-func (e *experiment) crashAfterTakeover() {
+func crashAfterTakeover(e *experiment) {
 	acquirer := e.shuffleNodes(e.isCoordinator)[0]
 	e.startContestedSession(e.shuffleNodes(func(n *node) bool { return n == acquirer })[0])
 	e.execute(acquirer.process, &operation{key: contestedKey, action: actionAcquire, options: clientapi.TokenOptions{GracePeriod: e.lease}})

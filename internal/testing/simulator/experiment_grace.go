@@ -14,13 +14,13 @@ import (
 // This file has the experiments that show which time counts towards a grace period or an idle timeout.
 
 var graceExperiments = []experimentKind{
-	{"outage of a partition within a grace period", 8, 8, (*experiment).interruptPartition},
-	{"loss of the Raft quorum within a grace period", 7, 8, (*experiment).interruptGrants},
-	{"restart of one node within a grace period", 7, 8, (*experiment).restartNextOwner},
-	{"absence without clients", 7, 8, (*experiment).awaitHint},
-	{"expiry without clients", 7, 7, (*experiment).awaitExpiryHint},
-	{"join during an absence", 7, 7, (*experiment).joinDuringAbsence},
-	{"idle timeout that is set during an absence", 7, 8, (*experiment).setIdleTimeoutInAbsence},
+	{"outage of a partition within a grace period", 8, 8, interruptPartition},
+	{"loss of the Raft quorum within a grace period", 7, 8, interruptGrants},
+	{"restart of one node within a grace period", 7, 8, restartNextOwner},
+	{"absence without clients", 7, 8, awaitHint},
+	{"expiry without clients", 7, 7, awaitExpiryHint},
+	{"join during an absence", 7, 7, joinDuringAbsence},
+	{"idle timeout that is set during an absence", 7, 8, setIdleTimeoutInAbsence},
 }
 
 const (
@@ -67,7 +67,7 @@ func (e *experiment) shuffleVoters() []*node {
 }
 
 // interruptPartition expects that a token and its record are afterwards as they were before (N6).
-func (e *experiment) interruptPartition() {
+func interruptPartition(e *experiment) {
 	holder, token := e.startSession()
 	voters, isDetached := e.shuffleVoters(), e.drawChance(0.5)
 	if isDetached {
@@ -93,7 +93,7 @@ func (e *experiment) interruptPartition() {
 }
 
 // interruptGrants expects an owner without a lease neither to detach a token nor to end it (H15, N6).
-func (e *experiment) interruptGrants() {
+func interruptGrants(e *experiment) {
 	holder, token := e.startSession()
 	owner, coordinators := e.shuffleVoters()[0], e.listCoordinators(holder.process)
 	if e.drawChance(0.5) {
@@ -117,7 +117,7 @@ func (e *experiment) interruptGrants() {
 
 // restartNextOwner expects a detached token to end on time at an owner that has just started (N5, N6),
 // and its event to arrive although the first queries for a subscriber are lost (N4).
-func (e *experiment) restartNextOwner() {
+func restartNextOwner(e *experiment) {
 	holder, token := e.startSession()
 	e.detachSession(holder, token)
 	dueAt := time.Duration(e.getSession().getMetadata().Token.GraceDeadline)*time.Millisecond - wallOrigin
@@ -136,7 +136,7 @@ func (e *experiment) restartNextOwner() {
 }
 
 // awaitHint expects no detach before the limit (H16), and then a hint, although those of the first voter are lost (H12).
-func (e *experiment) awaitHint() {
+func awaitHint(e *experiment) {
 	holder, _ := e.startSession()
 	e.crashUntilExpelled(holder)
 	stored := e.getSession()
@@ -163,7 +163,7 @@ func (e *experiment) dropHintsOfFirstVoter() {
 }
 
 // awaitExpiryHint expects an unused record to expire, although the hints of the first voter are lost (H12).
-func (e *experiment) awaitExpiryHint() {
+func awaitExpiryHint(e *experiment) {
 	holder, _ := e.startSession()
 	e.execute(holder.process, &operation{key: graceKey, action: actionSetExpiring, timeToLive: 3 * e.lease})
 	e.dropHintsOfFirstVoter()
@@ -172,7 +172,7 @@ func (e *experiment) awaitExpiryHint() {
 }
 
 // awaitPreload expects one hint to give the record an owner before its event is due (N5).
-func (e *experiment) awaitPreload() {
+func awaitPreload(e *experiment) {
 	holder, _ := e.startSession()
 	e.crashUntilExpelled(holder)
 	stored, isHinted := e.getSession(), false
@@ -194,7 +194,7 @@ func (e *experiment) awaitPreload() {
 }
 
 // joinDuringAbsence expects a node that has not seen the start of an absence to count it from its join (H15).
-func (e *experiment) joinDuringAbsence() {
+func joinDuringAbsence(e *experiment) {
 	holder, token := e.startSession()
 	e.runFor(graceLeases * e.lease)
 	e.crashUntilExpelled(holder)
@@ -207,7 +207,7 @@ func (e *experiment) joinDuringAbsence() {
 }
 
 // setIdleTimeoutInAbsence relies on the history to show an early expiry (H16).
-func (e *experiment) setIdleTimeoutInAbsence() {
+func setIdleTimeoutInAbsence(e *experiment) {
 	holder, _ := e.startSession()
 	e.crashUntilExpelled(holder)
 	e.runFor((graceLeases - 2) * e.lease)

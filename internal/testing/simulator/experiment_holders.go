@@ -21,9 +21,9 @@ var holderExperiments = []experimentKind{
 	{"loss of all holders, one by a pause", 7, 9, func(e *experiment) { e.loseAllHolders(pauseFate, drawOne(e.random, crashFate, emptyDiskFate)) }},
 	{"loss of all holders, one of which was replaced", 7, 9, func(e *experiment) { e.loseAllHolders(replacementFate, crashFate) }},
 	{"loss of all holders, with their disks", 7, 9, func(e *experiment) { e.loseAllHolders(crashFate, crashFate) }},
-	{"flushes that fail", 4, 6, (*experiment).failFlushes},
-	{"purge before a truncation", 4, 6, (*experiment).purgeBeforeTruncation},
-	{"drain of a holder whose owner cannot flush", 6, 7, (*experiment).drainHolder},
+	{"flushes that fail", 4, 6, failFlushes},
+	{"purge before a truncation", 4, 6, purgeBeforeTruncation},
+	{"drain of a holder whose owner cannot flush", 6, 7, drainHolder},
 }
 
 // separateHoldersFromVoters leaves most nodes without replicas, and makes purges and audits frequent.
@@ -185,7 +185,7 @@ func (e *experiment) cloneDiskBeforePurge(holder, owner *node) *disk {
 
 // failFlushes expects an owner to keep committing, in a log that does not grow (L6). Its
 // barriers must wait, also if it then crashes (L13).
-func (e *experiment) failFlushes() {
+func failFlushes(e *experiment) {
 	const key = "logged"
 	nodes, flushInterval := e.shuffleNodes(func(*node) bool { return false }), e.settings.config.OwnerLog.FlushInterval
 	owner, scanner := nodes[0], nodes[1]
@@ -210,7 +210,7 @@ func (e *experiment) failFlushes() {
 }
 
 // drainHolder expects a drain to wait until no log of another member names its node (L7).
-func (e *experiment) drainHolder() {
+func drainHolder(e *experiment) {
 	drained := e.shuffleNodes(e.hasReplicas)[0]
 	holdsLog := func(log clustermap.Log) bool {
 		return log.FindHolder(drained.name) != nil && e.findNode(log.ID.Owner) != drained
@@ -235,7 +235,7 @@ func (e *experiment) drainHolder() {
 
 // purgeBeforeTruncation deletes a record whose former owner cannot tell its partners that
 // its entries are obsolete. purgeRules then checks that the tombstone stays (L14).
-func (e *experiment) purgeBeforeTruncation() {
+func purgeBeforeTruncation(e *experiment) {
 	const key = "logged"
 	nodes := e.shuffleNodes(func(*node) bool { return false })
 	e.execute(nodes[0].process, &operation{key: key, action: actionSet})

@@ -11,7 +11,7 @@ import (
 
 // This file has the experiments with records and results of the largest size, which the history does not model.
 
-var limitExperiments = []experimentKind{{"record and results at their limits", 4, 5, (*experiment).shareLargestRecord}}
+var limitExperiments = []experimentKind{{"record and results at their limits", 4, 5, shareLargestRecord}}
 
 const largestKey = "largest"
 
@@ -31,7 +31,7 @@ func (e *experiment) runLargestStep(p *process, action clientapi.Action, operati
 
 // shareLargestRecord expects that every node can replace and read a record of the largest size, beside
 // the stored results of all others (O10). The last value must outlast a refused write and its owner's crash.
-func (e *experiment) shareLargestRecord() {
+func shareLargestRecord(e *experiment) {
 	e.stop()
 	maxBytes, nodes := e.invariants.newest.Settings.GetParameters().MaxRecordBytes, e.shuffleNodes(func(*node) bool { return false })
 	ownerNode, expected := nodes[0], ""

@@ -14,14 +14,14 @@ import (
 // This file has the experiments about single links: their relays (M15), and what their speed says about a node (D2).
 
 var linkExperiments = []experimentKind{
-	{"flapping link", 4, 5, (*experiment).flapLink},
-	{"drain of a relay", 5, 6, (*experiment).drainRelay},
-	{"pauses that seem like broken links", 4, 6, (*experiment).pauseWithoutRelays},
-	{"broken link to the leader", 5, 6, (*experiment).cutLinkToLeader},
-	{"slow links to all but one peer", 4, 4, (*experiment).slowDownMostLinks},
-	{"loss of all data links", 4, 6, (*experiment).cutAllDataLinks},
-	{"link with a queue", 4, 5, (*experiment).queueOneLink},
-	{"overload beside a slow node", 4, 6, (*experiment).overloadBesideSlowNode},
+	{"flapping link", 4, 5, flapLink},
+	{"drain of a relay", 5, 6, drainRelay},
+	{"pauses that seem like broken links", 4, 6, pauseWithoutRelays},
+	{"broken link to the leader", 5, 6, cutLinkToLeader},
+	{"slow links to all but one peer", 4, 4, slowDownMostLinks},
+	{"loss of all data links", 4, 6, cutAllDataLinks},
+	{"link with a queue", 4, 5, queueOneLink},
+	{"overload beside a slow node", 4, 6, overloadBesideSlowNode},
 }
 
 func isRelayed(source, target *node) bool {
@@ -50,7 +50,7 @@ func (e *experiment) keepMoving(nodes []*node) {
 }
 
 // flapLink expects a path to stay relayed while its link works for only a few tests at a time.
-func (e *experiment) flapLink() {
+func flapLink(e *experiment) {
 	ends, broken, repair := e.cutLinkUntilRelayed()
 	for range 5 {
 		repair()
@@ -62,7 +62,7 @@ func (e *experiment) flapLink() {
 }
 
 // drainRelay expects the paths to leave a relay while it still works.
-func (e *experiment) drainRelay() {
+func drainRelay(e *experiment) {
 	ends, _, repair := e.cutLinkUntilRelayed()
 	defer repair()
 	countForwarded := func(n *node) uint64 { return n.process.core.GetLinkMonitor().GetStatus().ForwardedFrames }
@@ -94,7 +94,7 @@ func (e *experiment) expectNoRelayedData(duration time.Duration, description str
 }
 
 // pauseWithoutRelays expects that a node which answers late on all paths gets no relay.
-func (e *experiment) pauseWithoutRelays() {
+func pauseWithoutRelays(e *experiment) {
 	e.startTraffic()
 	e.expellable = e.nodes
 	for range 4 {
@@ -104,7 +104,7 @@ func (e *experiment) pauseWithoutRelays() {
 }
 
 // cutLinkToLeader expects a member to renew its lease through a relay.
-func (e *experiment) cutLinkToLeader() {
+func cutLinkToLeader(e *experiment) {
 	ends := []*node{e.findLeader(), e.shuffleNodes(e.isCoordinator)[0]}
 	e.stop()
 	e.runFor(e.lease)
@@ -129,7 +129,7 @@ func (e *experiment) delayFrames(delay time.Duration, matches func(source, targe
 }
 
 // slowDownMostLinks expects no demotion of a node that one observer finds fast (D2).
-func (e *experiment) slowDownMostLinks() {
+func slowDownMostLinks(e *experiment) {
 	nodes := e.shuffleNodes(func(*node) bool { return false })
 	e.startTraffic()
 	defer e.delayFrames(e.lease/6, func(source, target *node) bool { return source == nodes[0] && slices.Contains(nodes[2:], target) })()
@@ -142,7 +142,7 @@ func prolongDemotions(s *settings, _ *rand.Rand) {
 }
 
 // narrowOneLink expects a demotion without a load on the link, which lasts while the cluster is idle (D2, D3).
-func (e *experiment) narrowOneLink() {
+func narrowOneLink(e *experiment) {
 	const bytesPerSecond = 400_000
 	n := e.shuffleFollowers()[0]
 	defer n.process.beginNarrowLink(bytesPerSecond)()
@@ -154,7 +154,7 @@ func (e *experiment) narrowOneLink() {
 }
 
 // cutAllDataLinks expects no expulsion, since no majority would remain (M8).
-func (e *experiment) cutAllDataLinks() {
+func cutAllDataLinks(e *experiment) {
 	e.demotable = e.nodes
 	e.keepMoving(e.nodes)
 	e.runFor(e.lease)
@@ -166,7 +166,7 @@ func (e *experiment) cutAllDataLinks() {
 }
 
 // queueOneLink expects a link that answers late to be used again at once, since a relay would hide its queue (B5).
-func (e *experiment) queueOneLink() {
+func queueOneLink(e *experiment) {
 	ends, _, repair := e.cutLinkUntilRelayed()
 	e.demotable = ends
 	e.runFor(e.lease)
@@ -177,7 +177,7 @@ func (e *experiment) queueOneLink() {
 }
 
 // overloadBesideSlowNode expects a slow node to stay demoted although the others become slow too (D3).
-func (e *experiment) overloadBesideSlowNode() {
+func overloadBesideSlowNode(e *experiment) {
 	n := e.shuffleFollowers()[0]
 	e.startTraffic()
 	e.runFor(e.lease)

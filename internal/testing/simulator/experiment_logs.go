@@ -15,13 +15,13 @@ import (
 // This file has the experiments that show that owner logs cost no availability.
 
 var logExperiments = []experimentKind{
-	{"power loss of all nodes, of which one stays down", 6, 9, (*experiment).restartAllButOne},
-	{"logged writes without a Raft quorum", 5, 7, (*experiment).writeWithoutRaftQuorum},
+	{"power loss of all nodes, of which one stays down", 6, 9, restartAllButOne},
+	{"logged writes without a Raft quorum", 5, 7, writeWithoutRaftQuorum},
 }
 
 var loneWriteExperiments = []experimentKind{
-	{"requests without a lease and without voters", 4, 5, (*experiment).serveFromLogAlone},
-	{"lone and overlapping writes", 3, 5, (*experiment).overlapWrites},
+	{"requests without a lease and without voters", 4, 5, serveFromLogAlone},
+	{"lone and overlapping writes", 3, 5, overlapWrites},
 }
 
 func detectLoneWrites(s *settings, random *rand.Rand) {
@@ -59,7 +59,7 @@ func (e *experiment) countVotersAmong(key string, nodes ...*node) (count int) {
 
 // restartAllButOne expects every partition to serve, although another node may have an old or empty
 // disk. Only a set that is then left with one current disk waits for the missing node (R8, L8).
-func (e *experiment) restartAllButOne() {
+func restartAllButOne(e *experiment) {
 	missing := e.shuffleNodes(e.isCoordinator)[0]
 	others := e.shuffleNodes(func(n *node) bool { return n == missing })
 	oldDisk := others[0].disk.clone(0)
@@ -94,7 +94,7 @@ func (e *experiment) restartAllButOne() {
 
 // serveFromLogAlone expects an owner's log to replace both its lease and its voters, also
 // if a holder is late (L2, L3). No request to the voters may then outlast the record.
-func (e *experiment) serveFromLogAlone() {
+func serveFromLogAlone(e *experiment) {
 	const key = "logged"
 	nodes := e.shuffleNodes(func(*node) bool { return false })
 	owner := nodes[0].process
@@ -120,7 +120,7 @@ func (e *experiment) serveFromLogAlone() {
 
 // writeWithoutRaftQuorum expects an owner to keep writing where all voters are alive, whether
 // or not its log has lost a holder that nobody can replace (L3).
-func (e *experiment) writeWithoutRaftQuorum() {
+func writeWithoutRaftQuorum(e *experiment) {
 	stopped := e.shuffleNodes(func(n *node) bool { return !e.isCoordinator(n) })[1:]
 	owners, keys := e.writeEveryPartition(e.shuffleNodes(func(n *node) bool { return slices.Contains(stopped, n) }))
 	e.expellable, e.demotable = e.nodes, e.nodes
@@ -137,7 +137,7 @@ func (e *experiment) writeWithoutRaftQuorum() {
 }
 
 // overlapWrites expects a write to be logged only if another is in flight (L2).
-func (e *experiment) overlapWrites() {
+func overlapWrites(e *experiment) {
 	p := e.drawIdleProcess()
 	e.takeOver(p, "lone")
 	e.takeOver(p, "overlapping")

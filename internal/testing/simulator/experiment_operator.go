@@ -15,14 +15,14 @@ import (
 // This file has the experiments in which an operator changes the cluster, or makes a mistake.
 
 var operatorExperiments = []experimentKind{
-	{"second process of a node", 3, 4, (*experiment).duplicateNode},
-	{"second creation", 3, 4, (*experiment).createAgain},
-	{"growth of a cluster of one", 1, 1, (*experiment).growSoleNode},
-	{"node in a new zone", 3, 4, (*experiment).addZone},
-	{"rolling upgrade", 3, 4, (*experiment).upgradeNodes},
-	{"decommission", 4, 7, (*experiment).decommissionNode},
-	{"loss of voters", 7, 12, (*experiment).loseVoters},
-	{"two unmounted disks", 3, 6, (*experiment).unmountTwoDisks},
+	{"second process of a node", 3, 4, duplicateNode},
+	{"second creation", 3, 4, createAgain},
+	{"growth of a cluster of one", 1, 1, growSoleNode},
+	{"node in a new zone", 3, 4, addZone},
+	{"rolling upgrade", 3, 4, upgradeNodes},
+	{"decommission", 4, 7, decommissionNode},
+	{"loss of voters", 7, 12, loseVoters},
+	{"two unmounted disks", 3, 6, unmountTwoDisks},
 }
 
 // startExtraNode starts a node that must not become a member. Without contents, it creates the cluster again.
@@ -36,7 +36,7 @@ func (e *experiment) startExtraNode(name, zone string, contents *disk) *node {
 }
 
 // duplicateNode starts a running node again from a copy, an empty disk or a second creation (M7).
-func (e *experiment) duplicateNode() {
+func duplicateNode(e *experiment) {
 	original := e.drawNode()
 	contents := drawOne(e.random, original.disk.clone(0), original.disk.clone(0), newEmptyDisk(), nil)
 	defer e.stopNode(e.startExtraNode(original.name, original.zone, contents), false)
@@ -44,7 +44,7 @@ func (e *experiment) duplicateNode() {
 }
 
 // createAgain expects a node on which the cluster is created again to join the existing one (M7).
-func (e *experiment) createAgain() {
+func createAgain(e *experiment) {
 	n := e.shuffleFollowers()[0]
 	e.expellable = []*node{n}
 	e.stopNode(n, false)
@@ -55,7 +55,7 @@ func (e *experiment) createAgain() {
 }
 
 // growSoleNode expects a cluster of one to admit nobody, and its node not to start among others (M7).
-func (e *experiment) growSoleNode() {
+func growSoleNode(e *experiment) {
 	sole := e.nodes[0]
 	joiner := e.startExtraNode("joiner", sole.zone, newEmptyDisk())
 	e.expectThroughout(2*e.lease, "M7: a cluster of one admits nobody", func() bool { return len(e.invariants.newest.Members) == 1 })
@@ -71,7 +71,7 @@ func (e *experiment) growSoleNode() {
 }
 
 // addZone expects a fourth unconfigured zone to be refused for a new node, but not for a former member (M7).
-func (e *experiment) addZone() {
+func addZone(e *experiment) {
 	e.settings.zoneCount = fullCopyCount
 	e.invariants.checkExperiment = func(previous, next *clustermap.Map) {
 		e.checkMapChange(previous, next)
@@ -94,7 +94,7 @@ func (e *experiment) addZone() {
 }
 
 // upgradeNodes expects the new format after the last node, and the former release then to stop (M12).
-func (e *experiment) upgradeNodes() {
+func upgradeNodes(e *experiment) {
 	config := &e.settings.config.Membership
 	config.MaxFormatVersion++
 	e.settings.immediateNoticeRate = 1
@@ -118,7 +118,7 @@ func (e *experiment) upgradeNodes() {
 }
 
 // decommissionNode expects three copies throughout (M9), also if the disks read slowly (R5).
-func (e *experiment) decommissionNode() {
+func decommissionNode(e *experiment) {
 	n := e.drawNode()
 	if e.drawChance(0.5) {
 		const keyCount = 40
@@ -143,7 +143,7 @@ func (e *experiment) decommissionNode() {
 }
 
 // loseVoters stops one or two nodes for longer than their replicas are reserved.
-func (e *experiment) loseVoters() {
+func loseVoters(e *experiment) {
 	e.expellable, e.settings.immediateNoticeRate = e.shuffleNodes(e.isCoordinator)[:1+e.random.IntN(2)], 1
 	for _, n := range e.expellable {
 		e.stopNode(n, true)

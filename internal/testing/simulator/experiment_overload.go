@@ -14,9 +14,9 @@ import (
 // This file has the experiments in which a node gets more requests than its windows admit.
 
 var overloadExperiments = []experimentKind{
-	{"storm of acquires", 3, 4, (*experiment).overloadWithAcquires},
-	{"bursts of writes", 3, 4, (*experiment).overloadWithWrites},
-	{"takeovers and resumes beside a backlog", 4, 5, (*experiment).overtakeBacklogs},
+	{"storm of acquires", 3, 4, overloadWithAcquires},
+	{"bursts of writes", 3, 4, overloadWithWrites},
+	{"takeovers and resumes beside a backlog", 4, 5, overtakeBacklogs},
 }
 
 // overloadSyncDelay makes a commit take between one and three times as long.
@@ -58,7 +58,7 @@ func (e *experiment) prepareOverload() *process {
 
 // overloadWithAcquires expects that a backlog keeps the order of one key's requests (B2), and
 // that acquires which time out do not keep later ones from succeeding (B3).
-func (e *experiment) overloadWithAcquires() {
+func overloadWithAcquires(e *experiment) {
 	const abandonedCount, awaitedCount = 55, 24
 	p, abandonedTimeout := e.prepareOverload(), drawOne(e.random, time.Millisecond, verificationTimeout)
 	await := e.submitBurst(p, abandonedCount+awaitedCount, func(index int) owner.Request {
@@ -83,7 +83,7 @@ func (e *experiment) overloadWithAcquires() {
 
 // overloadWithWrites expects that the waiting writes of a key share a commit, that the
 // window narrows for short timeouts (B2), and that no write begins too late to finish (B3).
-func (e *experiment) overloadWithWrites() {
+func overloadWithWrites(e *experiment) {
 	const keyCount, writesPerKey, shortTimeout = 16, 2, 4 * overloadSyncDelay
 	// The first bursts let the median latency of the window converge.
 	const uncheckedBurstCount, checkedBurstCount = 14, 4
@@ -143,7 +143,7 @@ func (e *experiment) overloadWithWrites() {
 
 // overtakeBacklogs expects that a first write does not wait behind other writes, nor a resume
 // behind acquires (B2), and that the superseded acquires of one key cause no commit (O3).
-func (e *experiment) overtakeBacklogs() {
+func overtakeBacklogs(e *experiment) {
 	const key, backlogLength, reconnectCount = "device", 60, 8
 	e.network.lastArrivalTimes = map[connection]time.Duration{} // A lookup that another overtakes is lost (O10).
 	n := e.shuffleNodes(e.isCoordinator)[0]

@@ -11,7 +11,7 @@ import (
 
 // This file has the experiments in which a purge comes between two commands of a client (O23).
 
-var purgeExperiments = []experimentKind{{"purge between a watch and its transaction", 3, 5, (*experiment).purgeAfterWatch}}
+var purgeExperiments = []experimentKind{{"purge between a watch and its transaction", 3, 5, purgeAfterWatch}}
 
 // hastenPurges makes the voters purge, and the owner release, a tombstone within a few leases.
 func hastenPurges(s *settings, random *rand.Rand) {
@@ -49,7 +49,7 @@ func (e *experiment) isPurgedEverywhere(key string) bool {
 }
 
 // purgeAfterWatch expects a conflict after a write and a deletion, although no node remembers them.
-func (e *experiment) purgeAfterWatch() {
+func purgeAfterWatch(e *experiment) {
 	const key = "watched"
 	writeAndDelete := func() {
 		e.execute(e.drawProcess(), &operation{key: key, action: actionIncrement})

@@ -11,8 +11,8 @@ import (
 // This file has the experiments about the operations on queues that the history does not model (Q2 to Q4).
 
 var queueExperiments = []experimentKind{
-	{"replacements of a queue", 3, 4, (*experiment).replaceQueue},
-	{"full queue", 3, 3, (*experiment).fillQueue},
+	{"replacements of a queue", 3, 4, replaceQueue},
+	{"full queue", 3, 3, fillQueue},
 }
 
 const queueKey = "queue"
@@ -35,7 +35,7 @@ func (e *experiment) runQueueStep(action clientapi.Action, operations ...record.
 
 // replaceQueue expects that a reader's trim never deletes an entry that it has not read. Its
 // cursor stays valid in a session (Q2), and is reset otherwise (Q3).
-func (e *experiment) replaceQueue() {
+func replaceQueue(e *experiment) {
 	const replacementCount = 6
 	readRecord := func() record.Record { return new(e.runQueueStep(clientapi.Execute, record.Read())).Record() }
 	e.runQueueStep(clientapi.Execute, record.Enqueue("saved"))
@@ -56,7 +56,7 @@ func (e *experiment) replaceQueue() {
 }
 
 // fillQueue expects that no producer can make the changes of an acquire fail (Q4).
-func (e *experiment) fillQueue() {
+func fillQueue(e *experiment) {
 	maxBytes := e.invariants.newest.Settings.GetParameters().MaxRecordBytes
 	e.stop()
 	e.runQueueStep(clientapi.Execute, record.Enqueue(strings.Repeat("x", maxBytes-maxBytes/32)))

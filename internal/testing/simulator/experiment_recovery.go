@@ -9,13 +9,13 @@ import (
 // This file has the experiments in which a partition recovers from disks that are not all current (R8).
 
 var recoveryExperiments = []experimentKind{
-	{"two unmounted disks of nodes that are no coordinators", 6, 7, (*experiment).unmountTwoDisks},
-	{"return of a replaced voter", 7, 8, (*experiment).resumeReplacedVoter},
+	{"two unmounted disks of nodes that are no coordinators", 6, 7, unmountTwoDisks},
+	{"return of a replaced voter", 7, 8, resumeReplacedVoter},
 }
 
 // unmountTwoDisks restarts the cluster while two voters of a partition have empty disks, and the third
 // is absent. It must recover nothing until the disks are back or declared lost (R8, M6).
-func (e *experiment) unmountTwoDisks() {
+func unmountTwoDisks(e *experiment) {
 	voters, hasSameLeader := e.invariants.newest.Partitions[0].Voters, e.watchLeader()
 	emptied := []*node{e.findNode(voters[0].Incarnation), e.findNode(voters[1].Incarnation)}
 	absent := e.findNode(voters[2].Incarnation)
@@ -45,7 +45,7 @@ func (e *experiment) unmountTwoDisks() {
 
 // resumeReplacedVoter expects a recovery to wait for a crashed voter if a process that seems
 // continuous has an outdated disk, and to finish once that voter is back.
-func (e *experiment) resumeReplacedVoter() {
+func resumeReplacedVoter(e *experiment) {
 	voters := e.shuffleVoters()
 	e.expellable, e.demotable = voters, voters
 	endReplacement := e.beginReplacement(voters[0])

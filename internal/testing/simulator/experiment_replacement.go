@@ -9,8 +9,8 @@ import (
 // This file has the experiments that show which time counts towards the replacement of a lost voter (R21).
 
 var replacementExperiments = []experimentKind{
-	{"election before a replacement", 7, 8, (*experiment).electBeforeReplacement},
-	{"outage of Raft before a replacement", 7, 8, (*experiment).splitCoordinatorsBeforeReplacement},
+	{"election before a replacement", 7, 8, electBeforeReplacement},
+	{"outage of Raft before a replacement", 7, 8, splitCoordinatorsBeforeReplacement},
 }
 
 func prolongReplacement(s *settings, random *rand.Rand) {
@@ -25,7 +25,7 @@ func (e *experiment) crashVoter() {
 	e.crashUntilExpelled(e.shuffleVoters()[0])
 }
 
-func (e *experiment) electBeforeReplacement() {
+func electBeforeReplacement(e *experiment) {
 	defer e.startNodes()
 	e.crashVoter()
 	e.runFor(6 * e.lease)
@@ -34,7 +34,7 @@ func (e *experiment) electBeforeReplacement() {
 	e.expectWithin(7*e.lease, "R21: a replacement under the next leader", e.hasAllCopies)
 }
 
-func (e *experiment) splitCoordinatorsBeforeReplacement() {
+func splitCoordinatorsBeforeReplacement(e *experiment) {
 	defer e.startNodes()
 	e.crashVoter()
 	e.network.intercept = func(sent *packet) bool {

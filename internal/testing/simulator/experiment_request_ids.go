@@ -14,11 +14,11 @@ import (
 // remembers it (O20, O22). The history shows whether the request ran twice.
 
 var requestIDExperiments = []experimentKind{
-	{"retries of a cut-off caller", 3, 5, (*experiment).retryWhileCutOff},
-	{"repeat that waits at another node", 4, 5, (*experiment).repeatElsewhere},
-	{"repeat after a restart of all nodes", 3, 5, (*experiment).repeatAfterOutage},
-	{"repeat at a node without the handle", 3, 4, (*experiment).repeatAfterRefusal},
-	{"repeat of a timed id after a step back", 3, 4, (*experiment).repeatAfterStepBack},
+	{"retries of a cut-off caller", 3, 5, retryWhileCutOff},
+	{"repeat that waits at another node", 4, 5, repeatElsewhere},
+	{"repeat after a restart of all nodes", 3, 5, repeatAfterOutage},
+	{"repeat at a node without the handle", 3, 4, repeatAfterRefusal},
+	{"repeat of a timed id after a step back", 3, 4, repeatAfterStepBack},
 }
 
 const repeatedKey = "repeated"
@@ -71,7 +71,7 @@ func (e *experiment) holdLookups(n *node) (end func()) {
 }
 
 // retryWhileCutOff lets the first attempt run, and no other until its id has expired.
-func (e *experiment) retryWhileCutOff() {
+func retryWhileCutOff(e *experiment) {
 	increment, owner, others := e.prepareRepeat()
 	caller := others[0]
 	e.stop()
@@ -87,7 +87,7 @@ func (e *experiment) retryWhileCutOff() {
 }
 
 // repeatElsewhere repeats a request in time, at a node that is paused or cannot reach the record.
-func (e *experiment) repeatElsewhere() {
+func repeatElsewhere(e *experiment) {
 	increment, owner, others := e.prepareRepeat()
 	caller := others[0]
 	e.stop()
@@ -107,7 +107,7 @@ func (e *experiment) repeatElsewhere() {
 }
 
 // repeatAfterRefusal expects the refusal of an id to be final for its token, and to apply to no other (O15).
-func (e *experiment) repeatAfterRefusal() {
+func repeatAfterRefusal(e *experiment) {
 	nodes := e.shuffleNodes(func(*node) bool { return false })
 	holder, increment := nodes[0], &operation{key: repeatedKey, action: actionIncrement, hasID: true}
 	acquire := func() uint64 {
@@ -131,7 +131,7 @@ func (e *experiment) repeatAfterRefusal() {
 }
 
 // repeatAfterOutage expects the first result, since an outage does not count (O20).
-func (e *experiment) repeatAfterOutage() {
+func repeatAfterOutage(e *experiment) {
 	write := &operation{key: repeatedKey, action: drawOne(e.random, actionIncrement, actionDelete), hasID: true}
 	e.stop()
 	e.execute(e.drawProcess(), &operation{key: repeatedKey, action: actionSet})
@@ -153,7 +153,7 @@ func (e *experiment) repeatAfterOutage() {
 }
 
 // repeatAfterStepBack lets cluster time pass the time of a forgotten id a second time (O22).
-func (e *experiment) repeatAfterStepBack() {
+func repeatAfterStepBack(e *experiment) {
 	increment, owner, others := e.prepareRepeat()
 	e.stop()
 	e.execute(others[0].process, increment)

@@ -9,15 +9,15 @@ import (
 // This file has the experiments about which nodes join or stay with some of their links broken (M8, M15).
 
 var resignationExperiments = []experimentKind{
-	{"join without a link to the leader", 4, 5, (*experiment).joinThroughRelay},
-	{"rejoin without replies", 4, 5, (*experiment).dropJoinReplies},
-	{"broken links to all coordinators", 8, 8, (*experiment).cutLinksToCoordinators},
-	{"unreachable node without requests", 4, 6, (*experiment).cutOffIdleNode},
-	{"rejoin without data links", 4, 6, (*experiment).rejoinWithoutLinks},
-	{"leader with one data link", 5, 6, (*experiment).cutOffLeader},
+	{"join without a link to the leader", 4, 5, joinThroughRelay},
+	{"rejoin without replies", 4, 5, dropJoinReplies},
+	{"broken links to all coordinators", 8, 8, cutLinksToCoordinators},
+	{"unreachable node without requests", 4, 6, cutOffIdleNode},
+	{"rejoin without data links", 4, 6, rejoinWithoutLinks},
+	{"leader with one data link", 5, 6, cutOffLeader},
 }
 
-func (e *experiment) joinThroughRelay() {
+func joinThroughRelay(e *experiment) {
 	joiner := e.addNode()
 	ends := []*node{joiner, e.findLeader()}
 	defer e.network.addCut(&cut{sources: ends, targets: ends})()
@@ -26,7 +26,7 @@ func (e *experiment) joinThroughRelay() {
 	e.expectWithin(20*e.lease, "M15: a join through a relay", joiner.process.core.IsReady)
 }
 
-func (e *experiment) dropJoinReplies() {
+func dropJoinReplies(e *experiment) {
 	n := e.shuffleNodes(e.isCoordinator)[0]
 	e.network.intercept = func(sent *packet) bool { return getMessageName(sent.message) == "messages.JoinReply" }
 	e.expelByPause(n, 5*e.lease)
@@ -35,7 +35,7 @@ func (e *experiment) dropJoinReplies() {
 }
 
 // cutLinksToCoordinators expects a member to renew its lease through another.
-func (e *experiment) cutLinksToCoordinators() {
+func cutLinksToCoordinators(e *experiment) {
 	side := e.shuffleNodes(e.isCoordinator)[:1]
 	p := side[0].process
 	e.stop()
@@ -55,7 +55,7 @@ func (e *experiment) dropAllDataFrames(n *node) (end func()) {
 }
 
 // cutOffIdleNode expects a node to test its links once a grant says that a peer cannot reach it.
-func (e *experiment) cutOffIdleNode() {
+func cutOffIdleNode(e *experiment) {
 	e.stop()
 	e.awaitExpiries()
 	nodes := e.shuffleFollowers()
@@ -71,7 +71,7 @@ func (e *experiment) cutOffIdleNode() {
 }
 
 // rejoinWithoutLinks expects a resignation without the time that first handshakes get.
-func (e *experiment) rejoinWithoutLinks() {
+func rejoinWithoutLinks(e *experiment) {
 	n := e.shuffleNodes(e.isCoordinator)[0]
 	e.stop()
 	e.runFor(2 * e.lease)
@@ -83,7 +83,7 @@ func (e *experiment) rejoinWithoutLinks() {
 }
 
 // cutOffLeader expects a leader to hand over before it resigns.
-func (e *experiment) cutOffLeader() {
+func cutOffLeader(e *experiment) {
 	leader, hasSameLeader := e.findLeader(), e.watchLeader()
 	e.expellable, e.demotable = []*node{leader}, e.nodes
 	e.dropDataFrames(leader, e.shuffleFollowers()[1:], false)

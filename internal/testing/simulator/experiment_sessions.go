@@ -14,10 +14,10 @@ import (
 // This file has the experiments in which sessions lose their handles and continue.
 
 var sessionExperiments = []experimentKind{
-	{"rejoin with many handles", 4, 5, (*experiment).rejoinWithHandles},
-	{"rejoin after the limit of many handles", 4, 5, (*experiment).rejoinAfterLimit},
-	{"slow resume", 4, 5, (*experiment).delayResume},
-	{"idle timeout of a session", 3, 4, (*experiment).varyIdleTimeout},
+	{"rejoin with many handles", 4, 5, rejoinWithHandles},
+	{"rejoin after the limit of many handles", 4, 5, rejoinAfterLimit},
+	{"slow resume", 4, 5, delayResume},
+	{"idle timeout of a session", 3, 4, varyIdleTimeout},
 }
 
 // sweptHandleCount makes a sweep last two leases.
@@ -42,7 +42,7 @@ func (e *experiment) acquireAndPause(options clientapi.TokenOptions) (holder *pr
 
 // rejoinWithHandles expects a paced sweep, a first write that shares its resume's commit (H17),
 // and the report of a takeover once the holder has answered its sender (H19).
-func (e *experiment) rejoinWithHandles() {
+func rejoinWithHandles(e *experiment) {
 	holder, handles, rejoin := e.acquireAndPause(clientapi.TokenOptions{})
 	successor, takenKey := e.shuffleNodes(func(n *node) bool { return n == holder.node })[0], drawOne(e.random, handles...).key
 	e.takeOver(successor.process, takenKey)
@@ -79,7 +79,7 @@ func (e *experiment) rejoinWithHandles() {
 }
 
 // rejoinAfterLimit expects that the ended handles do not wait for the sweep, even without reports (H17).
-func (e *experiment) rejoinAfterLimit() {
+func rejoinAfterLimit(e *experiment) {
 	holder, _, rejoin := e.acquireAndPause(clientapi.TokenOptions{GracePeriod: e.lease})
 	defer e.network.addCut(&cut{sources: e.nodes, targets: []*node{holder.node}, kind: owner.KindTokenReport})()
 	e.runFor(e.drawDuration(e.lease, 2*e.lease))
@@ -90,7 +90,7 @@ func (e *experiment) rejoinAfterLimit() {
 }
 
 // delayResume expects a resume to keep its work for longer than the timeout of a request (H17).
-func (e *experiment) delayResume() {
+func delayResume(e *experiment) {
 	const key = "session"
 	n, timeout := e.shuffleNodes(e.isCoordinator)[0], e.settings.config.Ownership.RequestTimeout
 	e.stop()
@@ -115,7 +115,7 @@ type session struct {
 }
 
 // varyIdleTimeout runs random steps of a session and a back end, one at a time.
-func (e *experiment) varyIdleTimeout() {
+func varyIdleTimeout(e *experiment) {
 	const stepCount = 90
 	s := &session{experiment: e, key: "session"}
 	e.stop()

@@ -12,18 +12,18 @@ import (
 // This file has the experiments in which nodes stop answering.
 
 var silenceExperiments = []experimentKind{
-	{"short pause", 3, 6, (*experiment).pauseBriefly},
-	{"long pause", 3, 6, (*experiment).pauseUntilExpelled},
-	{"pause of two nodes", 5, 7, (*experiment).pauseTwoNodes},
-	{"pause of all nodes", 2, 5, (*experiment).pauseAllNodes},
-	{"pause in an overload", 4, 5, (*experiment).pauseInOverload},
-	{"starvation", 4, 5, (*experiment).starveNode},
-	{"exit with a notice", 3, 6, (*experiment).exitWithNotice},
-	{"repeated expulsions", 4, 5, (*experiment).expelRepeatedly},
-	{"crash beside a flapping node", 3, 3, (*experiment).crashBesideFlappingNode},
-	{"crash and pause of two voters", 3, 7, (*experiment).crashAndPauseVoters},
-	{"crash before an outage", 4, 5, (*experiment).crashBeforeOutage},
-	{"crash loop", 4, 5, (*experiment).crashRepeatedly},
+	{"short pause", 3, 6, pauseBriefly},
+	{"long pause", 3, 6, pauseUntilExpelled},
+	{"pause of two nodes", 5, 7, pauseTwoNodes},
+	{"pause of all nodes", 2, 5, pauseAllNodes},
+	{"pause in an overload", 4, 5, pauseInOverload},
+	{"starvation", 4, 5, starveNode},
+	{"exit with a notice", 3, 6, exitWithNotice},
+	{"repeated expulsions", 4, 5, expelRepeatedly},
+	{"crash beside a flapping node", 3, 3, crashBesideFlappingNode},
+	{"crash and pause of two voters", 3, 7, crashAndPauseVoters},
+	{"crash before an outage", 4, 5, crashBeforeOutage},
+	{"crash loop", 4, 5, crashRepeatedly},
 }
 
 func (e *experiment) pauseFor(n *node, duration time.Duration) {
@@ -50,13 +50,13 @@ func (e *experiment) awaitRejoin(n *node) {
 	e.expectWithin(5*e.lease, "M3: a rejoin", func() bool { return e.invariants.newest.IsMember(n.process.core.Self()) && n.process.core.HasLease() })
 }
 
-func (e *experiment) pauseBriefly() {
+func pauseBriefly(e *experiment) {
 	e.pauseFor(e.drawNode(), e.drawSkewedDuration(e.lease/4))
 	e.runFor(2 * e.lease)
 }
 
 // pauseUntilExpelled may lower the lease meanwhile, which must not shorten the wait (M11).
-func (e *experiment) pauseUntilExpelled() {
+func pauseUntilExpelled(e *experiment) {
 	if leader := e.findLeader().process; e.drawChance(0.5) {
 		e.requestSettings(leader, clustermap.Parameters{LeaseDuration: 2 * e.lease})
 		e.runFor(e.lease)
@@ -66,7 +66,7 @@ func (e *experiment) pauseUntilExpelled() {
 }
 
 // crashBeforeOutage expects that a long outage does not use up a token's grace period (N6).
-func (e *experiment) crashBeforeOutage() {
+func crashBeforeOutage(e *experiment) {
 	const key, outageDuration = "session", 11 * time.Second
 	holder := e.shuffleNodes(e.isCoordinator)[0]
 	token := e.execute(holder.process, &operation{key: key, action: actionAcquire, setsValue: true}).token
@@ -83,7 +83,7 @@ func (e *experiment) crashBeforeOutage() {
 }
 
 // pauseTwoNodes expects another lease of waiting, also for the last node to return (M3).
-func (e *experiment) pauseTwoNodes() {
+func pauseTwoNodes(e *experiment) {
 	nodes, shorter := e.shuffleNodes(e.isCoordinator), e.lease*8/5-e.drawSkewedDuration(e.lease*17/20)
 	e.pauseFor(nodes[0], shorter)
 	e.pauseFor(nodes[1], e.drawDuration(shorter, max(e.lease*8/5, shorter+e.lease*3/4)))
@@ -91,7 +91,7 @@ func (e *experiment) pauseTwoNodes() {
 }
 
 // pauseAllNodes expects that the leader's own stall expels nobody (M3).
-func (e *experiment) pauseAllNodes() {
+func pauseAllNodes(e *experiment) {
 	duration, leader := e.drawDuration(e.lease, 5*e.lease), e.findLeader()
 	for _, n := range e.shuffleFollowers() {
 		e.pauseFor(n, duration+e.drawSkewedDuration(e.lease/10))
@@ -101,7 +101,7 @@ func (e *experiment) pauseAllNodes() {
 }
 
 // pauseInOverload expects a longer wait if most members answer late, but not for a backlog that the silence causes (M3).
-func (e *experiment) pauseInOverload() {
+func pauseInOverload(e *experiment) {
 	paused, overloaded := e.shuffleNodes(e.isCoordinator)[0], e.findLeader().process
 	if e.drawChance(0.5) {
 		e.beginCongestion(e.settings.config.Membership.Health.SlowRoundTrip / 4)
@@ -118,7 +118,7 @@ func (e *experiment) pauseInOverload() {
 }
 
 // starveNode expects an expulsion only after the starvation timeout (M14).
-func (e *experiment) starveNode() {
+func starveNode(e *experiment) {
 	n, timeout := e.shuffleNodes(e.isCoordinator)[0], e.settings.config.Membership.Health.MaxSilence
 	defer n.process.beginStall(&n.process.controlStall)()
 	n.process.reportStarvation()
@@ -134,7 +134,7 @@ func (e *experiment) starveNode() {
 
 // exitWithNotice expects an expulsion without any timeout, although the notice may reach
 // only one coordinator, and frames of the process may follow it (M13).
-func (e *experiment) exitWithNotice() {
+func exitWithNotice(e *experiment) {
 	n, hasSameLeader := e.drawNode(), e.watchLeader()
 	p, wasLeader, isExpelled := n.process, n == e.findLeader(), e.watchExpulsion(n)
 	var lastFrames []*packet
@@ -161,7 +161,7 @@ func (e *experiment) exitWithNotice() {
 
 // expelRepeatedly expects a demotion from the second expulsion on, whose back-off
 // grows, and which a restart ends (D3, D5).
-func (e *experiment) expelRepeatedly() {
+func expelRepeatedly(e *experiment) {
 	n, backoff := e.shuffleNodes(e.isCoordinator)[0], e.settings.config.Membership.DemotionBackoff
 	isFlapping := func() bool { return e.getDemotion(n).Has(clustermap.Flapping) }
 	for index := range 2 + e.random.IntN(2) {
@@ -178,7 +178,7 @@ func (e *experiment) expelRepeatedly() {
 
 // crashBesideFlappingNode expects the other two nodes of three to serve every partition,
 // whether the crash falls into a pause of the flapping node or follows it (D1).
-func (e *experiment) crashBesideFlappingNode() {
+func crashBesideFlappingNode(e *experiment) {
 	flapping := e.shuffleFollowers()[0]
 	crashed := e.shuffleNodes(func(n *node) bool { return n == flapping })[0]
 	e.expelByPause(flapping, 5*e.lease)
@@ -192,7 +192,7 @@ func (e *experiment) crashBesideFlappingNode() {
 }
 
 // pauseFlappingCoordinator expects it to keep that role while it is absent or demoted, since no other node can have it (D1).
-func (e *experiment) pauseFlappingCoordinator() {
+func pauseFlappingCoordinator(e *experiment) {
 	n := e.shuffleFollowers()[0]
 	isRaftVoter := func() bool { return slices.Contains(e.listCoordinators(e.findLeader().process), n) }
 	e.stop()
@@ -206,7 +206,7 @@ func (e *experiment) pauseFlappingCoordinator() {
 }
 
 // crashAndPauseVoters expects service from the processes that kept running (R8).
-func (e *experiment) crashAndPauseVoters() {
+func crashAndPauseVoters(e *experiment) {
 	voters := drawOne(e.random, e.invariants.newest.Partitions...).Voters
 	nodes := e.shuffleNodes(func(n *node) bool { return !clustermap.HasReplica(voters, n.process.core.Self()) })
 	e.expellable, e.settings.immediateNoticeRate = nodes[:2], drawOne(e.random, 0.0, 1)
@@ -240,7 +240,7 @@ func (e *experiment) crashUntilExpelled(n *node) {
 }
 
 // crashRepeatedly expects a demotion at the third restart (D5).
-func (e *experiment) crashRepeatedly() {
+func crashRepeatedly(e *experiment) {
 	n := e.shuffleNodes(e.isCoordinator)[0]
 	e.settings.immediateNoticeRate = drawOne(e.random, 0.0, 1)
 	for range 2 {

@@ -12,9 +12,9 @@ import (
 // This file has the experiments in which a voter is slow (R20, R21, D6).
 
 var slowVoterExperiments = []experimentKind{
-	{"slow voter whose successor cannot copy", 7, 8, (*experiment).slowDownVoterBeforeCopy},
-	{"slow successor of a voter", 7, 8, (*experiment).slowDownReceiver},
-	{"voter that is slow for a short time", 7, 8, (*experiment).slowDownVoterBriefly},
+	{"slow voter whose successor cannot copy", 7, 8, slowDownVoterBeforeCopy},
+	{"slow successor of a voter", 7, 8, slowDownReceiver},
+	{"voter that is slow for a short time", 7, 8, slowDownVoterBriefly},
 }
 
 // reserveSlotsOfLateVoters lets a demotion end long before a substitute would copy.
@@ -39,14 +39,14 @@ func (e *experiment) expectRemovalOfSlowVoter(slow *node, description string) {
 	}
 }
 
-func (e *experiment) slowDownVoterBeforeCopy() {
+func slowDownVoterBeforeCopy(e *experiment) {
 	_, unblock := e.blockNewVoters()
 	defer unblock()
 	e.startTraffic()
 	e.expectRemovalOfSlowVoter(e.shuffleVoters()[0], "R20: the removal of a slow voter before its successor has copied")
 }
 
-func (e *experiment) slowDownReceiver() {
+func slowDownReceiver(e *experiment) {
 	blocked, unblock := e.blockNewVoters()
 	defer unblock()
 	defer e.startNodes()
@@ -56,7 +56,7 @@ func (e *experiment) slowDownReceiver() {
 	e.expectRemovalOfSlowVoter(blocked[slices.IndexFunc(blocked, e.hasReplicas)], "R20: the end of a copy to a slow node")
 }
 
-func (e *experiment) slowDownVoterBriefly() {
+func slowDownVoterBriefly(e *experiment) {
 	slow, others := e.shuffleVoters()[0], e.shuffleNodes(e.hasReplicas)
 	e.startTraffic()
 	e.expectRemovalOfSlowVoter(slow, "R20: the removal of a slow voter")

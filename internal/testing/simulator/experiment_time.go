@@ -15,12 +15,12 @@ import (
 // clocks, and so without a time error.
 
 var timeExperiments = []experimentKind{
-	{"common error of the wall clocks", 2, 5, (*experiment).shiftAllClocks},
-	{"operator's step", 2, 5, (*experiment).stepToClocks},
-	{"power loss after a step back", 3, 3, (*experiment).restartAfterStepBack},
-	{"disagreement of the wall clocks", 2, 5, (*experiment).scatterClocks},
-	{"suspend of all nodes", 2, 4, (*experiment).suspendAllNodes},
-	{"full restart with wrong clocks", 3, 3, (*experiment).restartWithWrongClocks},
+	{"common error of the wall clocks", 2, 5, shiftAllClocks},
+	{"operator's step", 2, 5, stepToClocks},
+	{"power loss after a step back", 3, 3, restartAfterStepBack},
+	{"disagreement of the wall clocks", 2, 5, scatterClocks},
+	{"suspend of all nodes", 2, 4, suspendAllNodes},
+	{"full restart with wrong clocks", 3, 3, restartWithWrongClocks},
 }
 
 // expectTimeError runs for duration, during which each synchronized node must have about that error.
@@ -47,7 +47,7 @@ func (e *experiment) setSkews(skew time.Duration, nodes ...*node) {
 
 // shiftAllClocks expects a slew (T1), a refusal of absolute expiries while cluster time
 // is ahead (T7), and no step that an operator has not approved (T8).
-func (e *experiment) shiftAllClocks() {
+func shiftAllClocks(e *experiment) {
 	direction, p := drawOne[time.Duration](e.random, -1, 1), e.drawNode().process
 	e.setSkews(direction*time.Hour, e.nodes...)
 	e.expectWithin(5*e.lease, "T1: a slew toward the wall clocks", func() bool {
@@ -66,7 +66,7 @@ func (e *experiment) shiftAllClocks() {
 }
 
 // stepToClocks expects an operator's step to end at the wall clocks, unless they move meanwhile (T8).
-func (e *experiment) stepToClocks() {
+func stepToClocks(e *experiment) {
 	skew, leader := e.drawDuration(2*time.Second, time.Minute), e.findLeader().process
 	e.setSkews(skew, e.nodes...)
 	e.invariants.time.allowedLead = skew
@@ -83,7 +83,7 @@ func (e *experiment) stepToClocks() {
 }
 
 // restartAfterStepBack expects that a full restart does not undo a step that a member has seen (T6, T8).
-func (e *experiment) restartAfterStepBack() {
+func restartAfterStepBack(e *experiment) {
 	skew, leader := -e.drawDuration(5*time.Second, 10*time.Second), e.findLeader().process
 	e.stop()
 	e.setSkews(skew, e.nodes...)
@@ -103,7 +103,7 @@ func (e *experiment) restartAfterStepBack() {
 }
 
 // scatterClocks expects no slew while no majority agrees (T1).
-func (e *experiment) scatterClocks() {
+func scatterClocks(e *experiment) {
 	for index, n := range e.nodes {
 		e.setSkews(time.Duration(index+1)*time.Minute, n)
 	}
@@ -111,7 +111,7 @@ func (e *experiment) scatterClocks() {
 }
 
 // suspendAllNodes expects cluster time to miss only the shortest suspend (T4).
-func (e *experiment) suspendAllNodes() {
+func suspendAllNodes(e *experiment) {
 	const spread = 20 * time.Millisecond
 	resumeAt, shortest := e.now+2*clock.MaxJump, time.Duration(0)
 	for _, n := range e.shuffleNodes(func(*node) bool { return false }) {
@@ -127,7 +127,7 @@ func (e *experiment) suspendAllNodes() {
 
 // restartWithWrongClocks expects that one wrong coordinator moves cluster time by nothing,
 // and that a wrong majority delays its start until a time daemon or an operator acts (T6).
-func (e *experiment) restartWithWrongClocks() {
+func restartWithWrongClocks(e *experiment) {
 	// The start is this far above the committed time, and the leader waits until that has passed.
 	const startMargin = 1250 * time.Millisecond
 	timeout := 6*e.lease + startMargin

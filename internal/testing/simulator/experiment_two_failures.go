@@ -14,10 +14,10 @@ import (
 const failoverLeases, restartLeases = 7, 25
 
 var twoFailureExperiments = []experimentKind{
-	{"failure of two nodes", 9, 9, (*experiment).failTwoNodes},
-	{"loss of a zone and a node", 9, 9, (*experiment).loseZoneAndNode},
-	{"power loss, after which one node stays down", 9, 9, (*experiment).cutPowerAndLoseNode},
-	{"power loss with an old and an empty disk", 9, 9, (*experiment).cutPowerAndDamageTwoDisks},
+	{"failure of two nodes", 9, 9, failTwoNodes},
+	{"loss of a zone and a node", 9, 9, loseZoneAndNode},
+	{"power loss, after which one node stays down", 9, 9, cutPowerAndLoseNode},
+	{"power loss with an old and an empty disk", 9, 9, cutPowerAndDamageTwoDisks},
 }
 
 // useZonesOfEqualSize selects six coordinators, or in a quarter of the runs nine (M17).
@@ -98,7 +98,7 @@ func (e *experiment) cutPowerOf(nodes []*node) {
 	}
 }
 
-func (e *experiment) failTwoNodes() {
+func failTwoNodes(e *experiment) {
 	defer e.startNodes()
 	victims := e.drawVictims()
 	keys, resume := e.writeBesideStalledDisk(victims, victims[2])
@@ -122,7 +122,7 @@ func (e *experiment) failTwoNodes() {
 	e.awaitHealthWithout(lost...)
 }
 
-func (e *experiment) loseZoneAndNode() {
+func loseZoneAndNode(e *experiment) {
 	defer e.startNodes()
 	victims := e.drawVictims()
 	keys, resume := e.writeBesideStalledDisk(victims, victims[2])
@@ -137,7 +137,7 @@ func (e *experiment) loseZoneAndNode() {
 	e.expectEveryKeyWithin(restartLeases*e.lease, keys, lost...)
 }
 
-func (e *experiment) cutPowerAndLoseNode() {
+func cutPowerAndLoseNode(e *experiment) {
 	defer e.startNodes()
 	victims := e.drawVictims()
 	keys, _ := e.writeBesideStalledDisk(victims, victims[2])
@@ -147,7 +147,7 @@ func (e *experiment) cutPowerAndLoseNode() {
 	e.awaitHealthWithout(victims[0])
 }
 
-func (e *experiment) cutPowerAndDamageTwoDisks() {
+func cutPowerAndDamageTwoDisks(e *experiment) {
 	victims := e.drawVictims()
 	oldDisk := victims[0].disk.clone(0)
 	e.runFor(e.drawSkewedDuration(4 * e.lease))

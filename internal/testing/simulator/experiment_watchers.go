@@ -10,14 +10,14 @@ import (
 // This file has the experiments in which a watcher's heartbeats tell a late member from a lost one (M14, M16).
 
 var watcherExperiments = []experimentKind{
-	{"lost machine in an overload", 4, 5, (*experiment).loseMachineInOverload},
-	{"late renewals in an overload", 4, 5, (*experiment).loseRenewalsInOverload},
-	{"lost renewals", 4, 5, (*experiment).loseRenewals},
+	{"lost machine in an overload", 4, 5, loseMachineInOverload},
+	{"late renewals in an overload", 4, 5, loseRenewalsInOverload},
+	{"lost renewals", 4, 5, loseRenewals},
 }
 
 func addWatchers(s *settings, _ *rand.Rand) { s.immediateNoticeRate = 1 }
 
-func (e *experiment) loseMachineInOverload() {
+func loseMachineInOverload(e *experiment) {
 	e.runFor(health.HeartbeatInterval) // Until its first heartbeat, a member counts as having no watcher.
 	e.beginCongestion(e.settings.config.Membership.Health.SlowRoundTrip / 4)
 	e.expelByPause(e.shuffleNodes(e.isCoordinator)[0], 2*e.lease)
@@ -33,7 +33,7 @@ func (e *experiment) dropRenewals() (n *node, end func()) {
 	return n, func() { e.network.intercept = nil }
 }
 
-func (e *experiment) loseRenewalsInOverload() {
+func loseRenewalsInOverload(e *experiment) {
 	e.beginCongestion(e.settings.config.Membership.Health.SlowRoundTrip / 4)
 	n, end := e.dropRenewals()
 	defer end()
@@ -41,7 +41,7 @@ func (e *experiment) loseRenewalsInOverload() {
 	e.runFor(e.drawDuration(2*e.lease, 3*e.lease))
 }
 
-func (e *experiment) loseRenewals() {
+func loseRenewals(e *experiment) {
 	n, end := e.dropRenewals()
 	defer end()
 	e.expellable, e.demotable = []*node{n}, []*node{n}

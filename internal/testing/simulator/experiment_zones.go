@@ -11,8 +11,8 @@ import (
 // This file has the experiments that follow the outage of a zone with a second failure (R19).
 
 var zoneExperiments = []experimentKind{
-	{"loss of a zone after the return of another", 5, 8, (*experiment).crashZoneOnceHealthy},
-	{"crash of a voter while a zone is down", 6, 8, (*experiment).crashVoterDuringZoneOutage},
+	{"loss of a zone after the return of another", 5, 8, crashZoneOnceHealthy},
+	{"crash of a voter while a zone is down", 6, 8, crashVoterDuringZoneOutage},
 }
 
 func useThreeZones(s *settings, _ *rand.Rand) { s.zoneCount = fullCopyCount }
@@ -57,7 +57,7 @@ func (e *experiment) replaceZone() (zone string) {
 	return zone
 }
 
-func (e *experiment) crashZoneOnceHealthy() {
+func crashZoneOnceHealthy(e *experiment) {
 	defer e.startNodes()
 	returned := e.replaceZone()
 	e.startNodes()
@@ -66,7 +66,7 @@ func (e *experiment) crashZoneOnceHealthy() {
 }
 
 // crashVoterDuringZoneOutage relies on quorumRules and checkMapChange.
-func (e *experiment) crashVoterDuringZoneOutage() {
+func crashVoterDuringZoneOutage(e *experiment) {
 	defer e.startNodes()
 	absent := e.replaceZone()
 	e.expectWithin(convergenceTimeout, "M5: three running coordinators", func() bool { return e.checkCoordinators(len(e.nodes)) == nil })
