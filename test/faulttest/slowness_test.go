@@ -47,7 +47,7 @@ func TestThrottledNodeLosesRolesAndKeepsHandles(t *testing.T) {
 	})
 }
 
-// R20. Until the last node starts, the slow one is alone in its zone, and keeps its replicas and its coordinator role (D1).
+// R20. Until the last node starts, the slow one is alone in its zone, and keeps its coordinator role (D1).
 func TestStopBesideSlowVoterIsRefusedUntilItIsReplaced(t *testing.T) {
 	runScenario(t, clusterOptions{nodeCount: 4, unstartedCount: 1, zoneCount: 3, isSerial: true}, func(c *cluster) {
 		slow, stopped, successor := c.nodes[1], c.nodes[2], c.nodes[4]

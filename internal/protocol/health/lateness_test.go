@@ -9,7 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// latenessTest drives a Detector as the leader does. Incarnations count from 1.
+// latenessTest drives a Detector as the leader does. It has the incarnations 1 to 6.
 type latenessTest struct {
 	*Detector
 	now time.Duration
@@ -20,12 +20,12 @@ type latenessTest struct {
 	isStarved bool
 }
 
-func newLatenessTest(memberCount int) *latenessTest {
+func newLatenessTest() *latenessTest {
 	test := &latenessTest{
 		Detector: NewDetector(DefaultConfig()), now: time.Hour,
 		roundTrips: map[clustermap.Incarnation]time.Duration{}, syncDelays: map[clustermap.Incarnation]time.Duration{},
 	}
-	members := make([]clustermap.Member, memberCount)
+	members := make([]clustermap.Member, 6)
 	for index := range members {
 		members[index].Incarnation = clustermap.Incarnation(index + 1)
 	}
@@ -62,7 +62,7 @@ func (l *latenessTest) run(duration time.Duration) map[clustermap.Incarnation]bo
 
 func TestOnlyLastingFaultSignalMakesMemberLate(t *testing.T) {
 	for _, hasSlowDisk := range []bool{false, true} {
-		test := newLatenessTest(6)
+		test := newLatenessTest()
 		if hasSlowDisk {
 			test.syncDelays[2] = 250 * time.Millisecond
 		} else {
@@ -76,7 +76,7 @@ func TestOnlyLastingFaultSignalMakesMemberLate(t *testing.T) {
 // Its expulsion can be 10 s away, and all writes of its sets would wait.
 func TestExcusedSilenceMakesMemberLate(t *testing.T) {
 	for _, isStarved := range []bool{false, true} {
-		test := newLatenessTest(6)
+		test := newLatenessTest()
 		test.run(testLease)
 		test.silent, test.isStarved = 2, isStarved
 		require.Empty(t, test.run(testLease*3/4))
@@ -85,7 +85,7 @@ func TestExcusedSilenceMakesMemberLate(t *testing.T) {
 }
 
 func TestLatenessLastsLongerAfterEachRelapse(t *testing.T) {
-	test := newLatenessTest(6)
+	test := newLatenessTest()
 	for _, step := range []struct{ expectedHold, gap time.Duration }{{4, 1}, {16, 1}, {64, 1}, {64, 70}, {4, 1}} {
 		test.roundTrips[2] = 50 * time.Millisecond
 		test.run(time.Second)
@@ -99,7 +99,7 @@ func TestLatenessLastsLongerAfterEachRelapse(t *testing.T) {
 
 // The first member to show an overload must not leave its work to the others for all of it.
 func TestLateMemberReturnsInEvenOverload(t *testing.T) {
-	test := newLatenessTest(6)
+	test := newLatenessTest()
 	test.roundTrips[2] = 50 * time.Millisecond
 	require.Len(t, test.run(testLease), 1)
 	for _, state := range test.members {
@@ -110,7 +110,7 @@ func TestLateMemberReturnsInEvenOverload(t *testing.T) {
 }
 
 func TestAtMostOneThirdOfMembersIsLate(t *testing.T) {
-	test := newLatenessTest(6)
+	test := newLatenessTest()
 	test.roundTrips[1], test.roundTrips[2], test.syncDelays[3] = 50*time.Millisecond, 50*time.Millisecond, time.Second
 	require.Len(t, test.run(10*time.Second), 2)
 }

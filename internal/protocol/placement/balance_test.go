@@ -191,6 +191,17 @@ func BenchmarkPlan(b *testing.B) {
 			subset.planner.Plan(subset.current, Input{Now: subset.now, Removed: removed})
 		}
 	})
+	b.Run("loss of one zone in three", func(b *testing.B) {
+		zoned := newSubsetCluster(b, 999, 333, 4096, 2)
+		removed := zoned.findIncarnations(listNames(makeJoiners(0, 333, 333))...)
+		for b.Loop() {
+			b.StopTimer()
+			zoned.changeLeader()
+			zoned.planner.Plan(zoned.current, Input{Now: zoned.now})
+			b.StartTimer()
+			zoned.planner.Plan(zoned.current, Input{Now: zoned.now, Removed: removed})
+		}
+	})
 	b.Run("rebalancing step with uneven zones", func(b *testing.B) {
 		uneven := newSettledCluster(b, 1000, 450, 4096)
 		for b.Loop() {

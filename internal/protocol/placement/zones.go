@@ -40,7 +40,10 @@ func PlanAbsentZones(current *clustermap.Map, delta *clustermap.Delta, removedNa
 		return slices.Contains(removedNames, name) || next.FindMemberByName(name) != nil
 	}
 	for _, zone := range candidates {
-		if names := slices.DeleteFunc(slices.Clone(namesByZone[zone]), isObsolete); len(names) > 0 && !zones[zone] && len(zones) < clustermap.MaxZoneCount {
+		if zones[zone] || len(zones) >= clustermap.MaxZoneCount {
+			continue
+		}
+		if names := slices.DeleteFunc(slices.Clone(namesByZone[zone]), isObsolete); len(names) > 0 {
 			planned[absentCount], zones[zone] = clustermap.NewAbsentZone(zone, names), true
 			absentCount++
 		}
