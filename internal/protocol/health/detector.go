@@ -112,10 +112,10 @@ func canSpareDemotedMembers(members []clustermap.Member) bool {
 	return healthyCount >= clustermap.ReplicaCount && len(healthyZones) >= min(len(zones), clustermap.MaxZoneCount)
 }
 
-// ListUnconfirmed returns the members of which this leader has no sign of life.
-func (d *Detector) ListUnconfirmed() (incarnations []clustermap.Incarnation) {
+// ListUnconfirmed returns the members that have not renewed with this leader, or not for half of lease.
+func (d *Detector) ListUnconfirmed(now, lease time.Duration) (incarnations []clustermap.Incarnation) {
 	for _, state := range d.members {
-		if state.isInherited && !state.hasRenewed {
+		if state.isInherited && !state.hasRenewed || now-state.confirmedAt >= lease/2 {
 			incarnations = append(incarnations, state.incarnation)
 		}
 	}

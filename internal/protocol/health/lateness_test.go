@@ -129,3 +129,14 @@ func TestOverloadProlongsNoDemotionThatCostsCopyOrZone(t *testing.T) {
 		require.Equal(t, expected, detector.CompareReports(time.Second, testLease)[1], zones)
 	}
 }
+
+// R20: a member whose expulsion is postponed may be dead.
+func TestMemberIsUnconfirmedUntilItRenewsAndWhileItIsSilent(t *testing.T) {
+	test := newLatenessTest()
+	require.Len(t, test.ListUnconfirmed(test.now, testLease), len(test.members))
+	test.run(testLease)
+	require.Empty(t, test.ListUnconfirmed(test.now, testLease))
+	test.silent = 2
+	test.run(testLease)
+	require.Equal(t, []clustermap.Incarnation{2}, test.ListUnconfirmed(test.now, testLease))
+}

@@ -106,6 +106,9 @@ type layout struct {
 	// retireAt is when the surplus nodes lose their slots.
 	retireAt time.Duration
 
+	// hasPostponedSet is set if the last pass opened no set of two because its members may have stopped.
+	hasPostponedSet bool
+
 	// zoneRule is that of the map of the last update.
 	zoneRule clustermap.ZoneRule
 

@@ -99,7 +99,7 @@ type Input struct {
 	Coordinators []string
 	// RaftQuorumSize coordinators run, since the leader does.
 	RaftQuorumSize int
-	// Unconfirmed lists the members that joined under an earlier leader, and have not renewed with this one.
+	// Unconfirmed lists the members that have not renewed their leases with this leader, or not recently.
 	Unconfirmed []clustermap.Incarnation
 	// IsOverloaded postpones the copies that no failure requires (D4).
 	IsOverloaded bool
@@ -129,8 +129,10 @@ type Planner struct {
 
 // conditions summarizes the input that can postpone a change, so that a new plan follows when it ends.
 type conditions struct {
-	isOverloaded                     bool
+	isOverloaded bool
+	// The counts are 0 without hasPostponedSet, because silent members would cause a pass in each tick of an overload.
 	raftQuorumSize, unconfirmedCount int
+	hasPostponedSet                  bool
 }
 
 // NewPlanner returns a planner for one leader term.
@@ -174,7 +176,11 @@ func (p *Planner) Plan(current *clustermap.Map, input Input) *clustermap.Delta {
 }
 
 func (p *Planner) planMembersAndPartitions(current *clustermap.Map, input Input) *clustermap.Delta {
-	if observed := (conditions{input.IsOverloaded, input.RaftQuorumSize, len(input.Unconfirmed)}); observed != p.conditions {
+	observed := conditions{isOverloaded: input.IsOverloaded}
+	if p.layout != nil && p.layout.hasPostponedSet {
+		observed = conditions{input.IsOverloaded, input.RaftQuorumSize, len(input.Unconfirmed), true}
+	}
+	if observed != p.conditions {
 		p.conditions, p.wakeAt = observed, 0
 	}
 	delta := planMembers(current, input)
@@ -297,6 +303,7 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 			p.rebalanceAt = now + p.config.RebalanceInterval
 		}
 	}
+	p.layout.hasPostponedSet = false
 	for id := range draft.Partitions {
 		draft.Partitions[id] = p.layout.reviseSets(draft, id, &input)
 	}

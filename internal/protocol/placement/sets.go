@@ -44,7 +44,11 @@ func (l *layout) reviseSets(draft *clustermap.Map, id int, input *Input) *cluste
 		return partition
 	}
 	members := l.chooseMembers(draft, assigned.getMembers(), partition)
-	if members != nil && !haveSameMembers(members, partition.Voters) && l.needsNewSet(draft, partition, members) && !mayHaveStopped(draft, members, input) {
+	if members != nil && !haveSameMembers(members, partition.Voters) && l.needsNewSet(draft, partition, members) {
+		if mayHaveStopped(draft, members, input) {
+			l.hasPostponedSet = true
+			return partition
+		}
 		partition = draft.OpenSet(partition, members)
 	}
 	if isCopyDeferred(partition) && !awaitsConversion(draft, partition) && !mayDeferCopy(draft, assigned, partition, now) {

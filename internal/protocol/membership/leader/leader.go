@@ -148,7 +148,7 @@ func (l *Leader) proposeMapChange() {
 	}
 	input.Joiners, input.IsOverloaded = l.listJoiners(), l.IsOverloaded()
 	input.LostDisks, input.Demotions = l.listLostDisks(), l.listDemotionChanges()
-	input.Unconfirmed = l.leases.detector.ListUnconfirmed()
+	input.Unconfirmed = l.leases.detector.ListUnconfirmed(l.getTableTime(), l.getLeaseDuration())
 	input.RaftQuorumSize = clustermap.WriteQuorumSize(len(l.coordinator.State.Coordinators.Current.ListRaftVoters()))
 	for _, entry := range l.coordinator.State.Coordinators.Current {
 		input.Coordinators = append(input.Coordinators, entry.Name)
