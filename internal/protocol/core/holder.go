@@ -73,19 +73,19 @@ func (p *holderPlane) handleMessage(from clustermap.Incarnation, message wire.Me
 	p.layer.Receive(from, message)
 }
 
-// tickHolder returns what measureSyncDelay does, for the file of owner logs (D2).
-func (c *Core) tickHolder(now time.Duration) (syncDelay time.Duration) {
+// tickHolder returns what measureSyncDelays does, for the file of owner logs (D2).
+func (c *Core) tickHolder(now time.Duration) syncDelays {
 	holder := &c.holder
 	holder.mutex.Lock()
 	defer holder.unlock()
 	holder.layer.Tick()
 	switch {
 	case holder.writeStartedAt > holder.writeEndedAt:
-		return max(holder.lastWriteDelay, now-holder.writeStartedAt)
+		return syncDelays{last: holder.lastWriteDelay, pending: now - holder.writeStartedAt}
 	case now-holder.writeEndedAt > c.config.Membership.Health.PingInterval:
 		holder.lastWriteDelay = 0
 	}
-	return holder.lastWriteDelay
+	return syncDelays{last: holder.lastWriteDelay}
 }
 
 func (c *Core) installInHolder(next *view) {

@@ -15,15 +15,17 @@ type syncTimer struct {
 	lastDelay          time.Duration
 }
 
-// measureSyncDelay returns the longer of the last sync's delay and that of the
-// current one so far, or 0 if there was none of late. It requires the voter mutex.
-func (c *Core) measureSyncDelay(now time.Duration) time.Duration {
+// syncDelays has the delay of the last sync, and that of the one in progress so far. Each is 0 if there was none of late.
+type syncDelays struct{ last, pending time.Duration }
+
+// measureSyncDelays requires the voter mutex.
+func (c *Core) measureSyncDelays(now time.Duration) syncDelays {
 	voter, timer := &c.voter, &c.voter.syncTimer
 	if timer.position != 0 && timer.position <= voter.syncedPosition {
 		*timer = syncTimer{endedAt: now, lastDelay: now - timer.startedAt}
 	}
 	if timer.position != 0 {
-		return max(timer.lastDelay, now-timer.startedAt)
+		return syncDelays{last: timer.lastDelay, pending: now - timer.startedAt}
 	}
 	if now-timer.endedAt > c.config.Membership.Health.PingInterval {
 		if voter.view.getDemotion().Has(clustermap.SlowDisk | clustermap.Late) {
@@ -36,5 +38,5 @@ func (c *Core) measureSyncDelay(now time.Duration) time.Duration {
 	if position := c.store.Position(); position > voter.syncedPosition {
 		timer.position, timer.startedAt = position, now
 	}
-	return timer.lastDelay
+	return syncDelays{last: timer.lastDelay}
 }

@@ -73,7 +73,9 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		}
 	}
 	d.updateSaturation(observations, usualRoundTrip, now, lease)
-	d.updateLateness(signals, now, lease)
+	for _, state := range d.members {
+		state.lateness.recordSignal(signals[state.incarnation] != 0, now)
+	}
 	return signals
 }
 

@@ -32,6 +32,8 @@ type Config struct {
 	// A member leaves its replica sets once a fault signal has lasted LatenessDelay, and returns
 	// when it has had no fault signal for LatenessHold, or longer after a relapse (D6).
 	LatenessDelay, LatenessHold time.Duration
+	// OverdueSync is the age from which a single sync in progress makes a member late (D6).
+	OverdueSync time.Duration
 	// IsLosingPackets reports whether the direct link to address needs many retransmissions (M15).
 	// It may be nil, and must not block.
 	IsLosingPackets func(address string, lane wire.Lane) bool
@@ -49,6 +51,7 @@ func DefaultConfig() Config {
 		SaturationDelay:   250 * time.Millisecond,
 		SaturationHold:    10 * time.Second,
 		LatenessDelay:     150 * time.Millisecond,
+		OverdueSync:       100 * time.Millisecond,
 		LatenessHold:      4 * time.Second,
 	}
 }

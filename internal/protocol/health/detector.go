@@ -150,6 +150,7 @@ func (d *Detector) RecordRenewal(incarnation clustermap.Incarnation, renewal Ren
 	if !state.report.IsInMinority {
 		state.resignedAt = now
 	}
+	state.lateness.recordOverdueSync(renewal.Report.IsSyncOverdue, now)
 	state.report, state.renewedAt, state.hasRenewed, state.hasWatcher = renewal.Report, now, true, renewal.HasWatcher
 	if state.grantDueAt != 0 && now >= state.grantDueAt {
 		if renewal.IsReceiving { // The watcher's connection may be stalled, or there may be no watcher.

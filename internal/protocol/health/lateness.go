@@ -16,22 +16,41 @@ const (
 	latenessDivisor = 3
 	// Each relapse multiplies the hold by latenessRelapseFactor, up to maxLatenessHoldFactor times LatenessHold.
 	latenessRelapseFactor, maxLatenessHoldFactor = 4, 16
+	// A report of an overdue sync counts after this fraction of OverdueSync.
+	overdueDelayDivisor = 5
+	// Overdue syncs count while at most one in overdueSyncDivisor members reports one.
+	overdueSyncDivisor = 8
 )
 
 // lateness is the state of one member.
 type lateness struct {
 	// signalSince is 0 unless every comparison since then has shown a fault signal.
 	signalSince time.Duration
+	// overdueSince is 0 unless every renewal since then has reported an overdue sync.
+	overdueSince time.Duration
 	// It is late up to endsAt, which is hold after its last fault signal.
 	endsAt, hold time.Duration
 }
 
-// updateLateness marks the members that delay writes, those that have been silent longest first.
-func (d *Detector) updateLateness(signals FaultSignals, now, lease time.Duration) {
+func (l *lateness) recordSignal(isShown bool, now time.Duration) {
+	if l.signalSince = cmp.Or(l.signalSince, now); !isShown {
+		l.signalSince = 0
+	}
+}
+
+func (l *lateness) recordOverdueSync(isOverdue bool, now time.Duration) {
+	if l.overdueSince = cmp.Or(l.overdueSince, now); !isOverdue {
+		l.overdueSince = 0
+	}
+}
+
+// UpdateLateness marks the members that delay writes, those that have been silent longest first. Call it in each tick.
+func (d *Detector) UpdateLateness(now, lease time.Duration) {
 	var candidates []*memberState
-	freeCount := len(d.members) / latenessDivisor
+	freeCount, countsOverdueSyncs := len(d.members)/latenessDivisor, d.areOverdueSyncsRare(now)
 	for _, state := range d.members {
-		current, isLate := &state.lateness, d.showsLateness(state, signals[state.incarnation], now, lease)
+		current := &state.lateness
+		isLate := d.showsLateness(state, countsOverdueSyncs, now, lease)
 		switch {
 		case state.demotion.Has(clustermap.Slow | clustermap.SlowDisk | clustermap.FailedDisk | clustermap.Saturated):
 			freeCount-- // It has left its sets for that reason.
@@ -49,20 +68,28 @@ func (d *Detector) updateLateness(signals FaultSignals, now, lease time.Duration
 	}
 }
 
+// areOverdueSyncsRare reports whether other members have faster disks. Those that share a disk or a saturated host stall together.
+func (d *Detector) areOverdueSyncsRare(now time.Duration) bool {
+	overdueCount := 0
+	for _, state := range d.members {
+		if state.report.IsSyncOverdue {
+			overdueCount++
+		}
+	}
+	return overdueCount <= max(1, len(d.members)/overdueSyncDivisor) && 2*d.usualSyncDelay <= d.config.OverdueSync && !d.IsOverloaded(now)
+}
+
 // showsLateness reports whether a member has a fault signal that neither one short pause
 // nor the start of an overload, which some members show first, explains.
-func (d *Detector) showsLateness(state *memberState, shown clustermap.Demotion, now, lease time.Duration) bool {
+func (d *Detector) showsLateness(state *memberState, countsOverdueSyncs bool, now, lease time.Duration) bool {
 	current := &state.lateness
-	if shown != 0 {
-		current.signalSince = cmp.Or(current.signalSince, now)
-	} else {
-		current.signalSince = 0
-	}
 	if silence := now - state.confirmedAt; silence >= lease/2 {
 		// Without an excuse of its own it is about to be expelled, and after a power cut so are its substitutes.
 		return silence >= lease && state.hasRenewed && !state.isInWidespreadSilence && state.excusedUntil >= state.confirmedAt+lease/2
 	}
-	return shown != 0 && now >= current.signalSince+d.config.LatenessDelay
+	// An overdue sync waits briefly for the reports of any members that have stalled with it.
+	return current.signalSince != 0 && now >= current.signalSince+d.config.LatenessDelay ||
+		countsOverdueSyncs && current.overdueSince != 0 && now >= current.overdueSince+d.config.OverdueSync/overdueDelayDivisor
 }
 
 // begin lengthens the hold if the last one ended less than the longest hold ago.

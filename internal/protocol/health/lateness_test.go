@@ -51,6 +51,7 @@ func (l *latenessTest) run(duration time.Duration) map[clustermap.Incarnation]bo
 			}
 		}
 		l.CompareReports(l.now, testLease)
+		l.UpdateLateness(l.now, testLease)
 		for _, state := range l.members {
 			if l.IsLate(state.incarnation, l.now) {
 				wasLate[state.incarnation] = true
@@ -139,4 +140,32 @@ func TestMemberIsUnconfirmedUntilItRenewsAndWhileItIsSilent(t *testing.T) {
 	test.silent = 2
 	test.run(testLease)
 	require.Equal(t, []clustermap.Incarnation{2}, test.ListUnconfirmed(test.now, testLease))
+}
+
+func TestOverdueSyncMakesMemberLateUnlessOthersStallToo(t *testing.T) {
+	for overdueCount, expected := range map[clustermap.Incarnation]bool{1: true, 2: false} {
+		test := newLatenessTest()
+		test.run(testLease)
+		for incarnation := range overdueCount {
+			test.RecordRenewal(incarnation+1, Renewal{Report: Report{IsSyncOverdue: true}, HasNewGrant: true}, test.now, testLease)
+			test.UpdateLateness(test.now, testLease)
+		}
+		test.now += test.config.OverdueSync / overdueDelayDivisor
+		test.UpdateLateness(test.now, testLease)
+		require.Equal(t, expected, test.IsLate(1, test.now), "%d overdue syncs", overdueCount)
+	}
+}
+
+func TestPauseIsNoOverdueSync(t *testing.T) {
+	n := startTestNetwork(t, 2)
+	monitor := n.nodes[0]
+	monitor.SetPendingSync(0)
+	n.now += 250 * time.Millisecond
+	startedAt := n.now
+	for ; n.now < startedAt+monitor.config.OverdueSync; n.now += tickInterval {
+		monitor.SetPendingSync(n.now - startedAt + 250*time.Millisecond)
+		require.False(t, monitor.GetReport().IsSyncOverdue)
+	}
+	monitor.SetPendingSync(time.Second)
+	require.True(t, monitor.GetReport().IsSyncOverdue)
 }

@@ -110,6 +110,8 @@ type Report struct {
 	IsDiskFailed bool
 	// HasUntestedLinks says that FailingLinkCount may be too low, because some other link has no recent reply.
 	HasUntestedLinks bool
+	// IsSyncOverdue says that a sync has been in progress for Config.OverdueSync. Each change causes a renewal at once (D6).
+	IsSyncOverdue bool
 }
 
 // Code implements wire.Codable.
@@ -121,6 +123,9 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.Int(c, &r.FailingLinkCount)
 	wire.Bool(c, &r.HasUntestedLinks)
 	wire.Int(c, &r.ReadDelay)
+	if c.Version() >= 6 {
+		wire.Bool(c, &r.IsSyncOverdue)
+	}
 }
 
 // RoundTrip is the median time in which a peer answers on the data lane, or that of a

@@ -48,6 +48,7 @@ type Monitor struct {
 	histogram       roundTripHistogram
 	reception       reception
 	readDelay       atomicTime
+	overdueSync     overdueSync
 }
 
 // NewMonitor returns the monitor of the node at address. Only TickControl calls isCoordinator.
@@ -114,7 +115,11 @@ func (m *Monitor) TickData(syncDelay time.Duration) {
 func (m *Monitor) SetReadDelay(delay time.Duration) { m.readDelay.store(delay) }
 
 // GetReport takes no lock.
-func (m *Monitor) GetReport() Report { return *m.report.Load() }
+func (m *Monitor) GetReport() Report {
+	report := *m.report.Load()
+	report.IsSyncOverdue = m.overdueSync.isOverdue.Load()
+	return report
+}
 
 // Send is Peer.Send for any address.
 func (m *Monitor) Send(address string, lane wire.Lane, frame []byte) {

@@ -148,6 +148,18 @@ var placementMutations = []mutation{
 		forceFalse("protocol/core", "getSyncMark(uint32(id)) < partition.CopiedConfigNumber"),
 	},
 	{
+		"D6 an overdue sync waits for the comparison of reports", "simulator.TestSlowDiskLeavesItsSetsDuringItsFirstSync",
+		forceFalse("protocol/health", "current.overdueSince != 0"),
+	},
+	{
+		"D6 syncs that stall together make members late", "health.TestOverdueSyncMakesMemberLateUnlessOthersStallToo",
+		forceTrue("protocol/health", "overdueCount <= max(1, len(d.members)/overdueSyncDivisor)"),
+	},
+	{
+		"D6 a pause counts as an overdue sync", "health.TestPauseIsNoOverdueSync",
+		forceFalse("protocol/health", "now-state.tickedAt > limit/2"),
+	},
+	{
 		"D6 a late member stays in its sets", "placement.TestDemotedMemberLosesOnlyAffectedRoles",
 		replaceText("model/clustermap", "d.Has(Saturated|Late)", "d.Has(Saturated)"),
 	},
@@ -165,6 +177,6 @@ var placementMutations = []mutation{
 	},
 	{
 		"D6 any number of members is late", "health.TestAtMostOneThirdOfMembersIsLate",
-		replaceText("protocol/health", "len(d.members) / latenessDivisor", "len(d.members)"),
+		replaceText("protocol/health", "len(d.members)/latenessDivisor", "len(d.members)"),
 	},
 }

@@ -9,7 +9,7 @@ import (
 // damageTwoDisks restarts two members of one set at once, one with an empty disk and one with an empty or an
 // old disk. Sometimes all other nodes lose power too, so that no member of the set is continuous (R4).
 func (j *injector) damageTwoDisks(*node) {
-	if !j.hasOnlyFullSets() || !j.takeBadDisk() {
+	if !j.hasOnlyFullSets() || j.mayOpenSetOfTwo() || !j.takeBadDisk() {
 		return
 	}
 	voters := slices.Clone(drawOne(j.random, j.invariants.newest.Partitions...).Voters)
@@ -51,4 +51,9 @@ func (c *cluster) hasOnlyFullSets() bool {
 		}
 	}
 	return true
+}
+
+// mayOpenSetOfTwo reports whether a small cluster has just lost a voter, so that a change which has yet to commit may open one.
+func (j *injector) mayOpenSetOfTwo() bool {
+	return len(j.invariants.newest.Members) <= fullCopyCount && !j.hasAllCopies()
 }

@@ -128,7 +128,7 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 	membership.RemovalTimeout, membership.ContactTimeout = 5*lease, 6*lease
 	membership.DemotionDelay, membership.DemotionBackoff, membership.Health.SlowSync = lease/2, lease, lease/4
 	membership.Health.SaturationDelay, membership.Health.SaturationHold = lease/4, 2*lease
-	membership.Health.LatenessDelay, membership.Health.LatenessHold = lease/4, lease
+	membership.Health.LatenessDelay, membership.Health.LatenessHold, membership.Health.OverdueSync = lease/4, lease, lease/4
 
 	placement := &membership.Placement
 	placement.ReplacementDelay, placement.RebalanceDelay, placement.BatchInterval = lease, lease/2, lease/10

@@ -49,3 +49,18 @@ func crashBesideNarrowLink(t *testing.T, crashDelay time.Duration) {
 		require.Less(t, s.now-crashedAt, maxRecoveryTime)
 	})
 }
+
+// D6: the first slow sync must not have to end.
+func TestSlowDiskLeavesItsSetsDuringItsFirstSync(t *testing.T) {
+	runOnBalancedCluster(t, 6, func(s *script) {
+		slow := s.listOthers(s.findLeader())[0]
+		require.True(t, s.hasReplicas(slow))
+		slow.process.beginSlowSyncs(400 * time.Millisecond)
+		others := s.listOthers(slow)
+		require.Less(t, s.runTakeovers(others, time.Second), 200*time.Millisecond, "simulated time")
+		for range 30 {
+			require.False(t, s.hasReplicas(slow))
+			s.runTakeovers(others, 500*time.Millisecond)
+		}
+	})
+}

@@ -125,6 +125,7 @@ func (l *Leader) Tick() {
 	l.selectExitedMembers()
 	l.selectFailedMembers()
 	l.reviewDemotions()
+	l.leases.detector.UpdateLateness(l.getTableTime(), l.getLeaseDuration())
 	l.announceToSeed()
 	l.announceToFormerMember()
 	// A demoted leader first commits its demotion, of which its successor would not know.

@@ -11,7 +11,12 @@ import (
 
 // SetHealth replaces the report that renewals carry. While it says that the node is in a
 // minority, the node does not join (M8).
-func (m *Member) SetHealth(report health.Report) { m.state.health = report }
+func (m *Member) SetHealth(report health.Report) {
+	if report.IsSyncOverdue != m.state.health.IsSyncOverdue {
+		m.expediteRenewal()
+	}
+	m.state.health = report
+}
 
 // SetReceiving says whether frames keep arriving. Renewals carry that, and so do heartbeats while a grant is overdue (M14).
 func (m *Member) SetReceiving(isReceiving bool) { m.state.isReceiving = isReceiving }

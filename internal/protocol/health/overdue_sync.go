@@ -1,0 +1,24 @@
+package health
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// overdueSync finds a sync that is holding up writes right now (D6).
+type overdueSync struct {
+	// The process has run without a pause from runningSince to tickedAt.
+	runningSince, tickedAt time.Duration
+	isOverdue              atomic.Bool
+}
+
+// SetPendingSync takes the age of the sync in progress, or 0, once in each tick of the data loop.
+// Time in which the process was paused does not count, since that sync may have ended long ago.
+func (m *Monitor) SetPendingSync(age time.Duration) {
+	state, now, limit := &m.overdueSync, m.readClock(), m.config.OverdueSync
+	if now-state.tickedAt > limit/2 {
+		state.runningSince = now
+	}
+	state.tickedAt = now
+	state.isOverdue.Store(min(age, now-state.runningSince) >= limit)
+}
