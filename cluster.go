@@ -25,16 +25,16 @@ type Durability string
 
 const (
 	// DiskDurability acknowledges a write once three nodes have synced it to
-	// disk, or two while the cluster has no usable third. It survives the power
-	// loss of the whole cluster.
+	// disk, or two while the cluster has no usable third. It survives the loss of
+	// any two nodes, and the power loss of the whole cluster.
 	DiskDurability Durability = "disk"
 
 	// MemoryDurability acknowledges a write once three nodes have it in memory,
 	// and syncs it about 50 ms later. It survives the loss of any one zone.
 	// If two zones crash or lose power together, the latest writes can be lost.
-	// While one of the three is missing or late, a write waits for the syncs of
-	// the others, as it does in a smaller cluster. Otherwise this takes the fsync out of a
-	// write's latency, so choose it for slow disks; see journal/design/group-commit.md.
+	// While the cluster has no usable third node, a write waits for the syncs of the two.
+	// Otherwise this takes the fsync out of a write's latency, so choose it for slow
+	// disks; see journal/design/group-commit.md.
 	MemoryDurability Durability = "memory"
 )
 

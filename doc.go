@@ -44,7 +44,7 @@
 //	defer handle.Release(ctx)
 //
 // Reads now come from local memory, after a round trip that [Config.LeaseReads]
-// omits. By default, a write returns once it is on the disks of two nodes:
+// omits. By default, a write returns once it is on the disks of three nodes:
 //
 //	session, err := handle.Get(ctx)
 //	resumeToken, found := session.Field("resume_token")

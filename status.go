@@ -44,7 +44,7 @@ type Status struct {
 // Member is a node that belongs to the cluster.
 type Member struct {
 	Name, Zone, Address string
-	// Coordinator is set on the three to five nodes that keep the member list.
+	// Coordinator is set on the three to nine nodes that keep the member list.
 	Coordinator bool
 	Draining    bool
 	// Demoted is set while other members have some of its roles, because it is slow,

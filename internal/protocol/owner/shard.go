@@ -43,8 +43,8 @@ type Host interface {
 	IsCongested(peer clustermap.Incarnation) bool
 }
 
-// Replicator commits and loads records. It answers later, through the shard's
-// OnCommitted, OnLoaded, OnConfirmed and OnSuperseded.
+// Replicator commits and loads records. In a node it is a commit.Router. It answers later,
+// through the shard's OnCommitted, OnLoaded, OnConfirmed and OnSuperseded.
 type Replicator interface {
 	Commit(key string, base, copied versioned.Copy, source versioned.Source) (sentBytes int)
 	// CanLog reports whether a commit of key does without the voters.
