@@ -114,7 +114,7 @@ With --key or --prefix, write only those records, to any cluster that serves cli
 no locks. It keeps a record that exists, and exits with code 3 if its contents differ from the
 backup's. --overwrite replaces each in one step instead.
 
-FILE may be a named pipe, or - for standard input. That needs room for an encrypted copy in TMPDIR.`,
+FILE may be a named pipe, or - for standard input. That needs space for an encrypted copy in TMPDIR.`,
 	}
 	isCheck := command.Flags().Bool("check", false, "verify FILE and print its summary, without contacting a cluster")
 	isOverwrite := command.Flags().Bool("overwrite", false, "with --key or --prefix, replace the records that exist")

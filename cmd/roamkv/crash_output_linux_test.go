@@ -14,7 +14,7 @@ import (
 )
 
 func TestCrashExitsWithBlockedLogDestination(t *testing.T) {
-	// With free room, the dump begins and then blocks.
+	// With free space, the dump begins and then blocks.
 	for _, freePageCount := range []int{0, 2} {
 		reader, log, err := os.Pipe()
 		require.NoError(t, err)

@@ -97,8 +97,8 @@ Interrupting this command does not stop the drain. For a restart, SIGTERM copies
 func newRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove NODE",
-		Short: "Remove a stopped node for good",
-		Long: `Remove a stopped node for good, through any other node. A running node is refused.
+		Short: "Permanently remove a stopped node",
+		Long: `Permanently remove a stopped node, through any other node. A running node is refused.
 
 --disk-lost also declares that the node's disk will never return, so that the partitions,
 owner logs and coordinators that wait for it recover from their other disks. It is also accepted

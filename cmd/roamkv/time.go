@@ -18,7 +18,7 @@ func newStepTimeCommand() *cobra.Command {
 Expiry, locks and request ids run on cluster time, which by itself approaches the wall clocks by only
 3 s a minute. Check that the wall clocks are right first: a step forward shortens every deadline by as
 much, and deletes the records that it passes. A step back extends them, and records can then
-refuse timed request ids as expired for as long as the step was. Writes pause briefly.
+refuse request ids as expired for as long as the step was. Writes pause briefly.
 
 After a restart of all nodes, cluster time waits until most coordinators' clocks are synchronized.
 --apply ends that wait, and accepts the clocks as they are.`,

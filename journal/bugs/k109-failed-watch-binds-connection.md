@@ -1,4 +1,4 @@
-# K109: one failed `WATCH` broke a pooled connection for good
+# K109: one failed `WATCH` broke a pooled connection permanently
 
 **Found by** a model, as a tester.
 

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found** by a model, from the manual's assumptions. A tester showed it with two of three clocks 2 h ahead: 300 keys with a TTL of 1 h were gone for good.
+**Found** by a model, from the manual's assumptions. A tester showed it with two of three clocks 2 h ahead: 300 keys with a TTL of 1 h were permanently gone.
 
 **Cause.** The leader started cluster time at the coordinators' median, although a third clock refuted it.
 

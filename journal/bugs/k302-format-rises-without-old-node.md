@@ -7,7 +7,7 @@ State: fixed
 **Cause.** A coordinator knows only the departures that its process has seen. A roll restarts every coordinator, and the map stores no absent nodes.
 
 **Fix.** Each node inherits the status's history from an older member, and passes its absent nodes to the format's timer (M12). At first that covered only failed nodes, because 54dce99 did not tell an orderly stop from a decommissioning.
-596ef66 lists the nodes that were removed or drained for good, so every other departure now counts too.
+596ef66 lists the nodes that were removed or drained permanently, so every other departure now counts too.
 
 **Cost.** The history has no versions, so the format also awaits an upgraded node that left before the leader's last start: until it returns or is removed, or for a day.
 

@@ -6,6 +6,6 @@ State: fixed
 
 **Cause.** Between two incarnations, the core turned the withdrawal of an unsent token into a plain detachment.
 
-**Fix** (H23). The process queues the same withdrawal with or without a membership. A node that has left for good cannot send it, as after a crash.
+**Fix** (H23). The process queues the same withdrawal with or without a membership. A node that has left permanently cannot send it, as after a crash.
 
 **Tests.** `TestWithdrawalOutsideMembershipReachesRecord`, `TestUndeliveredTokenIsWithdrawnBetweenIncarnations`.

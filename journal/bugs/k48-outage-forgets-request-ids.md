@@ -12,6 +12,6 @@ Nothing is dropped before the required one. A forward step of cluster time count
 **Not chosen.** Dropping ids without a leader if the record keeps committing. Its owner cannot see whether other nodes can reach it then.
 
 **Cost.** While the cluster has no leader, and for 40 s after any outage, a record drops no id. After 4 MiB, about 100,000 increments, it refuses new ids retryably. Writes without an id go on.
-`TestRequestIDsOfLongOutageLeaveRoomForNewOnes` required the opposite, and so the bug. `TestFullLogRefusesNewIDsUntilWindowAfterOutage` replaces it.
+`TestRequestIDsOfLongOutageLeaveCapacityForNewOnes` required the opposite, and so the bug. `TestFullLogRefusesNewIDsUntilWindowAfterOutage` replaces it.
 
-**Test.** `TestOutageRenewsRequestIDsDespiteLackOfRoom`.
+**Test.** `TestOutageRenewsRequestIDsDespiteLackOfCapacity`.

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** The owner logs the id together with the record's revision. A later commit with both ends that revision, and so conflicts. An abandoned attempt stops there, and a new call with the id runs its closure again and can commit.
 
-**Rejected.** Refusing the id for good would break callers that retry it after a closure's error. Ending the revision at once would make every failed closure a conflict for all other clients.
+**Rejected.** Refusing the id permanently would break callers that retry it after a closure's error. Ending the revision at once would make every failed closure a conflict for all other clients.
 
 **Cost.** An `Update` with an id whose closure fails takes a write and an entry of the request log, or fails retryably if that is full. A retry with the same id on the unchanged record conflicts once, as does a `WATCH` that spans it.
 

@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** After an absence of only their node, such clients' expired ids can go if they fill half of a log or memory is short, as on any other node.
 
-**Tests.** `TestRecordThatMovesToRestartedNodeKeepsAcceptingIDs`, `TestAbsenceOfNodeRenewsIDsOfItsRecordsAndOfLogsWithRoom`.
+**Tests.** `TestRecordThatMovesToRestartedNodeKeepsAcceptingIDs`, `TestAbsenceOfNodeRenewsIDsOfItsRecordsAndOfLogsWithCapacity`.

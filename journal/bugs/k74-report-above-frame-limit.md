@@ -2,7 +2,7 @@
 
 **Found by** models, as a tester and by review.
 
-**Symptom.** With keys of 8 KiB, one crash left partitions without a directory for good, under the status `healthy`.
+**Symptom.** With keys of 8 KiB, one crash left partitions without a directory permanently, under the status `healthy`.
 
 **Cause.** `sendDueReports` tested `MaxKeysPerMessage` after it had added a page, so a report had up to 2,047 keys and exceeded 16 MiB.
 

@@ -1,4 +1,4 @@
-# K742. In a roll, an id applied after an upgraded node had refused it for good
+# K742. In a roll, an id applied after an upgraded node had refused it permanently
 
 State: fixed
 

@@ -6,7 +6,7 @@ State: fixed
 
 The rest of this entry describes 596ef666, whose rule did not ask the kernel about its clock.
 
-**Found by** a model, in simulator seed 1000015480, which breaks P5. One of three coordinators was lost for good, and all nodes then lost power. The other two had clocks 1.4 s apart and slow disks.
+**Found by** a model, in simulator seed 1000015480, which breaks P5. One of three coordinators was lost permanently, and all nodes then lost power. The other two had clocks 1.4 s apart and slow disks.
 Each was demoted and gave up the leadership after 8.4 s and 6.3 s, so no node was ready 20 s after the last fault. Nothing is lost or wrong. It was not run on real processes.
 
 **Cause.** Without a majority of agreeing clocks, a leader waits 10 s for an absent one (T6), and counts that from its own poll. Cluster time starts once one leader lasts that long, or the clocks agree.

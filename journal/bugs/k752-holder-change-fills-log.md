@@ -8,4 +8,4 @@ State: fixed
 - **Fix** (L2): the closed logs' batches with live entries count against the reserve. The same load now peaks at 41 MiB, and falls to 28.
 - **Limit:** blocked records above 32 MiB can still fill it, also if they began with small patches ([K415](k415-oversized-record-needs-voters.md)).
 - **Cost:** such writes can wait from 16 MiB on until the closed log is repeated, at about 12 MiB/s.
-- **Test:** `TestWritesLeaveRoomForEntriesOfClosedLog`.
+- **Test:** `TestWritesLeaveCapacityForEntriesOfClosedLog`.

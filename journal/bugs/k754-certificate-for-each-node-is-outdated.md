@@ -1,4 +1,4 @@
-# K754: the status warned for good if each node had its own certificate
+# K754: the status warned permanently if each node had its own certificate
 
 State: fixed
 

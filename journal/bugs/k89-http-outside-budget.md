@@ -13,4 +13,4 @@ State: fixed
 - **Cost:** by default 64 record reads are in progress at a time, and two replies of 1 MB are encoded at a time. A request that gets no memory within `timeout` fails as `unavailable`.
   While others wait, a client that transfers nothing for 1 s is disconnected.
 - **Measured:** the node's peak was 136 MiB with the readers, and 77 MiB with the batches. With 240 clients of bulk reads it was 152 MiB, and 740 MiB before.
-- **Tests:** `TestHTTPReadsStayWithinBudget`, `TestRequestWithoutMemoryIsRefusedAndAppliesNothing`, `TestStalledClientGivesUpItsMemory`, `TestBatchWithTooManyEntriesIsRefusedBeforeDecoding`, `TestWriteTimeoutStartsWithReply`.
+- **Tests:** `TestHTTPReadsStayWithinBudget`, `TestRequestWithoutMemoryIsRefusedAndAppliesNothing`, `TestStalledClientReleasesItsMemory`, `TestBatchWithTooManyEntriesIsRefusedBeforeDecoding`, `TestWriteTimeoutStartsWithReply`.

@@ -15,9 +15,9 @@ Models tried these, and found the behaviour intended.
 - **Nodes report `unavailable` at 30% loss with a frozen relay.** That is true: the only remaining link between two zones then delivers too late for a lease, so leaders change and members are expelled, while some writes still commit. 54dce99 reported it as well. Within 4 s of the repair, writes were back at their full rate.
 - **The limit of K341 breaks a promise.** It slows reads but blocks none, and the manual states it. With two of six nodes down and 300 connections blocked, a pipeline of 1,000 reads of available keys took 0.8 to 1.0 s in place of 0.04 s, and every reply was right.
 - **A long `TestPromises` with 24 nodes reported 21 handles that ended without a notice.** The test named a process by its node and its pid. The history shows that the kernel gave one node the same pid twice, five minutes apart, so the test asked the second process for the handles of the first. Each process now has a unique id.
-- **A partition fell to one zone in the simulator (seed 940053388 at f072940c).** The cluster had two zones, and both members of that one were being drained for good, so it no longer counted (R19). The check now allows that.
+- **A partition fell to one zone in the simulator (seed 940053388 at f072940c).** The cluster had two zones, and both members of that one were being drained permanently, so it no longer counted (R19). The check now allows that.
 - **The simulator missed an expiry event (seed 930004468 at 77f3f644).** The event was there, under the token of a later acquire that had asked for it too and was withdrawn before the next commit. The check now accepts that.
-- **Refused trims by key fill a record's request log for good.** They fill half of it, for as long as their token could be accepted, because a forgotten refusal would let a delayed first attempt apply (O15). After 83,875 refusals, further trims by key and repeats on other nodes still got `TRYAGAIN` 75 s later, which is true and safe. The handle's own writes with ids applied throughout. The log has room again after the token's end and a write (`TestRefusalsFillHalfOfLogUntilTheirTokenEnds`). The manual now states the limit.
+- **Refused trims by key fill a record's request log permanently.** They fill half of it, for as long as their token could be accepted, because a forgotten refusal would let a delayed first attempt apply (O15). After 83,875 refusals, further trims by key and repeats on other nodes still got `TRYAGAIN` 75 s later, which is true and safe. The handle's own writes with ids applied throughout. The log has room again after the token's end and a write (`TestRefusalsFillHalfOfLogUntilTheirTokenEnds`). The manual now states the limit.
 - **A short pause makes go-redis apply a write twice.** It does, if the pause includes the client's deadline: with a pause of 2 s that began 3.3 s into a stalled pipeline, all 15 kinds of pipeline incremented twice, and none did if it began after 1 s. The first attempt had applied before the pause, and a paused node cannot reply, so no change of the node prevents it. The guarantees let a resend without a request id apply twice. The manual had excepted only "a long pause", and now names this case.
 - **Refusals that are retryable in place of final break the promises about request ids.** They do not. Those say that repeats apply once with one result, and that no attempt applies once a repeat is fenced. A retryable error is neither a result nor a fence, and the promises let a full log refuse new ids so. With no room for refusals, an applied id still returned its result on both nodes, a fenced one stayed fenced, and one that got the retryable error applied once (`TestLimitOfRefusalsOutlastsMove`, `TestRefusalsFillHalfOfLogUntilTheirTokenEnds`). 54dce99 has the same limit, and passes the latter test. That applied ids counted towards it was [K703](k703-busy-record-delays-fenced.md).
 - **A postponed acquire drops the messages that were deferred for the attempt that it cancels.** There are none. A message is deferred only while the node lacks the record, and that attempt began after the record had arrived. A third node's acquire or read, sent at each step of the load, completed without a retransmission (`TestCancelledAttemptDelaysNoOtherNode`). The other half of that lead was [K741](k741-cancelled-attempts-shorten-wait.md).

@@ -75,7 +75,7 @@ eighth and a quarter it served 38,400, 38,600 and 38,000 operations/s, against 3
 
 ## Callers that retry without limit
 
-Storms on 240 nodes left some nodes overloaded for good. That reproduces on one machine: 3 nodes on 3 cores at 6,000 operations/s, then 50 times that for 3 s.
+Storms on 240 nodes left some nodes overloaded permanently. That reproduces on one machine: 3 nodes on 3 cores at 6,000 operations/s, then 50 times that for 3 s.
 The generator reaches 131,072 goroutines in a process, and each retries a refusal within 100 ms, which leaves little CPU for the admitted requests. Three runs each, side by side:
 
 | Build | Operations/s of the burst's window that completed | Refused or failed calls | False expulsions |

@@ -15,7 +15,7 @@ These were compared by reasoning, except where a trial is named.
 | When is a node isolated? | 3 s of its own running time without a lease or answers from most members | Not being ready: in a trial, that also failed the first call after a pause. Lacking a lease: every client would fail over whenever there is no leader, although writes go on |
 | The error | `TRYAGAIN`, which existing clients expect from any command | `NOLEASE` is false, since the lease works again when the node returns. A new prefix would stop existing event loops |
 | The first 3 s | Waiting commands may still return empty. Their cursors lose nothing | Holding the reply would exceed the client's socket timeout after a mere pause |
-| `HandleEvents` | It stays subscribed, and `IsolationChanges` tells the application | Returning an error would end the documented `go node.HandleEvents(...)` for good |
+| `HandleEvents` | It stays subscribed, and `IsolationChanges` tells the application | Returning an error would end the documented `go node.HandleEvents(...)` permanently |
 | A gap in departures | An entry in the reply, with a new cursor | An error would leave a client that only retries at its old cursor for ever |
 | Departures before a restart | The node asks the three oldest members | A history in the map makes every full map larger, for a rare question |
 

@@ -26,7 +26,7 @@ A recovery is a reconfiguration, and so purged the tombstones whose ids had expi
 The record stays available and forgets the id, so no retention helps. An id carries no time, but the caller's node knows when it first received it.
 The answer is unknown if the record has dropped an entry that ran at most 10 s before then, or later.
 
-The stricter test, any entry that was unexpired at that time, was rejected at first. Nearly every busy session has one, so a write that had only waited for its node's rejoin would have failed for good.
+The stricter test, any entry that was unexpired at that time, was rejected at first. Nearly every busy session has one, so a write that had only waited for its node's rejoin would have failed permanently.
 That left a hole inside the promise: a repeat that reached a cut-off node 10 to 30 s after the first attempt, and waited there, ran again. Both are possible if a log with room keeps entries for 70 s:
 30 s until the repeat arrives, 30 s for its wait, and 10 s for clocks. That makes short logs 75% longer. The limit of 3,000 ids a second stays, because a full log still drops at 40 s.
 
@@ -34,7 +34,7 @@ A process also forgot an id after 65,536 other failures.
 
 | Option | Outcome |
 |---|---|
-| Date every unknown id from the oldest one that was evicted | Rejected: after an overload, new ids on busy records would fail for good, for over a minute |
+| Date every unknown id from the oldest one that was evicted | Rejected: after an overload, new ids on busy records would fail permanently, for over a minute |
 | A Bloom filter of evicted ids | Rejected: the same for its false positives, and a second structure |
 | Refuse new ids retryably while the table is full | Rejected: a refused id may be a repeat from another node, which then returns with a later time |
 | Evict only by idle time, and make a failure final if its id does not fit | Chosen. It affects only calls that have failed anyway |

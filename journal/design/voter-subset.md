@@ -37,7 +37,7 @@ The fleet's load on an idle 32-core guest, commit `3e308de` (before lingering wr
 | `memory`, p99 ms | 3.1, 3.0, 3.0 | 3.0, 2.9, 2.9 | 3.4, 2.9, 2.8 | 6.3, 3.5, 5.1 |
 | `memory`, cores of a voter (median) | 0.32 | 0.40 | 0.52 | 0.66 |
 
-A voter is lost for good, on a busy machine, commit `51be81e`, 600,000 records at 20,000 operations/s, one run each. 6 s of each time is the reservation; the rest is the copy's throttle at one receiver.
+A voter is lost permanently, on a busy machine, commit `51be81e`, 600,000 records at 20,000 operations/s, one run each. 6 s of each time is the reservation; the rest is the copy's throttle at one receiver.
 
 | Nodes per voter | 1 | 2 | 4 | 8 |
 |---|---|---|---|---|

@@ -60,7 +60,7 @@ func buildAndRun(m *testing.M) (exitCode int, err error) {
 	defer os.RemoveAll(loggingBinaryDirectory)
 	var builds errgroup.Group
 	builds.Go(func() error {
-		return buildBinaries(loggingBinaryDirectory, setMinLogMemberCount(logHolderCount), logLoneWrites)
+		return buildBinaries(loggingBinaryDirectory, setMinLogMemberCount(logHolderCount), logUnbatchedWrites)
 	})
 	binaryDirectory = filepath.Join(loggingBinaryDirectory, "default")
 	builds.Go(func() error { return buildBinaries(binaryDirectory, listDefaultPatches()...) })

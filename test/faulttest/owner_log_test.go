@@ -26,8 +26,8 @@ func setMinLogMemberCount(count int) mutation.Patch {
 	return mutation.Patch{Scope: "protocol/placement", Old: "p.config.MinLogMemberCount", New: fmt.Sprint(count)}
 }
 
-// logLoneWrites keeps a light load in the logs (L2).
-var logLoneWrites = mutation.Patch{Scope: "protocol/commit", Old: "r.config.OverlapTimeout", New: "0"}
+// logUnbatchedWrites keeps a light load in the logs (L2).
+var logUnbatchedWrites = mutation.Patch{Scope: "protocol/commit", Old: "r.config.OverlapTimeout", New: "0"}
 
 // newLoggingOptions describes a cluster of three zones.
 func newLoggingOptions(nodeCount int, durability roamkv.Durability) clusterOptions {
@@ -475,7 +475,7 @@ func TestRollByZoneKeepsLogs(t *testing.T) {
 
 // L1. Logs begin at six members here, and so end below four. The last departure is a crash.
 func TestLogsBeginAndEndWithClusterSize(t *testing.T) {
-	directory := buildPatchedBinaries(t, setMinLogMemberCount(6), logLoneWrites)
+	directory := buildPatchedBinaries(t, setMinLogMemberCount(6), logUnbatchedWrites)
 	runScenario(t, clusterOptions{nodeCount: 5, unstartedCount: 1, zoneCount: 3, binaryDirectory: directory}, func(c *cluster) {
 		written, stop := c.startCounters()
 		defer stop()

@@ -21,7 +21,7 @@ import (
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
-// previousLoggingPatches are setMinLogMemberCount and logLoneWrites for the source of the previous release.
+// previousLoggingPatches are setMinLogMemberCount and logUnbatchedWrites for the source of the previous release.
 var previousLoggingPatches = []mutation.Patch{
 	{Scope: "protocol/placement", Old: "p.config.MinLogMemberCount", New: strconv.Itoa(logHolderCount)},
 	{Scope: "protocol/ownerlog", Old: "w.config.OverlapTimeout", New: "0"},

@@ -37,7 +37,7 @@ const (
 
 var buildVolatileBinaries = sync.OnceValues(func() (string, error) {
 	directory := filepath.Join(loggingBinaryDirectory, "volatile")
-	return directory, buildBinaries(directory, dropUnsyncedWrites, logLoneWrites)
+	return directory, buildBinaries(directory, dropUnsyncedWrites, logUnbatchedWrites)
 })
 
 // victimKind selects three nodes in different zones. The first two fail, and the third is left with their shared state.

@@ -11,7 +11,7 @@ import (
 
 const (
 	wordBytes = 8
-	// maxPayloadBytes leaves room for the rest of a record of 1 MiB.
+	// maxPayloadBytes leaves space for the rest of a record of 1 MiB.
 	maxPayloadBytes = 1<<20 - 256
 )
 

@@ -57,7 +57,7 @@ type Workload struct {
 	// PacedAccepts makes each node wait for the store's capacity before it accepts a connection.
 	PacedAccepts bool `json:"paced_accepts,omitempty"`
 	// CallDeadline, if positive, is the deadline of each call of the traffic. For a
-	// network client, of any store, it begins when the client's queue has room.
+	// network client, of any store, it begins when the client's queue has space.
 	CallDeadline        Seconds `json:"call_deadline_s,omitempty"`
 	RetryWithoutBackoff bool    `json:"retry_without_backoff,omitempty"`
 	// ClosedLoopCallers are spread over the nodes, in addition to OpsPerSecond.

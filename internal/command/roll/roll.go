@@ -122,7 +122,7 @@ func (r *Roll) RunBatches(ctx context.Context, batches []Batch) error {
 		batches = slices.Concat(batches, r.planFurtherBatches(run.after, batches))
 	}
 	if names := r.listOmittedNames(); len(names) > 0 {
-		return fmt.Errorf("absent from the cluster, and so not restarted: %s; start each, or run 'roamkv remove NODE' if it is gone for good\n%s",
+		return fmt.Errorf("absent from the cluster, and so not restarted: %s; start each, or run 'roamkv remove NODE' if it is permanently gone\n%s",
 			monitor.FormatNames(names), r.describeContinuation(nil))
 	}
 	return nil

@@ -141,7 +141,7 @@ func TestRollOmitsPlannedNodeOnlyIfItIsRemoved(t *testing.T) {
 		expectedError string
 	}{
 		"crashed and removed":     {departures: []admin.Departure{exit, crash}, removed: []string{"a2"}, expectedNames: []string{"a1", "b1", "b2"}},
-		"drained for good":        {departures: []admin.Departure{exit}, removed: []string{"a2"}, expectedNames: []string{"a1", "b1", "b2"}},
+		"drained permanently":     {departures: []admin.Departure{exit}, removed: []string{"a2"}, expectedNames: []string{"a1", "b1", "b2"}},
 		"removed, and returns":    {removed: []string{"a2"}, doesReturn: true, expectedNames: []string{"a1", "b1", "b2", "a2"}},
 		"stopped by SIGTERM":      {departures: []admin.Departure{crash, exit}, expectedNames: []string{"a1"}, expectedError: "a2 does not answer"},
 		"departure not on record": {expectedNames: []string{"a1"}, expectedError: "a2 does not answer"},

@@ -52,14 +52,14 @@ func (s *Status) isAbsent(name string) bool {
 	return slices.ContainsFunc(s.Absent, func(absence Absence) bool { return absence.Name == name })
 }
 
-// IsRemoved reports whether s shows that the named node has been removed or drained for good.
+// IsRemoved reports whether s shows that the named node has been removed or drained permanently.
 // A node that SIGTERM has stopped is neither a member nor absent, but is expected back.
 func (s *Status) IsRemoved(name string) bool {
 	return s.FindMember(name) == nil && !s.isAbsent(name) && slices.Contains(s.Removed, name)
 }
 
 func describeAbsences(absences []Absence, health node.Health) monitor.Problem {
-	problem := monitor.Problem{Repair: "start each with 'roamkv serve', or run 'roamkv remove NODE' if it is gone for good"}
+	problem := monitor.Problem{Repair: "start each with 'roamkv serve', or run 'roamkv remove NODE' if it is permanently gone"}
 	for _, absence := range absences {
 		problem.Nodes = append(problem.Nodes, absence.Name)
 	}

@@ -76,7 +76,7 @@ func TestRequestWithoutMemoryIsRefusedAndAppliesNothing(t *testing.T) {
 	waitUntilPoolIsFree(t, server.inputMemory, true)
 }
 
-func TestStalledClientGivesUpItsMemory(t *testing.T) {
+func TestStalledClientReleasesItsMemory(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Configure: func(config *roamkv.Config) { config.Timeout = readTimeout / 2 }})
 	server, client := startServerWithSmallBudget(t, cluster)
 	// The JSON of this value exceeds the buffers of a socket.

@@ -141,7 +141,7 @@ func (s *Server) getTerms(request *http.Request) (any, error) {
 	return terms, nil
 }
 
-// getMaxPageBytes has room for the entries of a [bulk.Page] and for their encoding.
+// getMaxPageBytes has space for the entries of a [bulk.Page] and for their encoding.
 func (s *Server) getMaxPageBytes() int { return 2 * (bulk.FullBatchBytes + s.getMaxRecordBytes()) }
 
 func (s *Server) readPage(request *http.Request) (*largeReply, error) {

@@ -31,7 +31,7 @@ func (c *Client) ListKeys(ctx context.Context, prefix, cursor string) (KeyPage, 
 	return callEndpoint[KeyPage](ctx, c, http.MethodGet, "/v1/keys", url.Values{"prefix": {prefix}, "cursor": {cursor}}, "")
 }
 
-// getMaxKeyPageBytes has room for a KeyPage that is almost full, plus one page of a scan.
+// getMaxKeyPageBytes has space for a KeyPage that is almost full, plus one page of a scan.
 func getMaxKeyPageBytes() int { return 2 * fullKeyPageBytes }
 
 func (s *Server) listKeys(request *http.Request) (*largeReply, error) {

@@ -38,7 +38,7 @@ type RemovalRisk struct {
 	Description string   `json:"description"`
 }
 
-// RemoveNode removes a stopped node for good.
+// RemoveNode removes a stopped node permanently.
 func (c *Client) RemoveNode(ctx context.Context, name string, kind clientapi.RemovalKind) (Action, error) {
 	query := url.Values{"node": {name}, "disk_lost": {strconv.FormatBool(kind != clientapi.RemoveOnly)}}
 	if kind == clientapi.AcceptDataLoss {

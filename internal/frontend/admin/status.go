@@ -64,7 +64,7 @@ type Status struct {
 	// Problems lists the critical ones first.
 	Problems []monitor.Problem `json:"problems"`
 	Absent   []Absence         `json:"absent"`
-	// Removed names the nodes that an operator has recently removed or drained for good, and that have not returned.
+	// Removed names the nodes that an operator has recently removed or drained permanently, and that have not returned.
 	Removed []string `json:"removed,omitempty"`
 	// Departures lists the recent ones, oldest first.
 	Departures []Departure `json:"departures"`

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// MaxBatchBytes bounds the encoding of a batch. It has room for a batch that
+	// MaxBatchBytes bounds the encoding of a batch. It has space for a batch that
 	// is almost full, plus the largest record.
 	MaxBatchBytes = 6 << 20
 

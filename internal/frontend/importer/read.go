@@ -55,7 +55,7 @@ func (i *importer) runStages(ctx context.Context, items []*item, stages ...stage
 	return nil
 }
 
-// readChunk reads the records of items once the budget has room for their
+// readChunk reads the records of items once the budget has space for their
 // replyBytes.
 func (i *importer) readChunk(ctx context.Context, items []*item, replyBytes int64) error {
 	return i.runWithinBudget(ctx, replyBytes, func() error {

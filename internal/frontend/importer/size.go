@@ -9,7 +9,7 @@ import (
 )
 
 // This file finds the size of each reply before it is requested. The source
-// counts buffered replies towards its maxmemory, and evicts keys to make room.
+// counts buffered replies towards its maxmemory, and evicts keys to make space.
 
 const (
 	// maxInFlightBytes limits the replies that are requested and not yet read.
@@ -110,7 +110,7 @@ func (i *importer) measureFields(ctx context.Context, it *item, fieldCount int64
 	})
 }
 
-// runWithinBudget calls read once the budget has room for replyBytes. A larger reply is read alone.
+// runWithinBudget calls read once the budget has space for replyBytes. A larger reply is read alone.
 func (i *importer) runWithinBudget(ctx context.Context, replyBytes int64, read func() error) error {
 	replyBytes = min(replyBytes, i.budgetBytes)
 	if err := i.budget.Acquire(ctx, replyBytes); err != nil {

@@ -54,7 +54,7 @@ func (n *outageNode) changeHolders() {
 }
 
 // L2, L7: the records take 29 MiB, and their writes outpace the repetition of the closed log.
-func TestWritesLeaveRoomForEntriesOfClosedLog(t *testing.T) {
+func TestWritesLeaveCapacityForEntriesOfClosedLog(t *testing.T) {
 	const recordCount, valueBytes, writesPerTick = 3000, 10_000, 50
 	n, writeCount := newOutageNode(), 0
 	runWrites := func(tickCount, maxWriteCount int) {

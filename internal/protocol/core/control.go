@@ -145,7 +145,7 @@ func (c *Core) requestMap(address string, epoch uint64) {
 // it is, the node is demoted (D2). It never blocks.
 func (c *Core) SetDiskFailed(isFailed bool) { c.control.diskFailed.Store(&isFailed) }
 
-// RemoveNode removes a node for good, and according to kind declares that
+// RemoveNode removes a node permanently, and according to kind declares that
 // its disk will not return (R8). done must not block or call the Core.
 func (c *Core) RemoveNode(name string, kind clientapi.RemovalKind, done func(error)) {
 	c.control.mutex.Lock()
@@ -188,7 +188,7 @@ func (c *Core) SetFormatRaiseDelay(delay time.Duration) {
 	c.control.layer.SetFormatRaiseDelay(delay)
 }
 
-// Stop ends the node's membership for good, and reports cause in the status.
+// Stop ends the node's membership permanently, and reports cause in the status.
 func (c *Core) Stop(cause error) {
 	c.control.mutex.Lock()
 	defer c.control.mutex.Unlock()

@@ -13,11 +13,11 @@ type mailbox[T any] struct {
 func (m *mailbox[T]) put(item T) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	hasRoom := len(m.items) < m.limit
-	if hasRoom {
+	hasCapacity := len(m.items) < m.limit
+	if hasCapacity {
 		m.items = append(m.items, item)
 	}
-	return hasRoom
+	return hasCapacity
 }
 
 // takeFirst removes and returns up to count items.

@@ -23,7 +23,7 @@ func NewMessage(kind wire.Kind) wire.Message {
 }
 
 // Subscription gives its receiver a credit for one Batch, or else asks it for one.
-// A member answers that request once it has a subscriber with room for the batch.
+// A member answers that request once it has a subscriber with capacity for the batch.
 type Subscription struct{ IsCredit bool }
 
 // Kind implements wire.Message.

@@ -360,7 +360,7 @@ func TestDeclarationAwaitsReportOfRunningCoordinator(t *testing.T) {
 }
 
 // M18.
-func TestThirdCoordinatorIsRemovedForGood(t *testing.T) {
+func TestThirdCoordinatorIsRemovedPermanently(t *testing.T) {
 	for name, remove := range map[string]func(*cluster, *testNode){
 		"decommission": func(c *cluster, node *testNode) {
 			node.layer.Decommission()

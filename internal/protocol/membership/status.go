@@ -39,7 +39,7 @@ type Status struct {
 	// ErrOneNodeCluster if the cluster admits nobody, ErrZoneRequired, or ErrCreatedTwice
 	// while this coordinator knows of two creations.
 	JoinError error
-	// FatalError is why the layer has stopped for good, such as wire.ErrNewerFormat.
+	// FatalError is why the layer has stopped permanently, such as wire.ErrNewerFormat.
 	FatalError error
 	// LogError is set while writes to the Log fail or hang.
 	LogError error

@@ -61,20 +61,20 @@ func (shard *Shard) checkTransfer(e *entry, message *lookup.Transfer) lookup.Ref
 	if refused.Cause == lookup.NotRefused && shard.isLateTransfer(&committed, message) {
 		return lookup.Refusal{Cause: lookup.RefusedForLateness}
 	}
-	if refused.Cause == lookup.RefusedForToken && committed.getToken().Token < message.Condition.Token && !shard.disproveToken(e, message.Condition.Token) {
+	if refused.Cause == lookup.RefusedForToken && committed.getToken().Token < message.Condition.Token && !shard.verifyTokenIsUnissued(e, message.Condition.Token) {
 		return lookup.Refusal{Cause: lookup.RefusedWithoutLease}
 	}
 	return refused
 }
 
-// disproveToken reports whether token, which is above that of e, cannot be a successor's (H4).
+// verifyTokenIsUnissued reports whether token, which is above that of e, cannot be a successor's (H4).
 // In place of trusting its lease, the node starts a confirmation, which decides the acquire's next attempt.
-func (shard *Shard) disproveToken(e *entry, token uint64) bool {
+func (shard *Shard) verifyTokenIsUnissued(e *entry, token uint64) bool {
 	if hasLease := shard.host.HasLease(shard.host.Now()); !hasLease || !shard.config.ConfirmReads {
 		return hasLease
 	}
-	if contended := e.startContention(shard.now.Monotonic); contended.disprovedToken == token {
-		contended.disprovedToken = 0
+	if contended := e.startContention(shard.now.Monotonic); contended.unissuedToken == token {
+		contended.unissuedToken = 0
 		return true
 	}
 	p := e.pipeline

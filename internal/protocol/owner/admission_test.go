@@ -234,7 +234,7 @@ func TestEveryRequestOfLargeBacklogTimesOut(t *testing.T) {
 	}
 }
 
-func TestBlockedLoadsGiveUpTheirSlotsEverMoreSlowly(t *testing.T) {
+func TestBlockedLoadsReleaseTheirSlotsEverMoreSlowly(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
 	c.nodes[nodeA].isQuorumBlocked = true
 	c.submitAcquires(10, Request{Payload: &Acquire{}})

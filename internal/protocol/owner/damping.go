@@ -15,9 +15,9 @@ type contention struct {
 	// refusedSequence is the highest transfer that the node has refused (O2).
 	refusedSequence uint64
 	refusal         lookup.Refusal
-	// disprovedToken is a token that a confirmation has shown to be no successor's, or 0 (H4).
-	disprovedToken uint64
-	recentMoves    uint32
+	// unissuedToken is a token that a confirmation has shown to be no successor's, or 0 (H4).
+	unissuedToken uint64
+	recentMoves   uint32
 
 	// These describe the present hold time. callCounts is nil until the first forwarded batch.
 	startedAt       time.Duration

@@ -398,7 +398,7 @@ func (shard *Shard) OnConfirmed(key string, id uint64) {
 		shard.membershipSeenAt = shard.now.Monotonic
 	}
 	if p.confirmingToken != 0 {
-		p.entry.startContention(shard.now.Monotonic).disprovedToken = p.confirmingToken
+		p.entry.startContention(shard.now.Monotonic).unissuedToken = p.confirmingToken
 	}
 	p.confirming, p.confirmingToken, p.awaitsConfirmation = nil, 0, false
 	if p.sent == nil {

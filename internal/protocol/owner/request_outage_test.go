@@ -65,11 +65,11 @@ func TestRestartedNodeIgnoresOutageOfOtherPartition(t *testing.T) {
 	knownissue.ExpectFailure(t, "K770", func(t knownissue.T) { require.Zero(t, refusalCount) })
 }
 
-func TestAbsenceOfNodeRenewsIDsOfItsRecordsAndOfLogsWithRoom(t *testing.T) {
+func TestAbsenceOfNodeRenewsIDsOfItsRecordsAndOfLogsWithCapacity(t *testing.T) {
 	for name, test := range map[string]struct {
 		maxLogBytes int
 		isMoved     bool
-	}{"owned throughout": {500, false}, "moved, with room": {2000, true}} {
+	}{"owned throughout": {500, false}, "moved, with space": {2000, true}} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, func(config *Config) { config.MaxRequestLogBytes = test.maxLogBytes })
 			c.acquire(nodeA)

@@ -13,7 +13,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
-func TestOutageRenewsRequestIDsDespiteLackOfRoom(t *testing.T) {
+func TestOutageRenewsRequestIDsDespiteLackOfCapacity(t *testing.T) {
 	for shortage, configure := range map[string]func(*Config){
 		"log":    func(config *Config) { config.MaxRequestLogBytes = 500 },
 		"memory": func(config *Config) { config.MaxMemoryBytes = 100_000 },

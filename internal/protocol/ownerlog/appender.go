@@ -132,7 +132,7 @@ func (a *Appender) HasCapacity() bool {
 	return a.current != nil && a.current.retainedBytes < a.config.MaxLogBytes
 }
 
-// HasReserve reports whether the log has room for the requests whose voters may lack a quorum.
+// HasReserve reports whether the log has space for the requests whose voters may lack a quorum.
 func (a *Appender) HasReserve() bool {
 	return a.HasCapacity() || a.current != nil && a.current.retainedBytes+a.countClosedBytes() < blockedLogFactor*a.config.MaxLogBytes
 }

@@ -65,7 +65,7 @@ const (
 	// A stalled log is polled after a quarter of the stall's age, so a short stall ends soon.
 	pollAgeDivisor = 4
 	// A copy whose voters may lack a quorum is logged up to blockedLogFactor times MaxLogBytes.
-	// Repetitions need further room, because only they let the holders discard anything then (L6).
+	// Repetitions need further space, because only they let the holders discard anything then (L6).
 	blockedLogFactor    = 2
 	repetitionLogFactor = 3
 	// A round of a barrier delays the next one by at most roundOverlapFactor times RetryInterval.

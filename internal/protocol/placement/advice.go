@@ -172,11 +172,11 @@ func formatAdvice(name string, cause waitCause, risk string) string {
 	case lacksSuccessor:
 		return fmt.Sprintf("start %s or add another node: a write needs two copies, in two zones if the cluster has several", name)
 	case lacksSecondZone:
-		return fmt.Sprintf("start %s or add a node in another zone, because a write needs two zones; if its zone is gone for good, run %s", name, declaration)
+		return fmt.Sprintf("start %s or add a node in another zone, because a write needs two zones; if its zone is permanently gone, run %s", name, declaration)
 	case hasOnlyLostDisks:
 		return fmt.Sprintf("every disk of these partitions was declared lost; start %s with its latest data directory, or restore a backup into a new cluster", name)
 	case isAbsentSource:
-		return fmt.Sprintf("start %s with its data directory; if that is gone for good, declare its disk lost with %s", name, declaration)
+		return fmt.Sprintf("start %s with its data directory; if that is permanently gone, declare its disk lost with %s", name, declaration)
 	default:
 		return describeEmptyDisk(name, declaration)
 	}
@@ -190,7 +190,7 @@ func DescribeEmptyDisk(name string) string {
 
 func describeEmptyDisk(name, declaration string) string {
 	return fmt.Sprintf("%s runs on an empty or old disk, and too few other disks are current; restart it with its latest data directory. "+
-		"If that is gone for good, run %s", name, declaration)
+		"If that is permanently gone, run %s", name, declaration)
 }
 
 // describeDeclarationRisk returns the clause that follows a declaration in an advice. It assesses all

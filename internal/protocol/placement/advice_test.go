@@ -96,7 +96,7 @@ func TestZoneCountsUntilEachOfItsNodesIsRemoved(t *testing.T) {
 		c.loseZones("c", true)
 		c.removeNode(order[0])
 		require.EqualValues(t, 3, c.current.GetZoneRule())
-		require.Contains(t, Diagnose(c.current).Warnings, "zone c has no running node; start one, or if the zone is gone for good, run 'roamkv remove "+order[1]+" --disk-lost', which loses no acknowledged write")
+		require.Contains(t, Diagnose(c.current).Warnings, "zone c has no running node; start one, or if the zone is permanently gone, run 'roamkv remove "+order[1]+" --disk-lost', which loses no acknowledged write")
 		c.removeNode(order[1])
 		require.EqualValues(t, 2, c.current.GetZoneRule())
 	}

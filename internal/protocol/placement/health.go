@@ -152,7 +152,7 @@ func listWarnings(m *clustermap.Map) (warnings []string) {
 		// The risk is that of all declarations together, as in the advice for awaited nodes.
 		allNames := slices.Concat(append(slices.Collect(maps.Values(namesByZone)), slices.Collect(maps.Keys(collectAwaitedSources(m).waits)))...)
 		for _, zone := range slices.Sorted(maps.Keys(namesByZone)) {
-			warnings = append(warnings, fmt.Sprintf("zone %s has no running node; start one, or if the zone is gone for good, run %s%s",
+			warnings = append(warnings, fmt.Sprintf("zone %s has no running node; start one, or if the zone is permanently gone, run %s%s",
 				zone, formatDeclarations(namesByZone[zone]...), describeDeclarationRisk(m, slices.Compact(slices.Sorted(slices.Values(allNames))))))
 		}
 	}

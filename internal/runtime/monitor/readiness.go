@@ -22,7 +22,7 @@ func (r *Readiness) AnnounceDrainRequest() (withdraw func()) {
 	return func() { r.drainRequestCount.Add(-1) }
 }
 
-// AnnounceDrain turns new clients away for good, before the core starts to drain.
+// AnnounceDrain turns new clients away permanently, before the core starts to drain.
 func (r *Readiness) AnnounceDrain() { r.isDraining.Store(true) }
 
 // IsDraining reports whether AnnounceDrain has been called.

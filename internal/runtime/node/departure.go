@@ -70,7 +70,7 @@ func (n *Node) IsDraining() bool { return n.monitor.IsDraining() }
 // HasLeft reports whether a drain has finished.
 func (n *Node) HasLeft() bool { return n.core.HasLeft() }
 
-// RemoveNode removes the named node for good. Unless kind is RemoveOnly, partitions
+// RemoveNode removes the named node permanently. Unless kind is RemoveOnly, partitions
 // stop waiting for its disk (R8).
 func (n *Node) RemoveNode(ctx context.Context, name string, kind clientapi.RemovalKind) error {
 	ctx, cancel := n.WithDefaultTimeout(ctx)

@@ -21,7 +21,7 @@ type batchBuffer struct {
 
 func (b *batchBuffer) getEnd() location { return b.start + location(len(b.data)) }
 
-// reserve makes room for byteCount more bytes by doubling. append grows a large
+// reserve makes space for byteCount more bytes by doubling. append grows a large
 // slice by a quarter, which in a burst copies it five times over.
 func (b *batchBuffer) reserve(byteCount int) {
 	if cap(b.data)-len(b.data) < byteCount {

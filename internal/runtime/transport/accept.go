@@ -128,7 +128,7 @@ func (c *connection) sendHello(message hello) error {
 	if err := writeHello(c.tls, message); err != nil {
 		return err
 	}
-	// A new socket always has room for it.
+	// A new socket always has space for it.
 	_, err := c.socket.tryWriteOutput()
 	return err
 }

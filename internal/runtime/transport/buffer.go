@@ -33,7 +33,7 @@ func (b *buffer) release() {
 	}
 }
 
-// reserve makes room for byteCount more bytes. It takes a large buffer from the
+// reserve makes space for byteCount more bytes. It takes a large buffer from the
 // pool if it can, and otherwise doubles, where append would add a quarter.
 func (b *buffer) reserve(byteCount int) {
 	size := len(b.bytes) + byteCount

@@ -55,7 +55,7 @@ type poller struct {
 // pollState is the part of a socket that its poller maintains.
 type pollState struct {
 	descriptor int
-	// writable receives a signal when a full socket has room again, or has failed.
+	// writable receives a signal when a full socket has space again, or has failed.
 	writable wakeup.Signal
 	// isUnfinished and isHungUp are guarded by the poller's readMutex.
 	isUnfinished, isHungUp bool

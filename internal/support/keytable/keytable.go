@@ -203,7 +203,7 @@ func (t *Table) appendRow(key string, encoded []byte) {
 	t.keyCount++
 }
 
-// rebuild moves the live rows to new arrays, with room for one more row of
+// rebuild moves the live rows to new arrays, with space for one more row of
 // extraBytes. The rows can then grow by an eighth, where append would waste more.
 func (t *Table) rebuild(extraBytes int) {
 	rest, liveBytes := t.rows, len(t.rows)-t.deletedBytes

@@ -16,6 +16,6 @@ var confirmedReadMutations = []mutation{
 	},
 	{
 		"H4 ConfirmReads lets the lease fence a newer token", "owner.TestNewerTokenIsFencedOnlyAfterConfirmation",
-		forceTrue("protocol/owner#disproveToken", "!shard.config.ConfirmReads"),
+		forceTrue("protocol/owner#verifyTokenIsUnissued", "!shard.config.ConfirmReads"),
 	},
 }

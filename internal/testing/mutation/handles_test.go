@@ -48,7 +48,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H4 an owner without a lease fences a newer token", "owner.TestRaceOwnerWithoutLeaseSeesNewerToken",
-		forceFalse("protocol/owner", "!shard.disproveToken(e, message.Condition.Token)"),
+		forceFalse("protocol/owner", "!shard.verifyTokenIsUnissued(e, message.Condition.Token)"),
 	},
 	{
 		"H5 a retry is fenced by its first attempt", "owner.TestRaceConditionalAcquireLosesItsReply",

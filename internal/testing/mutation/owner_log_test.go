@@ -31,7 +31,7 @@ var ownerLogMutations = []mutation{
 		replaceText("protocol/ownerlog", "blockedLogFactor*a.config.MaxLogBytes", "a.config.MaxLogBytes"),
 	},
 	{
-		"L2 writes take the room for the entries of closed logs", "commit.TestWritesLeaveRoomForEntriesOfClosedLog",
+		"L2 writes take the space for the entries of closed logs", "commit.TestWritesLeaveCapacityForEntriesOfClosedLog",
 		skipStatement("protocol/ownerlog", "byteCount += batch.byteCount"),
 	},
 	{
@@ -39,11 +39,11 @@ var ownerLogMutations = []mutation{
 		replaceText("protocol/commit", "largeCopyDivisor && r.appender.HasCapacity()", "largeCopyDivisor && fits"),
 	},
 	{
-		"L2 an unbatched write is logged", "simulator.TestLoneWritesAreDirect",
+		"L2 an unbatched write is logged", "simulator.TestUnbatchedWritesAreDirect",
 		forceTrue("protocol/commit", "timeout == 0"),
 	},
 	{
-		"L2 a write beside a direct one counts as unbatched", "simulator.TestLoneWritesAreDirect",
+		"L2 a write beside a direct one counts as unbatched", "simulator.TestUnbatchedWritesAreDirect",
 		skipStatement("protocol/commit", "d.unbatchedKey = key"),
 	},
 	{

@@ -345,7 +345,7 @@ var ownershipMutations = []mutation{
 		forceFalse("protocol/requestlog", "earliestExpiry > c.getExpiry()"),
 	},
 	{
-		"O20 a lack of room ends the renewal after an outage", "owner.TestOutageRenewsRequestIDsDespiteLackOfRoom",
+		"O20 a lack of space ends the renewal after an outage", "owner.TestOutageRenewsRequestIDsDespiteLackOfCapacity",
 		forceFalse("protocol/requestlog", "now < retention.requiredUntil"),
 	},
 	{

@@ -27,7 +27,7 @@ func (s *logScript) requireDirectWriteCommitsInLog(token uint64, afterStart func
 }
 
 // L2: the write begins before the owner knows of the failure.
-func TestLoneWriteInFlightOutlastsFailureOfVoters(t *testing.T) {
+func TestUnbatchedWriteInFlightOutlastsFailureOfVoters(t *testing.T) {
 	chosen := newLogSettings()
 	chosen.config.Commit.OverlapTimeout = chosen.leaseDuration
 	runLogScript(t, chosen, func(s *logScript) {

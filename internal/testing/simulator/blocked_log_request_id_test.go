@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// O20: the request log has room for the ids of several retry windows, but not for all.
+// O20: the request log has space for the ids of several retry windows, but not for all.
 func TestRequestIDsExpireBesideBlockedLog(t *testing.T) {
 	const writeCount, writesPerWindow, maxRequestLogBytes = 60, 4, 600
 	chosen := newLogSettings()

@@ -43,7 +43,7 @@ func (s eventSink) getTurn() int {
 // isFailing adds a subscriber that ignores its events to the final phase (N12).
 func (s eventSink) isFailing() bool { return s.cluster.clients.verifiedSince != 0 && s.getTurn() == 1 }
 
-// isFull adds a subscriber without room, on a process that has never had any (N4).
+// isFull adds a subscriber without capacity, on a process that has never had any (N4).
 func (s eventSink) isFull() bool { return !s.hadFreeEventSlots && s.getTurn() == 2 }
 
 func (s eventSink) HasSubscriber() bool { return s.getTurn() == 0 || s.isFailing() || s.isFull() }
@@ -61,7 +61,7 @@ func (s eventSink) CountFreeSlots() int {
 
 func (s eventSink) AddEvents(events []clientapi.Event) {
 	if s.isFull() {
-		s.failRule("N4", "passed %d events to a subscriber without room", len(events))
+		s.failRule("N4", "passed %d events to a subscriber without capacity", len(events))
 	}
 	if s.isFailing() {
 		s.cluster.counters["batches for the failing subscriber"]++

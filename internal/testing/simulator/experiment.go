@@ -37,7 +37,7 @@ var experimentPlans = slices.Concat(
 	planExperiments(makeDrainsAbrupt, drainExperiments),
 	planExperiments(separateVotersFromCoordinators, graceExperiments, recoveryExperiments),
 	planExperiments(reserveSlotsOfLateVoters, slowVoterExperiments),
-	planExperiments(detectLoneWrites, loneWriteExperiments),
+	planExperiments(detectUnbatchedWrites, loneWriteExperiments),
 	planExperiments(shortenRetryWindow, requestIDExperiments),
 	planExperiments(hastenPurges, purgeExperiments),
 	planExperiments(disableLogs, failedAcquireExperiments),

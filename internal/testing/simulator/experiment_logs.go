@@ -24,7 +24,7 @@ var loneWriteExperiments = []experimentKind{
 	{"lone and overlapping writes", 3, 5, overlapWrites},
 }
 
-func detectLoneWrites(s *settings, random *rand.Rand) {
+func detectUnbatchedWrites(s *settings, random *rand.Rand) {
 	enableLogs(s, random)
 	s.config.Commit.OverlapTimeout = s.leaseDuration / 4
 }

@@ -165,7 +165,7 @@ func (r *faultPairRun) checkExpulsions(n *node) {
 	case !fault.isFatal && len(times) > 0 && r.hasMostLinks(n):
 		r.fail("M15: %s was expelled after %q, although it reaches most nodes", n.name, r.faultNames)
 	case fault.isFatal && (len(times) == 0 || times[len(times)-1] > r.injectedAt+fault.maxRecoveryTime || r.invariants.newest.FindMemberByName(n.name) != nil):
-		r.fail("M3: %s has not left for good within %v after %q at %v; its expulsions were at %v", n.name, fault.maxRecoveryTime, r.faultNames, r.injectedAt, times)
+		r.fail("M3: %s has not left permanently within %v after %q at %v; its expulsions were at %v", n.name, fault.maxRecoveryTime, r.faultNames, r.injectedAt, times)
 	}
 }
 

@@ -258,7 +258,7 @@ func (j *injector) hangDisk(n *node) {
 }
 
 // fillDisk makes the writes of the control log fail for a while. The replica
-// store may still have room in its prewritten segment.
+// store may still have space in its prewritten segment.
 func (j *injector) fillDisk(n *node) {
 	p := n.process
 	p.isDiskBroken, p.isStoreFull = true, j.drawChance(0.5)

@@ -136,7 +136,7 @@ func TestWritesBeyondLimitAreDirect(t *testing.T) {
 }
 
 // L2: a sequential caller's writes are direct, except for a while after two writes overlap.
-func TestLoneWritesAreDirect(t *testing.T) {
+func TestUnbatchedWritesAreDirect(t *testing.T) {
 	chosen := newLogSettings()
 	chosen.config.Commit.OverlapTimeout = chosen.leaseDuration
 	runLogScript(t, chosen, func(s *logScript) {

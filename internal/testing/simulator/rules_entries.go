@@ -93,7 +93,7 @@ func (r *entryRules) checkLoadNumber(s *step, write *replication.WriteRequest) {
 	}
 }
 
-// checkLimits asserts that the live entries of earlier batches left room for added.
+// checkLimits asserts that the live entries of earlier batches left space for added.
 func (r *entryRules) checkLimits(added *sentEntry) {
 	logBytes, recordBytes := 0, 0
 	for index := range r.live {
@@ -118,8 +118,8 @@ func (r *entryRules) checkLimits(added *sentEntry) {
 	// While its voters may lack a quorum, a whole value replaces the entries of a record, and patches may follow a large one.
 	isAllowedBeyondLimit := added.Patch.IsZero()
 	if copyBytes > config.Commit.MaxRecordBytes {
-		hasRoom := copyBytes <= config.OwnerLog.MaxLogBytes/3 && logBytes < config.OwnerLog.MaxLogBytes
-		isAllowedBeyondLimit = hasRoom && (added.Patch.IsZero() || recordBytes <= copyBytes+config.Commit.MaxRecordBytes)
+		hasCapacity := copyBytes <= config.OwnerLog.MaxLogBytes/3 && logBytes < config.OwnerLog.MaxLogBytes
+		isAllowedBeyondLimit = hasCapacity && (added.Patch.IsZero() || recordBytes <= copyBytes+config.Commit.MaxRecordBytes)
 	}
 	// It also does if a late voter delays its direct write.
 	isLate := r.sent[added.Key].Compare(added.Copy.Version) >= 0 && copyBytes <= config.Commit.MaxRecordBytes

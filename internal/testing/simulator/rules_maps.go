@@ -66,7 +66,7 @@ func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) 
 		if previous.Partitions[id].IsPlaced() && len(partition.Voters) < min(2, len(previous.Partitions[id].Voters)) {
 			p.failRule("R20", "has a map in which partition %d fell to %+v", id, partition.Voters)
 		}
-		if next.Epoch == previous.Epoch+1 && countZones(partition.Voters) == 1 && !isZoneGivenUp(next, partition.Voters[0].Zone) && slices.ContainsFunc(previous.Partitions[id].Voters, func(voter clustermap.Replica) bool {
+		if next.Epoch == previous.Epoch+1 && countZones(partition.Voters) == 1 && !isZoneDecommissioned(next, partition.Voters[0].Zone) && slices.ContainsFunc(previous.Partitions[id].Voters, func(voter clustermap.Replica) bool {
 			return voter.Zone != partition.Voters[0].Zone && isExpectedInZone(previous, voter) && isExpectedInZone(next, voter)
 		}) {
 			p.failRule("R19", "has a map in which partition %d fell to the one zone of %+v", id, partition.Voters)
@@ -85,8 +85,8 @@ func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) 
 	}
 }
 
-// isZoneGivenUp reports whether the operator drains all members of zone for good, and only one other counts (R19).
-func isZoneGivenUp(m *clustermap.Map, zone string) bool {
+// isZoneDecommissioned reports whether the operator drains all members of zone permanently, and only one other counts (R19).
+func isZoneDecommissioned(m *clustermap.Map, zone string) bool {
 	zones := findCountedZones(m)
 	isKept := func(member clustermap.Member) bool { return member.Zone == zone && !member.Decommissioning }
 	return len(zones) == 1 && !slices.ContainsFunc(m.Members, isKept) && slices.ContainsFunc(m.Members, func(member clustermap.Member) bool { return member.Zone == zone })

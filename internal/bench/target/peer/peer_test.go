@@ -82,7 +82,7 @@ func TestStartServersReportsAMissingProgram(t *testing.T) {
 	require.ErrorIs(t, err, exec.ErrNotFound)
 }
 
-func TestDeadlineBeginsOnceBatcherHasRoom(t *testing.T) {
+func TestDeadlineBeginsOnceBatcherHasCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		batcher := NewBatcher[int, int](0)
 		defer batcher.Close()

@@ -139,7 +139,7 @@ func TestNoticesWithoutCursorAreRefused(t *testing.T) {
 }
 
 func TestRequestIDsBeyondTheLimitAreRefusedAndNeverAppliedTwice(t *testing.T) {
-	const idCount = 2500 // of 32 bytes in the request log, which has room for about 1,400
+	const idCount = 2500 // of 32 bytes in the request log, which has space for about 1,400
 	_, servers := startThreeNodes(t)
 	owner, other := resptest.ConnectClient(t, servers[0]), resptest.ConnectClient(t, servers[1])
 	owner.CallForString("ROAM.ACQUIRE d")

@@ -52,7 +52,7 @@ type Member struct {
 
 	log        logQueue
 	diskFailed bool
-	// fatalError is why the layer has stopped for good.
+	// fatalError is why the layer has stopped permanently.
 	fatalError error
 	// nextTermRequestAt limits the rate of RequestNewTerms.
 	nextTermRequestAt time.Duration

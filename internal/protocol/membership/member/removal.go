@@ -177,7 +177,7 @@ func (m *Member) checkDataLoss(request *messages.RemovalRequest) error {
 	}
 	if loss := m.AssessDeclaration(request.Name).Possible; !loss.IsZero() {
 		return fmt.Errorf("%w: declaring the disk of %q lost can lose %s; start the node with its latest data directory, "+
-			"or if that is gone for good, repeat the command with --accept-data-loss", clientapi.ErrDataLoss, request.Name, loss)
+			"or if that is permanently gone, repeat the command with --accept-data-loss", clientapi.ErrDataLoss, request.Name, loss)
 	}
 	return nil
 }

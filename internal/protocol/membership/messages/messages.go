@@ -227,7 +227,7 @@ type LeaseRequest struct {
 	// Origin is the member's address if a coordinator relayed the request.
 	Origin                    string
 	Draining, Decommissioning bool
-	// Leaving says that the member has relinquished its lease for good (M9).
+	// Leaving says that the member has relinquished its lease permanently (M9).
 	Leaving bool
 	Reports []SyncReport
 	Logs    clustermap.LogReport

@@ -82,5 +82,5 @@ type Reply struct {
 	Error     string `json:",omitempty"`
 }
 
-// IsRetryable reports whether the call neither succeeded nor failed for good.
+// IsRetryable reports whether the call neither succeeded nor failed permanently.
 func (r Reply) IsRetryable() bool { return r.Outcome == Unavailable || r.Outcome == Unknown }
