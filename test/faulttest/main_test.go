@@ -24,7 +24,7 @@ var (
 )
 
 // binaryDirectory holds the executables roamkv and embeddednode. Those in
-// loggingBinaryDirectory have owner logs from logHolderCount members, and log lone writes too.
+// loggingBinaryDirectory have owner logs from logHolderCount members, and log unbatched writes too.
 var binaryDirectory, loggingBinaryDirectory string
 
 func TestMain(m *testing.M) {

@@ -34,7 +34,7 @@ type executable func() (string, error)
 
 var (
 	defaultExecutable = defineExecutable()
-	// loggingExecutable has owner logs from three members, and logs lone writes too (L2).
+	// loggingExecutable has owner logs from three members, and logs unbatched writes too (L2).
 	loggingExecutable = defineExecutable(
 		mutation.Patch{Scope: "protocol/placement", Old: "p.config.MinLogMemberCount", New: "3"},
 		mutation.Patch{Scope: "protocol/commit", Old: "r.config.OverlapTimeout", New: "0"})

@@ -103,15 +103,15 @@ func overloadWithWrites(e *experiment) {
 		maxCommitTime += overloadSyncDelay // A batch also waits for its turn (L3).
 	}
 	submitWrites(verificationTimeout)()
-	lone := e.submitBurst(p, 1, func(int) owner.Request {
+	unbatched := e.submitBurst(p, 1, func(int) owner.Request {
 		return owner.Request{
 			Key:     getBurstKey(0),
 			Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Increment(1)}}},
 			Timeout: time.Millisecond, FinishTimeout: e.lease,
 		}
 	})()[0]
-	if lone.err != nil {
-		e.fail("B3: a write that began at once returned %v", lone.err)
+	if unbatched.err != nil {
+		e.fail("B3: a write that began at once returned %v", unbatched.err)
 	}
 	fullWindow := e.settings.config.Ownership.MaxLocalWrites
 	countAdmitted := func() (commitCount int, await func() []completion) {
