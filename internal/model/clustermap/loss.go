@@ -14,6 +14,14 @@ const (
 	LossPossible
 )
 
+// IsLostAfterDeclaration returns the DiskLost of replica, a member of set, once the disks of the named nodes are declared lost.
+// That revokes the declaration of a disk that has returned, because AssessSetLoss has counted on it.
+func (m *Map) IsLostAfterDeclaration(replica Replica, set []Replica, names []string) bool {
+	isNamed := func(other Replica) bool { return slices.Contains(names, other.Name) && !m.IsMember(other.Incarnation) }
+	isRevoked := replica.DiskLost && slices.ContainsFunc(set, isNamed) && m.predictState(&replica, nil) >= SourceCurrent
+	return isNamed(replica) || replica.DiskLost && !isRevoked
+}
+
 // AssessLoss is AssessSetLoss for the worst set of p.
 func (m *Map) AssessLoss(p *Partition, names []string) (risk LossRisk) {
 	for _, set := range p.ListSets() {

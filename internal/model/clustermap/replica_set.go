@@ -66,13 +66,19 @@ func (m *Map) CanReadSet(set ReplicaSet, getState func(*Replica) SourceState) bo
 		case SourceCurrent:
 			current = append(current, *replica)
 		case SourcePending:
-			awaitsMember, awaitsContinuousMember = true, awaitsContinuousMember || m.IsWritable(*replica)
+			awaitsMember, awaitsContinuousMember = true, awaitsContinuousMember || m.hasWorkingProcess(replica)
 		case SourceAbsent:
 			awaitsMember = awaitsMember || !replica.DiskLost
 		case SourceOutdated:
 		}
 	}
 	return m.hasIndependentDisks(current) && !awaitsContinuousMember || len(current) > 0 && !awaitsMember
+}
+
+// hasWorkingProcess reports whether the process that replica names is a member, and its disk has not failed.
+func (m *Map) hasWorkingProcess(replica *Replica) bool {
+	member := m.FindNode(replica)
+	return member != nil && replica.IsContinuous(member) && !member.Demotion.Has(FailedDisk)
 }
 
 // hasIndependentDisks reports whether one of the restarted disks in current has every write. Any one may be

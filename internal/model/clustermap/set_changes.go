@@ -77,10 +77,14 @@ func (m *Map) MarkEmptyDisk(p *Partition, incarnation Incarnation) *Partition {
 	})
 }
 
-// MarkLostDisk records an operator's declaration in the expelled replicas of the named node (R8).
-func (m *Map) MarkLostDisk(p *Partition, name string) *Partition {
-	return p.reviseReplicas(func(replica Replica, _ []Replica) Replica {
-		replica.DiskLost = replica.DiskLost || replica.Name == name && !m.IsMember(replica.Incarnation)
+// MarkLostDisks records an operator's declarations in the expelled replicas of the named nodes (R8).
+func (m *Map) MarkLostDisks(p *Partition, names []string) *Partition {
+	if len(names) == 0 {
+		return p
+	}
+	return p.reviseReplicas(func(replica Replica, set []Replica) Replica {
+		// Format 5 has no EmptyIncarnation, so an empty disk would seem to have returned.
+		replica.DiskLost = m.IsLostAfterDeclaration(replica, set, names) || replica.DiskLost && !p.HasSets
 		return replica
 	})
 }

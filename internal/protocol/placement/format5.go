@@ -34,10 +34,7 @@ func recordMajorityFacts(draft *clustermap.Map, partition *clustermap.Partition,
 		partition = setNextVoters(partition, partition.Next, partition.RecoverySources)
 		partition.BlockingSources = blocking
 	}
-	for _, name := range lostDisks {
-		partition = draft.MarkLostDisk(partition, name)
-	}
-	return partition
+	return draft.MarkLostDisks(partition, lostDisks)
 }
 
 func setNextVoters(partition *clustermap.Partition, next []clustermap.Replica, sources []clustermap.Incarnation) *clustermap.Partition {

@@ -186,7 +186,7 @@ func (p *logPlanner) reviseHolders(draft *clustermap.Map, log clustermap.Log, lo
 		if draft.IsMember(holder.Incarnation) {
 			continue
 		}
-		holder.DiskLost = holder.DiskLost || slices.Contains(lostDisks, holder.Name)
+		holder.DiskLost = draft.IsLostAfterDeclaration(*holder, log.Holders, lostDisks)
 		if member := draft.FindMemberByName(holder.Name); member != nil {
 			if report := p.reports[member.Incarnation]; report != nil && slices.Contains(report.Missing, log.ID) {
 				holder.EmptyIncarnation = member.Incarnation

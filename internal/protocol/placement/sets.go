@@ -24,11 +24,10 @@ func recordFacts(draft *clustermap.Map, partition *clustermap.Partition, report 
 	if partition.IsCopying && report.isComplete(partition.Voters) {
 		partition = partition.FinishCopy()
 	}
+	// The leader has assessed the declarations without the reports.
+	partition = draft.MarkLostDisks(partition, lostDisks)
 	for _, incarnation := range report.blocked {
 		partition = draft.MarkEmptyDisk(partition, incarnation)
-	}
-	for _, name := range lostDisks {
-		partition = draft.MarkLostDisk(partition, name)
 	}
 	return draft.DiscontinueExpelled(partition)
 }

@@ -101,7 +101,9 @@ func TestLastCurrentDiskSufficesOnceOthersHaveAnsweredOrAreLost(t *testing.T) {
 	c.switchSet("abd")
 	c.requireLoadWaits("abd")
 
-	c.changeSets(func(p *clustermap.Partition) *clustermap.Partition { return c.getMap().MarkLostDisk(p, "c") })
+	c.changeSets(func(p *clustermap.Partition) *clustermap.Partition {
+		return c.getMap().MarkLostDisks(p, []string{"c"})
+	})
 	c.installEverywhere()
 	c.requireLoadWaits("ad")
 	c.requireLoaded("abd", "value")
@@ -338,4 +340,20 @@ func TestClosedSetHintsOnlyIfNoVoterHasItsKeys(t *testing.T) {
 		}
 		require.Equal(t, expectedHinter, hinters)
 	}
+}
+
+// K901.
+func TestRejoinedProcessIsAwaitedBeforeRestartedDisks(t *testing.T) {
+	c := newSetCluster(t)
+	c.write("abc", "key", makeCopy(1, 1, "old"))
+	firstDisk, secondDisk := c.getNode("a").store.Clone(), c.getNode("b").store.Clone()
+	c.write("abc", "key", makeCopy(1, 2, "new"))
+	c.restartOn("a", firstDisk)
+	c.restartOn("b", secondDisk)
+	c.expel("c")
+	c.rejoin("c")
+	c.switchSet("abc")
+
+	c.requireLoadWaits("ab")
+	c.requireLoaded("abc", "new")
 }

@@ -23,6 +23,14 @@ var replicaSetMutations = []mutation{
 		forceTrue("model/clustermap", "!awaitsContinuousMember"),
 	},
 	{
+		"R4 restarted disks replace a process that has rejoined", "replication.TestRejoinedProcessIsAwaitedBeforeRestartedDisks",
+		replaceText("model/clustermap", "m.hasWorkingProcess(replica)", "m.IsWritable(*replica)"),
+	},
+	{
+		"R8 a disk that has returned stays declared lost", "simulator.TestDeclaredDiskThatHasReturnedIsAwaitedAgain",
+		replaceText("model/clustermap", "replica.DiskLost && !isRevoked", "replica.DiskLost || isRevoked"),
+	},
+	{
 		"R8 an empty disk counts as current", "replication.TestRecentOldDiskBesideEmptyOneLosesNoWrite",
 		forceTrue("model/clustermap", "source.Marks.SyncMark > 0 && source.Marks.SyncMark >= p.CopiedConfigNumber"),
 	},

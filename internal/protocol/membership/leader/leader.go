@@ -146,9 +146,11 @@ func (l *Leader) proposeMapChange() {
 	}
 	if len(input.Removed) > 0 {
 		input.AbsentNodes = l.member.ListAbsentNodes(l.getMap())
+	} else {
+		// The assessment of a declaration must not count on a member that the same change removes (M22).
+		input.LostDisks = l.listLostDisks()
 	}
-	input.Joiners, input.IsOverloaded = l.listJoiners(), l.IsOverloaded()
-	input.LostDisks, input.Demotions = l.listLostDisks(), l.listDemotionChanges()
+	input.Joiners, input.IsOverloaded, input.Demotions = l.listJoiners(), l.IsOverloaded(), l.listDemotionChanges()
 	input.Unconfirmed = l.leases.detector.ListUnconfirmed(l.getTableTime(), l.getLeaseDuration())
 	input.RaftQuorumSize = clustermap.WriteQuorumSize(len(l.coordinator.State.Coordinators.Current.ListRaftVoters()))
 	for _, entry := range l.coordinator.State.Coordinators.Current {
