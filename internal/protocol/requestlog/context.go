@@ -18,7 +18,7 @@ type Config struct {
 
 // GetRepeatPeriod returns for how long clients may repeat a request id. The rest of
 // RetryWindow allows for the differences between clocks.
-func (c Config) GetRepeatPeriod() time.Duration { return c.RetryWindow * 3 / 4 }
+func (c Config) GetRepeatPeriod() time.Duration { return c.RetryWindow / 4 * 3 }
 
 // GetRetentionEnd returns until when a request that expires at expiresAt stays in a log
 // that has space, or 0 if expiresAt is 0. A repeat may arrive at the end of its period, and

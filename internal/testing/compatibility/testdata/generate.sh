@@ -15,8 +15,6 @@ rm "$package"/*_test.go
 cp "$testdata/../fixture_test.go" "$testdata/../sessions_test.go" "$testdata/../unfinished_test.go" "$package"
 
 # Request ids, events and the generation of a tombstone must outlive the fixture, so all last 100 years.
-# The second substitution avoids an overflow.
-sed -E -i.original -e 's/((RetryWindow|EventRetention|GenerationRetention): +).*,/\1100 * 365 * 24 * time.Hour,/' \
-	-e 's#RetryWindow \* 3 / 4#RetryWindow / 4 * 3#' "$(find . -path '*/protocol/owner*/config.go' -not -path '*/ownerlog/*')"
+sed -E -i.original 's/((RetryWindow|EventRetention|GenerationRetention): +).*,/\1100 * 365 * 24 * time.Hour,/' protocol/owner/config.go
 format=$(sed -nE 's/^	Version = ([0-9]+)$/\1/p' model/wire/version.go)
 go test "$package" -count 1 -run TestWriteFixture -write-fixture "$testdata/format-$format.tar.gz"
