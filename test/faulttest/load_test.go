@@ -57,7 +57,8 @@ func newLoadKey(prefix string, index int) string {
 func (c *cluster) startLoad() {
 	l := &load{cluster: c}
 	c.load = l
-	for index := range sharedKeyCount {
+	// The check of a key's history grows exponentially with its concurrent calls.
+	for index := range max(sharedKeyCount, len(c.nodes)*len(c.nodes)/sharedKeyCount) {
 		l.sharedKeys = append(l.sharedKeys, newLoadKey("shared", index))
 	}
 	for _, n := range c.nodes {

@@ -31,6 +31,8 @@ const (
 	twoFailuresPartitionCount      = 64
 	// maxFailoverTime and maxRestartTime are the promised times until every key is served.
 	maxFailoverTime, maxRestartTime = 3 * time.Second, 10 * time.Second
+	// maxOverloadDelay is what an overload may add for a node without an exit watcher, such as the embedded ones (M16).
+	maxOverloadDelay = 4200 * time.Millisecond
 	// syncLag is for how long a disk has stopped syncing at a power loss. No node is replaced for less.
 	syncLag = 100 * time.Millisecond
 )
@@ -81,6 +83,8 @@ type twoFailures struct {
 	victims []*node
 	// keys has a record in each partition, and the counters of each node.
 	keys []string
+	// wasOverloaded is what the leader reported just before the failure.
+	wasOverloaded bool
 }
 
 // runTwoFailures runs script for each cluster size and victimKind. Without the flag -two-failures, it runs only the named ones.
@@ -113,7 +117,8 @@ func newTwoFailuresOptions(t *testing.T, nodeCount int) clusterOptions {
 	directory, err := buildVolatileBinaries()
 	require.NoError(t, err)
 	return clusterOptions{
-		nodeCount: nodeCount, zoneCount: 3, partitionCount: twoFailuresPartitionCount, durability: roamkv.DiskDurability, binaryDirectory: directory, isSerial: true,
+		nodeCount: nodeCount, zoneCount: 3, partitionCount: twoFailuresPartitionCount, durability: roamkv.DiskDurability, binaryDirectory: directory,
+		isSerial: true, bypassesProxies: nodeCount == largeNodeCount,
 	}
 }
 
@@ -144,6 +149,7 @@ func (f *twoFailures) failDuringWrites(inject func()) {
 	for _, k := range slices.Concat(written, others) {
 		f.keys = append(f.keys, k.key)
 	}
+	f.wasOverloaded = strings.Contains(fmt.Sprint(f.findNode(f.status.Leader).getStatus().Problems), "the cluster is overloaded")
 	inject()
 	// A call to a frozen node returns only after its timeout.
 	f.goroutines.Go(stopVictims)
@@ -167,10 +173,19 @@ func (f *twoFailures) serveEveryKey(servers []*node, since time.Time) interval {
 	return newIntervalSince(since)
 }
 
+// requireEveryKeyWithin allows for a machine that stalls, or is too small for the cluster.
 func (f *twoFailures) requireEveryKeyWithin(limit time.Duration, servers []*node, since time.Time) {
 	during := f.serveEveryKey(servers, since)
-	f.requireUnlessStalled(during.end.Sub(since) <= limit, during,
-		fmt.Sprintf("every key is served within %v, but it took %v", limit, during.end.Sub(since)), excludeNodes(f.nodes, servers...)...)
+	if f.wasOverloaded {
+		limit += maxOverloadDelay
+	}
+	isInTime, description := during.end.Sub(since) <= limit, fmt.Sprintf("every key is served within %v, but it took %v", limit, during.end.Sub(since))
+	// Only the proxies see a node's silence.
+	if !isInTime && f.options.bypassesProxies && hasMachineStalled(during) {
+		f.skippedChecks = append(f.skippedChecks, description)
+		return
+	}
+	f.requireUnlessStalled(isInTime, during, description, excludeNodes(f.nodes, servers...)...)
 }
 
 // retireAfterRepair waits for three copies and all coordinators without lost, which then never return.

@@ -84,7 +84,7 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M6 an empty disk counts as present", "membership.TestRecoveryCountsEmptyDiskAsAbsent",
-		forceTrue("protocol/membership/coordinator", "counts.absentCount == 0"),
+		forceTrue("protocol/membership/coordinator#hasEnoughLogs", "counts.absentCount == 0"),
 	},
 	{
 		"M6 a restarted coordinator counts as running", "membership.TestRecoveryCountsEmptyDiskAsAbsent",
@@ -148,7 +148,7 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M21 a recovery awaits no witness", "membership.TestOutdatedCoordinatorsElectNoLeaderBesideWitness",
-		forceTrue("protocol/membership/coordinator", "c.hasHeardWitnesses()"),
+		forceTrue("protocol/membership/coordinator", "c.hasHeardWitnesses(needsAllWitnesses)"),
 	},
 	{
 		"M21 a minority of the members suffices as witnesses", "membership.TestOutdatedCoordinatorsElectNoLeaderWithoutWitness",
@@ -161,6 +161,14 @@ var coordinatorMutations = []mutation{
 	{
 		"M21 a fork with a newer registry continues", "membership.TestForkedLeaderStopsWhenWitnessReturns",
 		skipStatement("protocol/membership", "l.getLeader().StopIfContradicted(&message.Registry)"),
+	},
+	{
+		"M21 a change on two disks awaits the checkpoint interval", "membership.TestWitnessRefutesOldAndEmptyDiskOfThreeCoordinators",
+		forceFalse("protocol/membership", "l.isMapOnTwoDisks()"),
+	},
+	{
+		"M21 two logs of three need only most witnesses", "membership.TestWitnessRefutesOldAndEmptyDiskOfThreeCoordinators",
+		forceFalse("protocol/membership", "c.lacksSpareLog(active)"),
 	},
 	{
 		"M21 a forked leader continues", "membership.TestForkedLeaderStopsWhenWitnessReturns",

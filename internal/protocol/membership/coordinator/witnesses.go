@@ -1,5 +1,10 @@
 package coordinator
 
+import (
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
+)
+
 // Coordinators that all have old or empty disks agree with each other, so only other
 // nodes can show that the cluster went on. Each stores the registry, which the leader
 // therefore renews while the map changes (M21).
@@ -21,13 +26,24 @@ func countExpectedWitnesses(log *RaftLog) int {
 }
 
 // hasHeardWitnesses reports whether the other nodes have had the chance to show a newer
-// registry: all of them, or after a timeout most. A leader vouches for its own.
-func (c *Coordinator) hasHeardWitnesses() bool {
+// registry: all of them, or after a timeout most, unless needsAll is set. A leader vouches for its own.
+func (c *Coordinator) hasHeardWitnesses(needsAll bool) bool {
 	m, r := c.member, c.recovery
 	heardCount := m.CountObservedNodes()
 	if m.GetLeaderInfo().Term != 0 || heardCount >= max(r.nodeCount, len(m.GetSeeds())+1) {
 		return true
 	}
-	r.missingWitnessCount = max(r.nodeCount/2+1-heardCount, 0)
+	requiredCount := r.nodeCount/2 + 1
+	if needsAll {
+		requiredCount = r.nodeCount
+	}
+	r.missingWitnessCount = max(requiredCount-heardCount, 0)
 	return r.missingWitnessCount == 0 && m.Now.Monotonic-r.startedAt >= witnessTimeoutLeases*m.Config.LeaseDuration
+}
+
+// lacksSpareLog reports whether one of only three Raft voters has an empty disk. An old disk
+// beside it could hide an entry, of which then only a witness knows.
+func (c *Coordinator) lacksSpareLog(raftVoters messages.CoordinatorList) bool {
+	counts := c.countLogs(raftVoters)
+	return len(raftVoters) == clustermap.BaseCoordinatorCount && counts.absentCount == 0 && counts.logCount == len(raftVoters)-1
 }

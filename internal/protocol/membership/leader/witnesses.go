@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -23,10 +24,21 @@ type witnessState struct {
 // change. Each checkpoint costs every node a sync, so a series of changes shares one per lease.
 func (l *Leader) isCheckpointDue() bool {
 	previous, current, elapsed := l.witnesses.checkpointMap, l.getMap(), l.member.Now.Monotonic-l.witnesses.checkpointAt
+	if previous != nil && previous.Epoch != current.Epoch && l.isMapOnTwoDisks() {
+		return true
+	}
 	if previous == nil || previous.LastIncarnation != current.LastIncarnation || len(previous.Members) != len(current.Members) {
 		return previous == nil || elapsed >= l.member.Config.LeaseDuration*time.Duration(current.GetSizeFactor())
 	}
 	return previous.Epoch != current.Epoch && elapsed >= l.member.Config.CheckpointInterval
+}
+
+// isMapOnTwoDisks reports whether one of only three Raft voters lags, while another member could witness the map at once.
+func (l *Leader) isMapOnTwoDisks() bool {
+	c := l.coordinator
+	raftVoters := c.State.Coordinators.Current
+	return len(raftVoters) == clustermap.BaseCoordinatorCount && len(l.getMap().Members) > len(raftVoters) &&
+		slices.ContainsFunc(raftVoters, func(entry clustermap.Coordinator) bool { return !c.HasMatched(entry.ID, c.Applied) })
 }
 
 // proposeCheckpoint commits the registry that follows a change of coordinators.
