@@ -52,6 +52,7 @@ The plan for the loss of 333 of 999 members takes 139 ms. It took 515 ms until e
 - **Lateness at the first signal.** The median of the round trips already ignores a pause. But at the start of an overload, the first member to show it was marked and its work went to the others. The signal must now last 150 ms.
 - **Keeping a late member out for the whole of an overload,** to spare the comparison at its return. That kept such a wrong choice for as long as the overload lasted.
 - **Keeping every slow member demoted in an overload,** as before. That now costs a copy in a cluster of three, and a zone if all of its nodes are slow. Such a member stays demoted only while it exceeds the usual limits.
+- **Postponing every move in an overload.** A zone that returned during one got no copies for as long as it lasted.
 - **Sets of two in a power cut.** As the watchers reported the exits, the map fell to two members, and a set opened on two that were already dead. It never took a write, but blocked for ever if either stayed down.
   A new leader did the same with the incarnations from before the cut, which it also marked as late. Both now need a sign of life (R20).
 - **Periodic reports alone for a slow disk.** Sampling, the renewal, the comparison and the 150 ms added up to half a second. A first rule for overdue syncs compared their number with that of the syncing members,

@@ -12,7 +12,8 @@ import (
 const maxMovingFraction = 8
 
 // startMoves begins optional copies. A node receives at most one group's worth of partitions at a time.
-func (l *layout) startMoves(draft *clustermap.Map) {
+// In an overload it begins only those that add a zone, without which the loss of another could leave one copy.
+func (l *layout) startMoves(draft *clustermap.Map, isOverloaded bool) {
 	incomingCounts := map[clustermap.Incarnation]int{}
 	movingCount := 0
 	countMove := func(partition *clustermap.Partition) {
@@ -31,10 +32,14 @@ func (l *layout) startMoves(draft *clustermap.Map) {
 		if movingCount >= max(1, len(draft.Partitions)/maxMovingFraction) {
 			return
 		}
+		members := l.findMove(draft, id)
+		if isOverloaded && clustermap.CountZones(members) <= clustermap.CountZones(partition.Voters) {
+			continue
+		}
 		if awaitsConversion(draft, partition) {
 			draft.Partitions[id] = partition.StartCopy()
 			countMove(draft.Partitions[id])
-		} else if members := l.findMove(draft, id); members != nil && !slices.ContainsFunc(listReceivers(partition.Voters, members), isBusy) {
+		} else if members != nil && !slices.ContainsFunc(listReceivers(partition.Voters, members), isBusy) {
 			draft.Partitions[id] = beginCopy(draft, partition, members)
 			countMove(draft.Partitions[id])
 		}

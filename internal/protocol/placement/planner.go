@@ -101,7 +101,7 @@ type Input struct {
 	RaftQuorumSize int
 	// Unconfirmed lists the members that have not renewed their leases with this leader, or not recently.
 	Unconfirmed []clustermap.Incarnation
-	// IsOverloaded postpones the copies that no failure requires (D4).
+	// IsOverloaded postpones the optional copies that add no zone (D4).
 	IsOverloaded bool
 	// ElapsedReplacementDelay comes from a ReplacementTimer. It shortens the
 	// reservation of the replicas that were lost under an earlier leader.
@@ -307,9 +307,7 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	for id := range draft.Partitions {
 		draft.Partitions[id] = p.layout.reviseSets(draft, id, &input)
 	}
-	if !input.IsOverloaded {
-		p.layout.startMoves(draft)
-	}
+	p.layout.startMoves(draft, input.IsOverloaded)
 	if now >= p.repairAt {
 		startRepairs(draft, p.repairStep)
 		if p.repairStep < len(draft.Partitions) {

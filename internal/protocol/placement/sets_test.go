@@ -260,3 +260,13 @@ func TestPowerCutOpensNoSetOfTwo(t *testing.T) {
 	c.run(time.Second)
 	c.requireSets("n0 n1 n2", "n0 n1")
 }
+
+func TestOverloadPostponesNoMoveThatAddsZone(t *testing.T) {
+	c := newZonedCluster(t, "aabb")
+	c.apply(Input{Joiners: []Joiner{{Name: "c0", Zone: "c"}}, IsOverloaded: true})
+	for range 400 {
+		c.reportSyncs(func() bool { return true })
+		c.apply(Input{IsOverloaded: true})
+	}
+	require.Equal(t, replicaCount, c.countFewestZones())
+}

@@ -82,7 +82,11 @@ var placementMutations = []mutation{
 	},
 	{
 		"R21 moves begin in an overload", "placement.TestOverloadPostponesMoves",
-		forceTrue("protocol/placement", "!input.IsOverloaded"),
+		replaceText("protocol/placement", "startMoves(draft, input.IsOverloaded)", "startMoves(draft, false)"),
+	},
+	{
+		"R21 an overload keeps partitions in two zones", "placement.TestOverloadPostponesNoMoveThatAddsZone",
+		forceTrue("protocol/placement", "clustermap.CountZones(members) <= clustermap.CountZones(partition.Voters)"),
 	},
 	{
 		"R7 all partitions leave format 5 at once", "placement.TestConversionIsPacedAndPrecedesNewGuarantee",
