@@ -244,7 +244,7 @@ func TestOverviewHasTheLoadOfOtherNodes(t *testing.T) {
 	handle, err := c.Node(1).Acquire(t.Context(), "key-7")
 	require.NoError(t, err)
 	repeatCall(t, time.Millisecond, func() { _, _ = handle.Get(t.Context()) })
-	// After the step, the node drops data frames until its next grant (M20), and nobody repeats a spare's copy.
+	// After the step, the node drops data frames until its next grant (M20), so the copies must arrive first.
 	c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) { require.Equal(t, keyCount, overview.Totals.Records) })
 	c.Internal(2).SetWallClockOffset(time.Hour)
 

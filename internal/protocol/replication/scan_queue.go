@@ -7,7 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// A scan does not wait for a congested voter, so nothing slows the requests to it.
+// Scans have no window (B2), so nothing else slows their requests.
 // A voter serves them within a budget, or they would keep out its writes (B8).
 
 const (

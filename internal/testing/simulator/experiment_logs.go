@@ -21,7 +21,7 @@ var logExperiments = []experimentKind{
 
 var loneWriteExperiments = []experimentKind{
 	{"requests without a lease and without voters", 4, 5, serveFromLogAlone},
-	{"lone and overlapping writes", 3, 5, overlapWrites},
+	{"unbatched and overlapping writes", 3, 5, overlapWrites},
 }
 
 func detectUnbatchedWrites(s *settings, random *rand.Rand) {
