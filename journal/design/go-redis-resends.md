@@ -27,6 +27,7 @@ With real processes, neither version applied an increment twice through pauses o
 **Wrong guess.** The first version kept its 2.5 s for each call throughout a bulk load. On an overloaded machine, 1,723 of 1,000,000 commands then failed, probably at that timeout.
 
 It also exempted every lower-case `exec` from the refusal, and gave upper-case commands of go-redis 8 only a timeout for each call. A model as a tester applied both four times.
+It took the half-close of a healthy lower-case client for a timeout, so that now needs a stall or a reset.
 And it checked the budget first, so that the resend of an applied write got `TRYAGAIN` after a pause.
 
 **Limit.** A resend to another node or from another address is not recognized. Only the budget, or `ROAM.ONCE`, covers that.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/frontend/resp/goredis"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -30,6 +32,16 @@ var errDisconnected = node.WrapUnavailable(errors.New("the client closed its con
 func (s *socket) IsDisconnected() (isHungUp bool) {
 	err := s.raw.Control(func(descriptor uintptr) { isHungUp = nonblocking.IsHungUp(descriptor) })
 	return isHungUp || err != nil
+}
+
+// IsReset reports whether the client has closed both directions. Over TCP, that shows only after further output.
+func (s *socket) IsReset() bool {
+	polled := [1]unix.PollFd{}
+	err := s.raw.Control(func(descriptor uintptr) {
+		polled[0].Fd = int32(descriptor)
+		_, _ = unix.Poll(polled[:], 0) // an error leaves Revents empty
+	})
+	return err != nil || polled[0].Revents&(unix.POLLHUP|unix.POLLERR) != 0
 }
 
 func isAcquire(request *node.Request) bool { return request.GetAction() == clientapi.Acquire }

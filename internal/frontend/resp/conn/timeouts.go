@@ -48,12 +48,15 @@ func (c *Conn) CheckPipelineTime() error { return c.Library.CheckBudget(c.socket
 
 // admitCall sets the Timeout and the Deadline of a call's request, or returns the error with which it must not start.
 func (c *Conn) admitCall(pending *Call) error {
-	// This comes first, because every other refusal says that the command was not applied.
+	err := c.limitCall(pending)
 	if pending.command.WouldApplyTwice() {
-		if err := c.Library.CheckWrite(pending.describeWrite); err != nil {
-			return err
-		}
+		return c.Library.CheckWrite(pending.describeWrite, err)
 	}
+	return err
+}
+
+// limitCall is admitCall without the check for a resend.
+func (c *Conn) limitCall(pending *Call) error {
 	if err := cmp.Or(c.checkStop(), c.CheckOutput()); err != nil {
 		return err
 	}

@@ -84,9 +84,10 @@ func (c *Client) RecordInput(input Input) {
 		}
 		*b = budget{startedAt: startedAt, progressAt: startedAt, wroteAt: b.wroteAt}
 		c.writes.startPipeline(startedAt)
+	} else {
+		c.recordProgress()
 	}
 	c.writes.isUnanswered.Store(true)
-	c.recordProgress()
 	b.readAt, b.inputBytes = now, b.inputBytes+input.Size
 	if b.exhaustedAt.IsZero() && c.hasDeadline() && c.getShare(b.startedAt) < c.getMinTimeout() {
 		b.exhaustedAt = now
@@ -130,7 +131,7 @@ func (c *Client) isBulkLoad() bool {
 }
 
 func (c *Client) hasBudget() bool {
-	return c.isResending() && !c.isBulkLoad() || c.budget.hasTimedOut && c.getTimeoutWithoutBudget() != 0
+	return c.isResending() && !c.isBulkLoad() || (c.budget.hasTimedOut || c.isStopping) && c.getTimeoutWithoutBudget() != 0
 }
 
 // hasDeadline reports whether the pipeline as a whole is limited, and not only each call.

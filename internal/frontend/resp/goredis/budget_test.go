@@ -107,7 +107,7 @@ func TestOnlyLargePipelineWithTimeoutContinuesAfterItsReplies(t *testing.T) {
 }
 
 func TestPipelineOfUnnamedClientGetsDeadlineAtTimeoutOrStop(t *testing.T) {
-	for command, record := range map[string]func(*Client){"INCR key": (*Client).RecordTimeout, "incr key": (*Client).RecordStop} {
+	for command, record := range map[string]func(*Client){"INCR key": (*Client).RecordTimeout, "incr key": (*Client).RecordStop, "SET key": (*Client).RecordStop} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startPipeline(t, command, 1)
 			for range earlyReadTimeout / MinStallTime {

@@ -40,14 +40,15 @@ var (
 
 // Peer is the socket of a connection. Its methods must be safe for concurrent use.
 type Peer interface {
+	// IsDisconnected is also true if the client has closed only its output, and IsReset only if it no longer reads.
 	IsDisconnected() bool
+	IsReset() bool
 	HasUnsentOutput() bool
 }
 
 // Guard remembers the writes of abandoned pipelines for all connections of a server. It is safe for concurrent use.
 type Guard struct {
-	seed      maphash.Seed
-	createdAt time.Time
+	seed maphash.Seed
 	// fingerprintCount counts the capacity of all logs, and of those in expiries.
 	fingerprintCount atomic.Int64
 	// logs has keys of type *writeLog, and no values.
@@ -90,7 +91,7 @@ type pipelineBucket struct {
 
 // NewGuard returns an empty Guard.
 func NewGuard() *Guard {
-	g := &Guard{seed: maphash.MakeSeed(), createdAt: time.Now()}
+	g := &Guard{seed: maphash.MakeSeed()}
 	g.index.Store(new(pipelineIndex))
 	return g
 }
@@ -102,8 +103,6 @@ type writeLog struct {
 	peer  Peer
 	// isUnanswered is set from any input until all of it has its replies.
 	isUnanswered atomic.Bool
-	// progressAt is the latest read or write of a possible client, as the time since the Guard's creation, and otherwise 0.
-	progressAt atomic.Int64
 	// Only the connection uses these.
 	isRegistered bool
 	hash         maphash.Hash
@@ -112,48 +111,70 @@ type writeLog struct {
 	startedAt, answeredAt time.Time
 	fingerprints          []uint64
 	isAbandoned           bool
+	// progressAt is the latest read or write. The end of the client's output counts as a close only minStallTime later.
+	progressAt   time.Time
+	minStallTime time.Duration
 }
 
 // CheckWrite precedes a write that a repeat would apply again, and returns the error with which it must not run.
-// describe passes everything that identifies the write to its argument.
-func (c *Client) CheckWrite(describe func(*maphash.Hash)) error {
+// describe passes everything that identifies the write to its argument. refusal is nil, or the error of a write that will
+// not run anyway. That says "not applied", so it is returned only if the write is no resend.
+func (c *Client) CheckWrite(describe func(*maphash.Hash), refusal error) error {
 	if c.certainty == excluded {
-		return nil
+		return refusal
 	}
-	c.recordProgress()
 	l, g := &c.writes, c.writes.guard
 	if !l.isRegistered {
 		l.isRegistered = true
 		g.logs.Store(l, nil)
 	}
+	c.recordProgress()
 	l.hash.SetSeed(g.seed)
 	_, _ = l.hash.WriteString(l.host) // never fails
 	describe(&l.hash)
 	fingerprint := l.hash.Sum64()
 	g.findAbandonedPipelines(fingerprint)
-	// A refused write is logged too, since it may be resent again.
-	if !l.addWrite(fingerprint) {
+	if l.hasClientGone() {
 		return errAbandoned
 	}
+	// A resent write is logged too, since it may be resent again.
 	if g.takeAbandonedWrite(fingerprint) {
+		l.addWrite(fingerprint)
 		return errResent
 	}
-	return nil
-}
-
-// recordProgress serves a possible client, which may close only its output and still read.
-// Its pipeline counts as abandoned only after a timeout, or maxProgressGap without progress.
-func (c *Client) recordProgress() {
-	var progressAt time.Duration
-	if c.certainty == possible && !c.budget.hasTimedOut {
-		progressAt = max(time.Since(c.writes.guard.createdAt), 1)
+	if refusal == nil && !l.addWrite(fingerprint) {
+		return errAbandoned
 	}
-	c.writes.progressAt.Store(int64(progressAt))
+	return refusal
 }
 
-func (l *writeLog) mayHaveTimedOut() bool {
-	progressAt := time.Duration(l.progressAt.Load())
-	return time.Since(l.startedAt) >= minAbandonedAge && (progressAt == 0 || time.Since(l.guard.createdAt)-progressAt >= maxProgressGap)
+func (l *writeLog) hasClientGone() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.isAbandoned
+}
+
+// recordProgress precedes each write, and follows each read that continues a pipeline.
+// A pipeline that has waited, even unread, starts no write after its close.
+func (c *Client) recordProgress() {
+	l, now := &c.writes, time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.minStallTime = c.getMinStallTime(); l.isRegistered && now.Sub(l.progressAt) >= minAbandonedAge {
+		l.checkCloseLocked()
+	}
+	l.progressAt = now
+}
+
+// getMinStallTime is 0 for a client that is certainly go-redis. Another may close its output and still read, as nc does.
+func (c *Client) getMinStallTime() time.Duration {
+	switch {
+	case c.OmitsRetryReason() || c.budget.hasTimedOut:
+		return 0
+	case c.certainty == probable:
+		return minAbandonedAge
+	}
+	return maxProgressGap
 }
 
 // RecordAnswered precedes the sending of the last reply for the input so far.
@@ -190,7 +211,7 @@ func (c *Client) Close() {
 func (l *writeLog) startPipeline(startedAt time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.startedAt, l.fingerprints = startedAt, l.fingerprints[:0]; cap(l.fingerprints) > fingerprintBlockLength {
+	if l.startedAt, l.progressAt, l.fingerprints = startedAt, startedAt, l.fingerprints[:0]; cap(l.fingerprints) > fingerprintBlockLength {
 		l.freeLocked()
 	}
 }
@@ -200,13 +221,10 @@ func (l *writeLog) freeLocked() {
 	l.fingerprints = nil
 }
 
-// addWrite returns false if the client has gone. A pipeline that has waited unread starts no write after its close.
+// addWrite returns false if the client has gone.
 func (l *writeLog) addWrite(fingerprint uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.fingerprints) == 0 {
-		l.checkCloseLocked()
-	}
 	if !l.isAbandoned && (len(l.fingerprints) < cap(l.fingerprints) || l.growLocked()) {
 		l.fingerprints = append(l.fingerprints, fingerprint)
 	}
@@ -229,7 +247,10 @@ func (l *writeLog) growLocked() bool {
 func (l *writeLog) isInProgress() bool { return l.isUnanswered.Load() || l.peer.HasUnsentOutput() }
 
 func (l *writeLog) checkCloseLocked() {
-	if !l.isAbandoned && l.isInProgress() && l.mayHaveTimedOut() && l.peer.IsDisconnected() {
+	if l.isAbandoned || !l.isInProgress() || time.Since(l.startedAt) < minAbandonedAge || !l.peer.IsDisconnected() {
+		return
+	}
+	if time.Since(l.progressAt) >= l.minStallTime || l.peer.IsReset() {
 		l.abandonLocked()
 	}
 }

@@ -11,10 +11,12 @@ import (
 
 type testPeer struct {
 	*Client
-	isClosed, hasUnsentOutput bool
+	refusal                            error
+	isClosed, isReset, hasUnsentOutput bool
 }
 
 func (p *testPeer) IsDisconnected() bool  { return p.isClosed }
+func (p *testPeer) IsReset() bool         { return p.isReset }
 func (p *testPeer) HasUnsentOutput() bool { return p.hasUnsentOutput }
 
 // connectPeer returns a connection that has started a pipeline.
@@ -28,7 +30,7 @@ func connectPeer(guard *Guard, host string) *testPeer {
 
 func (p *testPeer) checkWrites(keys ...string) (errs []error) {
 	for _, key := range keys {
-		errs = append(errs, p.CheckWrite(func(hash *maphash.Hash) { maphash.WriteComparable(hash, key) }))
+		errs = append(errs, p.CheckWrite(func(hash *maphash.Hash) { maphash.WriteComparable(hash, key) }, p.refusal))
 	}
 	return errs
 }
@@ -122,19 +124,41 @@ func TestMemoryOfGuardIsBoundedAndFreed(t *testing.T) {
 	})
 }
 
-func TestPossibleClientMayCloseItsOutputWhileItProgresses(t *testing.T) {
+func TestUnnamedClientMayCloseItsOutputWhileItProgresses(t *testing.T) {
+	for _, level := range []certainty{possible, probable} {
+		for _, abandon := range []func(*testPeer){func(*testPeer) { time.Sleep(maxProgressGap) }, func(p *testPeer) { p.isReset = true }} {
+			synctest.Test(t, func(t *testing.T) {
+				guard := NewGuard()
+				original := connectPeer(guard, "")
+				original.certainty, original.isClosed = level, true
+				for range 20 {
+					require.Equal(t, []error{nil}, original.checkWrites("key"))
+					time.Sleep(minAbandonedAge / 2)
+				}
+				require.Equal(t, []error{nil}, connectPeer(guard, "").checkWrites("key"))
+				time.Sleep(closeCheckInterval)
+
+				abandon(original)
+
+				require.Equal(t, []error{errResent}, connectPeer(guard, "").checkWrites("key"))
+			})
+		}
+	}
+}
+
+func TestRefusedWriteIsRememberedOnlyIfItWasResent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		guard := NewGuard()
 		original := connectPeer(guard, "")
-		original.certainty, original.isClosed = possible, true
-		for range 10 {
-			time.Sleep(maxProgressGap / 2)
-			require.Equal(t, []error{nil}, original.checkWrites("key"))
-		}
-		require.Equal(t, []error{nil}, connectPeer(guard, "").checkWrites("key"))
+		original.checkWrites("applied")
+		time.Sleep(minAbandonedAge)
+		original.isClosed = true
+		refused := connectPeer(guard, "")
+		refused.refusal = ErrBudgetExhausted
+		require.Equal(t, []error{errResent, ErrBudgetExhausted}, refused.checkWrites("applied", "new"))
+		time.Sleep(minAbandonedAge)
+		refused.isClosed = true
 
-		time.Sleep(maxProgressGap)
-
-		require.Equal(t, []error{errResent}, connectPeer(guard, "").checkWrites("key"))
+		require.Equal(t, []error{errResent, nil}, connectPeer(guard, "").checkWrites("applied", "new"))
 	})
 }
