@@ -16,6 +16,8 @@ go-redis 8 sends no handshake at all, and times out after 3 s.
 **Why the refusal is right.** Its error is `UNKNOWN`, which is true of a resend and of another caller's write alike, and go-redis does not retry it. If the other caller is refused, the resend runs in its place, so there are never more runs than calls.
 Refusing all identical writes for a time was rejected, because one timeout would stop a hot counter.
 
+redis-py resends a whole pipeline too if it has a `socket_timeout`, so the refusal also covers connections that name it.
+
 **The race.** A resend follows the close after 8 ms, and a stalled connection checks for its close every 100 ms. So a write looks up the pipelines in progress that start with the same write, and checks their sockets itself.
 
 **What each part gains.** In `TestGoRedisAppliesBlockedPipelineOnce`, the budget alone ends the pipelines of go-redis 8 and 9.0 after 2.2 to 2.6 s. With a `ReadTimeout` of 1 s, all four attempts time out, and the refusal keeps the counter at 1.

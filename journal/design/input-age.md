@@ -12,7 +12,8 @@ and a go-redis pipeline outlasts its `ReadTimeout` ([K791](../bugs/k791-short-pa
 
 The bound needs no cause of the delay, and its error is always on the safe side. It deletes the node's pause detector and five methods of the front end's interface.
 
-**What an empty socket does not show.** After the receive window has closed, up to 4 MiB wait in the sender's kernel, and the socket is empty for a round trip. So after 16 KiB, an empty socket counts only 2 ms and two round trips later.
+**What an empty socket does not show.** After the receive window has closed, up to 4 MiB wait in the sender's kernel, and the socket is empty for a round trip. So after 16 KiB, an empty socket counts only if it is empty again 2 ms and two round trips later.
+A first version counted that round from the last large read. It took the rest of a backlog for fresh, because the window can stay closed until the very read that empties the socket.
 A connection that never passes that test, or is never empty, advances by volume: input is younger than what arrived 12 MiB earlier.
 A new connection inherits the bound of its listener, from the poll before the latest, because a poll can run between the accept and that read.
 

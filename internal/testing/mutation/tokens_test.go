@@ -68,7 +68,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H23 the backlog of a sender counts as fresh input", "resp.TestEmptySocketCountsOnlyWithoutBacklogOfSender",
-		forceTrue("frontend/resp", "emptyAt.Sub(a.backlogAt) >= a.roundTime"),
+		forceTrue("frontend/resp", "emptyAt.Sub(a.drainedAt) >= a.roundTime"),
 	},
 	{
 		"N6 an outage uses up the period of a detached token", "owner.TestOutageRestartsGracePeriod simulator.TestGracePeriodsOutlastOutages",

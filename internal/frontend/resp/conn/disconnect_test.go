@@ -123,14 +123,21 @@ func sendAcquiresAndClose(t *testing.T, server *Server) {
 
 // sendLongPipelineAndClose sends commandName for more keys than the server's receive buffer takes, and closes the connection.
 func sendLongPipelineAndClose(t *testing.T, abandoned *resptest.Client, commandName string) {
+	sendLongPipeline(t, abandoned, commandName)
+	require.NoError(t, abandoned.Close())
+}
+
+// sendLongPipeline returns the number of whole commands that the client's kernel has taken.
+func sendLongPipeline(t *testing.T, abandoned *resptest.Client, commandName string) (sentCount int) {
+	const commandCount = 20_000
 	require.NoError(t, abandoned.Conn.(*net.TCPConn).SetWriteBuffer(1<<20))
 	var commands strings.Builder
-	for index := range 20_000 {
+	for index := range commandCount {
 		commands.WriteString(resptest.EncodeCommand(commandName, fmt.Sprintf("device:%032d", index)))
 	}
 	require.NoError(t, abandoned.SetWriteDeadline(time.Now().Add(time.Second)))
-	_, _ = abandoned.Write([]byte(commands.String())) // may time out, like the client
-	require.NoError(t, abandoned.Close())
+	sentBytes, _ := abandoned.Write([]byte(commands.String())) // may time out, like the client
+	return sentBytes / (commands.Len() / commandCount)
 }
 
 func TestCloseBehindFullReceiveBufferCancelsAcquiresInProgress(t *testing.T) {

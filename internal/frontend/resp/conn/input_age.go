@@ -18,7 +18,8 @@ const (
 	// pollInterval is about the age that fresh input on an idle connection is taken to have.
 	pollInterval = 50 * time.Millisecond
 	// After backlogBytes of input, the receive window may have closed, so that more waits at the sender.
-	// An empty socket then counts only after a round: 2 ms and two round trips, within these bounds.
+	// The read that empties the socket may be the one that opens it. So an empty socket counts only once it is
+	// seen again a round later: 2 ms and two round trips, within these bounds.
 	backlogBytes               = 16 << 10
 	minRoundTime, maxRoundTime = 2 * time.Millisecond, 50 * time.Millisecond
 	// maxKernelInputBytes exceeds the largest default buffers of Linux: 4 MiB at the client, and 6 MiB here.
@@ -55,8 +56,9 @@ type inputAge struct {
 	// firstReadAt is zero until input has followed the latest empty socket.
 	firstReadAt time.Time
 	// backlogAt is when roundBytes last reached backlogBytes.
-	backlogAt  time.Time
-	roundBytes int
+	// drainedAt is when the socket was first empty after that, or zero.
+	backlogAt, drainedAt time.Time
+	roundBytes           int
 	// checkpointBytes have been read since checkpointAt.
 	checkpointAt    time.Time
 	checkpointBytes int
@@ -90,7 +92,7 @@ func (a *inputAge) readInput(descriptor uintptr, buffer []byte) (size int, arriv
 
 func (a *inputAge) recordInput(size int) {
 	if a.roundBytes += size; a.roundBytes >= backlogBytes {
-		a.backlogAt, a.roundBytes = time.Now(), 0
+		a.backlogAt, a.drainedAt, a.roundBytes = time.Now(), time.Time{}, 0
 	}
 	// This advances the bound of a socket that is never empty.
 	if a.checkpointBytes += size; a.checkpointBytes >= maxKernelInputBytes {
@@ -100,7 +102,13 @@ func (a *inputAge) recordInput(size int) {
 
 // recordEmptySocket takes a time from before the system call that found no input.
 func (a *inputAge) recordEmptySocket(emptyAt time.Time) {
-	if emptyAt.Sub(a.backlogAt) >= a.roundTime {
+	if emptyAt.Before(a.backlogAt) { // a poll that a read has overtaken, or the read of the backlog itself
+		return
+	}
+	if a.drainedAt.IsZero() && !a.backlogAt.IsZero() {
+		a.drainedAt, a.roundBytes = time.Now(), 0
+	}
+	if emptyAt.Sub(a.drainedAt) >= a.roundTime {
 		a.sentAfter, a.firstReadAt, a.roundBytes = getLaterTime(a.sentAfter, emptyAt), time.Time{}, 0
 	}
 }

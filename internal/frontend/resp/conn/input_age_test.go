@@ -61,15 +61,18 @@ func (s *pausedStore) connectPausedClient(t *testing.T, server *Server) *resptes
 func TestAcquiresCarryTheirAgeAfterPause(t *testing.T) {
 	t.Parallel()
 	server, store := startPausedServer(t)
-	server.budget.usedBytes.Add(server.budget.maxBytes / 4) // prevents reading ahead, so that the close stays hidden
-	sendLongPipelineAndClose(t, store.connectPausedClient(t, server), "ROAM.ACQUIRE")
+	server.budget.usedBytes.Add(server.budget.maxBytes / 4) // prevents reading ahead
+	// The client stays connected, like one whose close is hidden.
+	client := store.connectPausedClient(t, server)
+	sentCount := sendLongPipeline(t, client, "ROAM.ACQUIRE")
 	time.Sleep(2 * halfCloseTimeout)
 	resumedAt := time.Now()
 
 	close(store.resumed)
 
-	waitForConnectionCount(t, server, 0)
-	require.Positive(t, store.acquireCount)
+	client.ReceiveElements(1 + int64(sentCount))
+	require.Positive(t, sentCount)
+	require.Equal(t, sentCount, store.acquireCount)
 	require.Greater(t, resumedAt.Sub(store.sentAfter), halfCloseTimeout)
 }
 
@@ -134,6 +137,11 @@ func TestEmptySocketCountsOnlyWithoutBacklogOfSender(t *testing.T) {
 		receiveInput(backlogBytes, 1)
 		receiveInput(backlogBytes/2, 100)
 		require.Equal(t, startedAt, age.sentAfter)
+
+		age.recordInput(backlogBytes)
+		time.Sleep(time.Second)
+		receiveInput(1, 1)
+		require.Equal(t, startedAt, age.sentAfter, "the last read of a backlog opens the window")
 
 		receiveInput(backlogBytes/8, 100)
 		require.Equal(t, time.Now(), age.sentAfter, "a steady sender has no backlog")

@@ -3,7 +3,7 @@
 // its replies takes longer than ReadTimeout.
 //
 // A Client recognizes the library, and ends the waits of each pipeline in time. A Guard refuses the
-// writes of a pipeline that is resent regardless. Neither does any I/O.
+// writes of a pipeline that is resent regardless, also by redis-py. Neither does any I/O.
 package goredis
 
 import (
@@ -33,6 +33,8 @@ const (
 	probable
 	// named has named go-redis in CLIENT SETINFO.
 	named
+	// redisPy has named redis-py, which resends likewise if it has a socket_timeout. That has no default, so it gets no budget.
+	redisPy
 	// excluded is another client.
 	excluded
 )
@@ -92,6 +94,8 @@ func (c *Client) SetLibraryName(name string) error {
 	}
 	switch c.name = strings.Clone(name); {
 	case c.certainty == named:
+	case strings.HasPrefix(name, "redis-py"):
+		c.certainty = redisPy
 	case !strings.HasPrefix(name, "go-redis"):
 		c.certainty = excluded
 	default:

@@ -166,10 +166,10 @@ func (c *Client) recordProgress() {
 	l.progressAt = now
 }
 
-// getMinStallTime is 0 for a client that is certainly go-redis. Another may close its output and still read, as nc does.
+// getMinStallTime is 0 for a client that is certainly go-redis or redis-py. Another may close its output and still read, as nc does.
 func (c *Client) getMinStallTime() time.Duration {
 	switch {
-	case c.OmitsRetryReason() || c.budget.hasTimedOut:
+	case c.OmitsRetryReason() || c.certainty == redisPy || c.budget.hasTimedOut:
 		return 0
 	case c.certainty == probable:
 		return minAbandonedAge

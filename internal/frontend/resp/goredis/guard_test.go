@@ -162,3 +162,19 @@ func TestRefusedWriteIsRememberedOnlyIfItWasResent(t *testing.T) {
 		require.Equal(t, []error{errResent, nil}, connectPeer(guard, "").checkWrites("applied", "new"))
 	})
 }
+
+func TestOnlyLibrariesThatResendWholePipelinesAreGuarded(t *testing.T) {
+	for name, expected := range map[string]error{"redis-py": errResent, "go-redis": errResent, "ioredis": nil} {
+		synctest.Test(t, func(t *testing.T) {
+			guard := NewGuard()
+			original, resent := connectPeer(guard, ""), connectPeer(guard, "")
+			require.NoError(t, original.SetLibraryName(name))
+			require.NoError(t, resent.SetLibraryName(name))
+			original.checkWrites("key")
+			time.Sleep(minAbandonedAge)
+			original.isClosed = true
+
+			require.Equal(t, []error{expected}, resent.checkWrites("key"), name)
+		})
+	}
+}
