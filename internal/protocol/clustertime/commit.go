@@ -28,6 +28,20 @@ type ClockState struct {
 	// Offset is the wall clock minus cluster time.
 	Offset         time.Duration
 	IsSynchronized bool
+	Boot           Boot
+}
+
+// Boot relates a wall clock to its host's boot clock, which nobody can step. It is zero if the host has none.
+type Boot struct {
+	ID uint64
+	// WallTime is the wall clock minus the boot clock. Only a step changes it, not a slew or a suspend.
+	WallTime time.Duration
+}
+
+// Code implements wire.Codable.
+func (b *Boot) Code(c *wire.Codec) {
+	wire.Uint(c, &b.ID)
+	wire.Int(c, &b.WallTime)
 }
 
 // Code implements wire.Codable.
@@ -35,6 +49,7 @@ func (s *ClockState) Code(c *wire.Codec) {
 	wire.String(c, &s.Name)
 	wire.Int(c, &s.Offset)
 	wire.Bool(c, &s.IsSynchronized)
+	s.Boot.Code(c)
 }
 
 // CodeClocks codes Clocks, which a snapshot stores apart from Time.
@@ -52,7 +67,7 @@ func (m *Commit) findClock(name string) ClockState {
 	if index := slices.IndexFunc(m.Clocks, func(state ClockState) bool { return state.Name == name }); index >= 0 {
 		return m.Clocks[index]
 	}
-	return ClockState{name, m.findMedianOffset(), m.hasTimeDaemons()}
+	return ClockState{Name: name, Offset: m.findMedianOffset(), IsSynchronized: m.hasTimeDaemons()}
 }
 
 func (m *Commit) findMedianOffset() time.Duration {
@@ -87,9 +102,11 @@ func (s *Source) PlanCommit() *Commit {
 	for _, voter := range s.listRaftVoters() {
 		state := committed.findClock(voter.Name)
 		if voter.Name == s.config.Name {
-			state.Offset, state.IsSynchronized = s.current.Wall-s.current.Cluster, s.leader.IsWallClockSynchronized()
+			now := s.leader.GetNow() // The wall clock may have jumped since s.current.
+			offset := now.Wall - s.current.Cluster - now.GetElapsedSince(s.current)
+			state = ClockState{voter.Name, offset, s.leader.IsWallClockSynchronized(), s.leader.ReadBoot()}
 		} else if sample := s.findSample(voter.Name); sample.exists() {
-			state.Offset, state.IsSynchronized = s.measureOffset(sample), sample.IsWallClockSynchronized
+			state = ClockState{voter.Name, s.measureOffset(sample), sample.IsWallClockSynchronized, sample.Boot}
 		}
 		next.Clocks = append(next.Clocks, state)
 	}

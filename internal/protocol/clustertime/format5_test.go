@@ -14,7 +14,7 @@ type commitClocks struct{ Commit }
 func (m *commitClocks) Code(c *wire.Codec) { m.CodeClocks(c) }
 
 func TestFormat5KeepsLeadOfMostClocks(t *testing.T) {
-	committed := commitClocks{Commit{Clocks: []ClockState{{"a", time.Hour, true}, {"b", 0, true}, {"c", 2 * time.Hour, true}}}}
+	committed := commitClocks{Commit{Clocks: []ClockState{{"a", time.Hour, true, Boot{}}, {"b", 0, true, Boot{}}, {"c", 2 * time.Hour, true, Boot{}}}}}
 	var decoded commitClocks
 	require.NoError(t, wire.DecodeVersioned(wire.EncodeVersioned(5, &committed), 5, &decoded))
 	require.Equal(t, ClockState{Name: "b", Offset: time.Hour}, decoded.findClock("b"))

@@ -37,6 +37,8 @@ type Report struct {
 	NewestGrant    GrantID
 	// IsWallClockSynchronized is set if a time daemon has synchronized a coordinator's wall clock (T6).
 	IsWallClockSynchronized bool
+	// Boot is zero unless the member is a coordinator (T6).
+	Boot Boot
 }
 
 // Code implements wire.Codable.
@@ -45,6 +47,7 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.Bool(c, &r.IsSynchronized)
 	if r.NewestGrant.Code(c); c.Version() >= clockStateFormatVersion {
 		wire.Bool(c, &r.IsWallClockSynchronized)
+		r.Boot.Code(c)
 	} else {
 		codeFormat5Evidence(c)
 	}

@@ -42,10 +42,10 @@ func (s *Source) collectEvidence() startEvidence {
 		reading := clockReading{former: committed.findClock(voter.Name)}
 		switch sample := s.findSample(voter.Name); {
 		case voter.Name == s.config.Name:
-			reading.time, reading.isSynchronized = now.Wall, s.leader.IsWallClockSynchronized()
+			reading.time, reading.isSynchronized, reading.boot = now.Wall, s.leader.IsWallClockSynchronized(), s.leader.ReadBoot()
 		case s.isPollAnswer(sample) && sample.getMaxDelay() < s.getMaxSampleDelay():
 			reading.time = correctDelay(sample.sentAt.Wall+now.Monotonic-sample.receivedAt, sample.getMaxDelay(), now.Wall)
-			reading.isSynchronized = sample.IsWallClockSynchronized
+			reading.isSynchronized, reading.boot = sample.IsWallClockSynchronized, sample.Boot
 		default:
 			continue
 		}

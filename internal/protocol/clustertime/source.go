@@ -30,6 +30,8 @@ type Leader interface {
 	GetNow() clock.Instant
 	// IsWallClockSynchronized reports whether a time daemon has synchronized the wall clock of GetNow.
 	IsWallClockSynchronized() bool
+	// ReadBoot describes the wall clock of GetNow.
+	ReadBoot() Boot
 	// GetEstimate returns the node's estimate as a member.
 	GetEstimate() *Estimate
 	GetMap() *clustermap.Map

@@ -15,8 +15,25 @@ const MaxUnsynchronizedOffset = 10 * time.Second
 type clockReading struct {
 	time           time.Duration
 	isSynchronized bool
+	boot           Boot
 	// former describes the clock at the last commit.
 	former ClockState
+}
+
+func (r clockReading) hasSameBoot() bool { return r.boot.ID != 0 && r.boot.ID == r.former.Boot.ID }
+
+// measureJump returns the sum of the steps since the last commit, or 0 if a reboot hides them or a time daemon confirms them.
+func (r clockReading) measureJump() time.Duration {
+	if r.isSynchronized || !r.hasSameBoot() {
+		return 0
+	}
+	return r.boot.WallTime - r.former.Boot.WallTime
+}
+
+// undoJump returns what the clock would read without that jump.
+func (r clockReading) undoJump() clockReading {
+	r.time, r.boot = r.time-r.measureJump(), Boot{}
+	return r
 }
 
 // startEvidence is all that the start of cluster time depends on.
@@ -58,7 +75,7 @@ func chooseStart(e startEvidence) (startTime time.Duration, reason WaitReason) {
 		return max(credibleMedian, e.earliest), NoWait
 	case !e.hasTimeDaemons && e.isOneHost:
 		// As on a laptop, no other clock and no daemon will ever decide. This start passes no deadline early.
-		return e.earliest, NoWait
+		return max(e.continueByBootClock(), e.earliest), NoWait
 	case e.hasTimeDaemons && !e.isMajority(len(e.listTimes(func(r clockReading) bool { return r.isSynchronized }))):
 		reason = AwaitsSynchronization
 	case !e.isMajority(len(credible)):
@@ -73,7 +90,7 @@ func chooseStart(e startEvidence) (startTime time.Duration, reason WaitReason) {
 func (e *startEvidence) isCredible(r clockReading) bool {
 	wasWrong := r.former.Offset.Abs() > MaxUnsynchronizedOffset
 	isCorrected := r.isSynchronized && !r.former.IsSynchronized
-	return (!wasWrong || isCorrected) && r.time >= e.earliest-MaxUnsynchronizedOffset
+	return (!wasWrong || isCorrected) && r.time >= e.earliest-MaxUnsynchronizedOffset && r.measureJump().Abs() <= MaxClockOffset
 }
 
 func (e *startEvidence) isTrusted(r clockReading) bool { return r.isSynchronized && e.isCredible(r) }
@@ -82,8 +99,23 @@ func (e *startEvidence) isTrusted(r clockReading) bool { return r.isSynchronized
 // synchronized one, or one by which median would pass deadlines early.
 func (e *startEvidence) isRefuted(median time.Duration) bool {
 	return slices.ContainsFunc(e.readings, func(r clockReading) bool {
+		r = r.undoJump()
 		return e.isCredible(r) && (r.time-median).Abs() > MaxUnsynchronizedOffset && (r.isSynchronized || r.time < median)
 	})
+}
+
+// continueByBootClock returns the committed time plus the outage that one host's boot clock has measured, or 0 after a reboot.
+func (e *startEvidence) continueByBootClock() time.Duration {
+	var times []time.Duration
+	for _, r := range e.readings {
+		if r.hasSameBoot() {
+			times = append(times, r.time-(r.boot.WallTime-r.former.Boot.WallTime)-r.former.Offset)
+		}
+	}
+	if !e.isMajority(len(times)) {
+		return 0
+	}
+	return slices.Min(times) // The offset of a voter that missed an operator's step is obsolete.
 }
 
 func (e *startEvidence) isMajority(count int) bool { return 2*count > e.voterCount }

@@ -33,7 +33,7 @@ func (r WaitReason) String() string {
 	case AwaitsSynchronization:
 		return "cluster time waits until a time daemon has synchronized the wall clocks of most coordinators"
 	case AwaitsCorrection:
-		return fmt.Sprintf("cluster time waits because the wall clocks of most coordinators were over %v from it before the restart, or precede it now",
+		return fmt.Sprintf("cluster time waits because the wall clocks of most coordinators were over %v from it before the restart, have jumped since, or precede it now",
 			MaxUnsynchronizedOffset)
 	default:
 		return "cluster time waits because the wall clocks of the coordinators disagree"

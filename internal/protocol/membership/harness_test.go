@@ -81,6 +81,8 @@ type testNode struct {
 	reportedSuspends time.Duration
 	// isWallClockSynchronized is what the kernel says about wallError.
 	isWallClockSynchronized bool
+	// bootID is 0 unless the host has a boot clock.
+	bootID uint64
 	// layer is nil while the node is down.
 	layer *Layer
 	// logWrite is in progress until syncedAt. syncLatency overrides the cluster's.
@@ -162,6 +164,7 @@ func (n *testNode) newConfig() Config {
 	config.Name, config.Zone, config.Address, config.ClusterID, config.Seeds = n.name, n.zone, n.address, testClusterID, n.seeds
 	config.Random = rand.New(rand.NewPCG(n.cluster.random.Uint64(), 0))
 	config.IsWallClockSynchronized = func() bool { return n.isWallClockSynchronized }
+	config.ReadBootClock = func() (uint64, time.Duration) { return n.bootID, n.Now().Wall - wallOrigin - n.wallError }
 	if n.cluster.configure != nil {
 		n.cluster.configure(&config)
 	}

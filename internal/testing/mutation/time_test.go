@@ -176,6 +176,30 @@ var timeMutations = []mutation{
 		replaceText("protocol/clustertime", "isOneHost: isOneHost(raftVoters)", "isOneHost: false"),
 	},
 	{
+		"T6 a clock that has jumped since the commit counts", "membership.TestFullRestartDetectsJumpByBootClocks",
+		forceTrue("protocol/clustertime", "r.measureJump().Abs() <= MaxClockOffset"),
+	},
+	{
+		"T6 a step by a time daemon is a jump", "membership.TestFullRestartAcceptsJumpByTimeDaemons",
+		replaceText("protocol/clustertime", "r.isSynchronized || !r.hasSameBoot()", "!r.hasSameBoot()"),
+	},
+	{
+		"T6 the boot clocks of two boots are compared", "membership.TestOneBootClockRefutesWallClocks",
+		forceTrue("protocol/clustertime", "r.boot.ID == r.former.Boot.ID"),
+	},
+	{
+		"T6 a boot clock refutes nothing", "membership.TestOneBootClockRefutesWallClocks",
+		replaceText("protocol/clustertime", "r = r.undoJump()", ""),
+	},
+	{
+		"T6 one host ignores its boot clock", "membership.TestOneHostMeasuresOutageByBootClock simulator.TestOneHostWithWrongClockCountsOutageUnlessItReboots",
+		replaceText("protocol/clustertime", "max(e.continueByBootClock(), e.earliest)", "e.earliest"),
+	},
+	{
+		"T6 a pause falsifies a reading of the boot clock", "membership.TestRaceProcessIsPausedWhileReadingBootClock",
+		forceTrue("protocol/membership/member", "m.Host.Now().GetElapsedSince(before) < maxReadDuration"),
+	},
+	{
 		"T6 time starts before the committed time", "clustertime.TestStartKeepsItsPromisesForAllClocks",
 		replaceText("protocol/clustertime", "return max(median, e.earliest), reason", "return median, reason"),
 	},

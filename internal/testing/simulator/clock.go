@@ -25,6 +25,8 @@ type machineClock struct {
 	isSuspended bool
 	// suspendedTime is the total duration of the suspends that have ended.
 	suspendedTime time.Duration
+	// bootedAt is the simulated time of the last power loss.
+	bootedAt time.Duration
 
 	slew clockSlew
 	// filter belongs to the running process.
@@ -84,6 +86,13 @@ func (c *machineClock) Now() clock.Instant {
 		return instant
 	}
 	return c.filter.Apply(instant.Add(c.slew.getOffset(c.getRunningTime())))
+}
+
+func (c *machineClock) reboot() { c.bootedAt = c.scheduler.now }
+
+// readBootClock includes slews and suspends, but no step.
+func (c *machineClock) readBootClock() (bootID uint64, uptime time.Duration) {
+	return uint64(c.bootedAt) + 1, c.getElapsed() + c.slew.getOffset(c.getRunningTime()) - c.bootedAt
 }
 
 // suspend stops the monotonic clock, as Linux does when a machine sleeps.

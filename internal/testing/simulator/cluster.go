@@ -51,8 +51,10 @@ type cluster struct {
 	addressCount int
 	// acceptsClocks is set if an operator ends each wait for the wall clocks (T6).
 	acceptsClocks bool
-	counters      map[string]uint64
-	trace         io.Writer
+	// lacksTimeDaemons is set if no wall clock is synchronized, whatever the settings.
+	lacksTimeDaemons bool
+	counters         map[string]uint64
+	trace            io.Writer
 }
 
 func newCluster(seed uint64, trace io.Writer) *cluster {
@@ -147,6 +149,7 @@ func (c *cluster) buildConfig(n *node) core.Config {
 	identity.Seeds = c.listSeeds()
 	identity.HasDefaultZone = c.settings.zoneCount <= fullCopyCount
 	identity.IsWallClockSynchronized = func() bool { return c.isWallClockSynchronized(n) }
+	identity.ReadBootClock = n.clock.readBootClock
 	config.Logger = c.newLogger(n)
 	identity.Logger = config.Logger
 	return config
@@ -199,6 +202,7 @@ func (c *cluster) stopNode(n *node, losesData bool) {
 	keptCount := unsyncedCount
 	if losesData {
 		keptCount = drawOne(c.random, 0, c.random.IntN(keptCount+1))
+		n.clock.reboot()
 	} else {
 		p.persistHolderWrites()
 	}

@@ -21,6 +21,7 @@ var timeExperiments = []experimentKind{
 	{"disagreement of the wall clocks", 2, 5, scatterClocks},
 	{"suspend of all nodes", 2, 4, suspendAllNodes},
 	{"full restart with wrong clocks", 3, 3, restartWithWrongClocks},
+	{"jump of the wall clocks during an outage", 3, 3, jumpClocksDuringOutage},
 }
 
 // expectTimeError runs for duration, during which each synchronized node must have about that error.
@@ -161,5 +162,25 @@ func restartWithWrongClocks(e *experiment) {
 		return
 	}
 	e.setSkews(0, nodes...)
+	e.expectTimeError(timeout, "T6: a start at the corrected clocks", 0, 0)
+}
+
+// jumpClocksDuringOutage expects that hosts without time daemons, of which one at least has not rebooted,
+// do not start cluster time at wall clocks that have jumped ahead (T6).
+func jumpClocksDuringOutage(e *experiment) {
+	const commitDelay = 1250 * time.Millisecond
+	timeout := 8*e.lease + commitDelay
+	e.expellable, e.demotable, e.lacksTimeDaemons = e.nodes, e.nodes, true
+	e.runFor(2 * commitDelay)
+	rebootCount := e.random.IntN(len(e.nodes))
+	for index, n := range e.shuffleNodes(func(*node) bool { return false }) {
+		e.stopNode(n, index < rebootCount)
+	}
+	e.setSkews(e.drawDuration(time.Minute, time.Hour), e.nodes...)
+	e.startNodes()
+	e.expectThroughout(timeout, "T6: no start from clocks that have jumped", func() bool {
+		return !slices.ContainsFunc(e.listProcesses(), func(p *process) bool { return p.core.Now().IsSynchronized() })
+	})
+	e.setSkews(0, e.nodes...)
 	e.expectTimeError(timeout, "T6: a start at the corrected clocks", 0, 0)
 }

@@ -37,7 +37,7 @@ type injector struct {
 }
 
 func newInjector(clients *workload) *injector {
-	clients.acceptsClocks = clients.settings.hasWrongClocks || clients.settings.maxDrift != 0
+	clients.acceptsClocks = clients.settings.hasWrongClocks || clients.settings.maxDrift != 0 || !clients.hasTimeDaemons()
 	c := clients.cluster
 	j := &injector{
 		cluster:        c,

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -26,6 +27,8 @@ type timeChecker struct {
 	highestTime time.Duration
 	// allowedLead and allowedLag cover steps to wrong wall clocks (T6, T8).
 	allowedLead, allowedLag time.Duration
+	// startTime is the cluster time of the last start (T6), at the simulated time startedAt.
+	startTime, startedAt time.Duration
 	// slewLead is the highest lead over exact wall clocks that slewRules has accepted.
 	slewLead time.Duration
 	// maxLease is the longest lease that an operator has requested.
@@ -71,6 +74,8 @@ func (v *invariants) checkTime(p *process, self clustermap.Incarnation) {
 	if index, found := slices.BinarySearch(t.synchronized, self); !found {
 		if !slices.ContainsFunc(t.synchronized, v.isRunningMember) {
 			v.allowStepToWallClocks()
+			v.allowUnmeasuredOutage(p)
+			t.startTime, t.startedAt = wallOrigin+c.now+timeError, c.now
 		}
 		t.synchronized = slices.Insert(t.synchronized, index, self)
 	}
@@ -110,6 +115,21 @@ func (v *invariants) allowStepToWallClocks() {
 		leads = leads[:len(leads)-1]
 	}
 	v.time.allowedLead = slices.Max(leads)
+}
+
+// allowUnmeasuredOutage accepts a start at the committed time if the Raft voters have one host address and a wrong
+// clock, and a reboot has reset the boot clock (T6). An outage of any length then gives the same inputs.
+func (v *invariants) allowUnmeasuredOutage(p *process) {
+	c, t, hosts := v.cluster, &v.time, map[string]bool{}
+	for _, coordinator := range p.core.Status().Coordinators {
+		if host, _, _ := strings.Cut(coordinator.Address, ":"); coordinator.IsRaftVoter {
+			hosts[host] = true
+		}
+	}
+	hasRebooted := slices.ContainsFunc(c.nodes, func(n *node) bool { return n.clock.bootedAt > t.startedAt })
+	if len(hosts) == 1 && hasRebooted && c.settings.hasWrongClocks && t.startTime != 0 {
+		t.allowedLag = max(t.allowedLag, wallOrigin+c.now-t.startTime) // Every start is committed.
+	}
 }
 
 // sumSuspends bounds the time that cluster time can have missed (T4).
@@ -167,10 +187,15 @@ func (j *injector) stepClusterTime(n *node) {
 	}
 }
 
-// isWallClockSynchronized acts as the kernel of n. The runs with the widest skew have no time daemons.
+// hasTimeDaemons is false in the runs with the widest skew.
+func (c *cluster) hasTimeDaemons() bool {
+	return c.settings.maxSkew < time.Second && !c.lacksTimeDaemons
+}
+
+// isWallClockSynchronized acts as the kernel of n.
 func (c *cluster) isWallClockSynchronized(n *node) bool {
 	wallError := n.clock.Now().Wall - wallOrigin - c.now
-	return c.settings.maxSkew < time.Second && wallError.Abs() <= clustertime.MaxClockOffset/2
+	return c.hasTimeDaemons() && wallError.Abs() <= clustertime.MaxClockOffset/2
 }
 
 // acceptClocks acts as an operator who ends a wait for the wall clocks in every other second (T6, T8).

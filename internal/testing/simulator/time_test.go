@@ -218,3 +218,26 @@ func TestFullRestartAwaitsClockThatBreaksTie(t *testing.T) {
 		require.Zero(t, s.readValue(correct, "expired"))
 	})
 }
+
+// T6: the wall clock is wrong before the outage, so only a boot clock can measure that.
+func TestOneHostWithWrongClockCountsOutageUnlessItReboots(t *testing.T) {
+	for _, reboots := range []bool{false, true} {
+		t.Run(fmt.Sprintf("reboots=%t", reboots), func(t *testing.T) {
+			chosen := newQuietSettings(1)
+			chosen.hasWrongClocks = true
+			runOnHealthyCluster(t, chosen, func(s *script) {
+				n := s.nodes[0]
+				n.clock.setSkew(time.Hour)
+				s.runFor(3 * time.Second)
+				s.execute(n.process, &operation{key: "short", action: actionSetExpiring, timeToLive: 20 * time.Second})
+				s.execute(n.process, &operation{key: "long", action: actionSetExpiring, timeToLive: 10 * time.Minute})
+				s.stopNode(n, reboots)
+				s.runFor(time.Minute)
+				s.startNode(n)
+				s.awaitHealth()
+				require.NotZero(t, s.readValue(n, "long"))
+				require.Equal(t, reboots, s.readValue(n, "short") != 0)
+			})
+		})
+	}
+}

@@ -17,6 +17,8 @@ func (t timeLeader) GetNow() clock.Instant { return t.leader.member.Now }
 
 func (t timeLeader) IsWallClockSynchronized() bool { return t.leader.member.IsWallClockSynchronized() }
 
+func (t timeLeader) ReadBoot() clustertime.Boot { return t.leader.member.ReadBoot() }
+
 func (t timeLeader) GetEstimate() *clustertime.Estimate { return t.leader.member.GetTimeEstimate() }
 
 func (t timeLeader) GetMap() *clustermap.Map { return t.leader.getMap() }

@@ -83,6 +83,8 @@ type Config struct {
 	HasExitWatcher bool
 	// IsWallClockSynchronized, if not nil, reports whether a time daemon has synchronized the wall clock (T6).
 	IsWallClockSynchronized func() bool
+	// ReadBootClock, if not nil, identifies the host's current boot and returns the time since, with suspends (T6).
+	ReadBootClock func() (bootID uint64, uptime time.Duration)
 	// FanOut is the size of the groups in which one member forwards a map
 	// change to the others. Clusters of up to two groups do not forward.
 	FanOut int

@@ -32,14 +32,29 @@ func (m *Member) RequestTimeStep(offset time.Duration) {
 	}
 }
 
-// IsWallClockSynchronized describes the wall clock of l.now, which a daemon may have stepped since.
+// IsWallClockSynchronized describes the wall clock of m.Now, which a daemon may have stepped since.
 func (m *Member) IsWallClockSynchronized() bool {
 	return m.Config.IsWallClockSynchronized != nil && m.Config.IsWallClockSynchronized() && !m.Host.Now().HasJumpedSince(m.Now)
 }
 
+// ReadBoot describes the wall clock of m.Now. It repeats a reading during which the process was paused.
+func (m *Member) ReadBoot() clustertime.Boot {
+	const maxReadDuration = 10 * time.Millisecond
+	for m.Config.ReadBootClock != nil {
+		before := m.Host.Now()
+		bootID, uptime := m.Config.ReadBootClock()
+		if m.Host.Now().GetElapsedSince(before) < maxReadDuration {
+			return clustertime.Boot{ID: bootID, WallTime: m.Now.Wall + before.GetElapsedSince(m.Now) - uptime}
+		}
+	}
+	return clustertime.Boot{}
+}
+
 func (m *Member) buildTimeReport() clustertime.Report {
 	report := m.state.time.BuildReport(m.Now)
-	report.IsWallClockSynchronized = m.coordinator != nil && m.IsWallClockSynchronized()
+	if m.coordinator != nil {
+		report.IsWallClockSynchronized, report.Boot = m.IsWallClockSynchronized(), m.ReadBoot()
+	}
 	return report
 }
 
