@@ -24,8 +24,8 @@ const (
 
 // lateness is the state of one member.
 type lateness struct {
-	// signalSince is 0 unless every comparison since then has shown a fault signal.
-	signalSince time.Duration
+	// signalSince is 0 unless every comparison from then to the latest, at comparedAt, has shown a fault signal.
+	signalSince, comparedAt time.Duration
 	// overdueSince is 0 unless every renewal since then has reported an overdue sync.
 	overdueSince time.Duration
 	// It is late up to endsAt, which is hold after its last fault signal.
@@ -33,7 +33,7 @@ type lateness struct {
 }
 
 func (l *lateness) recordSignal(isShown bool, now time.Duration) {
-	if l.signalSince = cmp.Or(l.signalSince, now); !isShown {
+	if l.signalSince, l.comparedAt = cmp.Or(l.signalSince, now), now; !isShown {
 		l.signalSince = 0
 	}
 }
@@ -88,7 +88,7 @@ func (d *Detector) showsLateness(state *memberState, countsOverdueSyncs bool, no
 		return silence >= lease && state.hasRenewed && !state.isInWidespreadSilence && state.excusedUntil >= state.confirmedAt+lease/2
 	}
 	// An overdue sync waits briefly for the reports of any members that have stalled with it.
-	return current.signalSince != 0 && now >= current.signalSince+d.config.LatenessDelay ||
+	return current.signalSince != 0 && current.comparedAt >= current.signalSince+d.config.LatenessDelay ||
 		countsOverdueSyncs && current.overdueSince != 0 && now >= current.overdueSince+d.config.OverdueSync/overdueDelayDivisor
 }
 

@@ -169,3 +169,13 @@ func TestPauseIsNoOverdueSync(t *testing.T) {
 	monitor.SetPendingSync(time.Second)
 	require.True(t, monitor.GetReport().IsSyncOverdue)
 }
+
+// D6: the ticks between two comparisons are no evidence that the signal has lasted.
+func TestSignalOfOneComparisonMakesNoMemberLate(t *testing.T) {
+	test := newLatenessTest()
+	test.roundTrips[2] = 50 * time.Millisecond
+	require.Empty(t, test.run(testLease/5))
+	test.now += test.config.LatenessDelay
+	test.UpdateLateness(test.now, testLease)
+	require.False(t, test.IsLate(2, test.now))
+}

@@ -169,7 +169,7 @@ var placementMutations = []mutation{
 	},
 	{
 		"D6 one fault signal makes a member late", "health.TestOnlyLastingFaultSignalMakesMemberLate",
-		forceTrue("protocol/health", "now >= current.signalSince+d.config.LatenessDelay"),
+		forceTrue("protocol/health", "current.comparedAt >= current.signalSince+d.config.LatenessDelay"),
 	},
 	{
 		"D6 an excused silence delays writes", "health.TestExcusedSilenceMakesMemberLate",
