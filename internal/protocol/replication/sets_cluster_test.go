@@ -64,7 +64,7 @@ func (c *testCluster) crash(names string) {
 }
 
 // rejoin gives the process of the named node, which has been expelled, a new incarnation.
-func (c *testCluster) rejoin(name string) {
+func (c *testCluster) rejoin(name string) { //nolint:unparam // a script names its node, as for expel
 	previous := c.getNode(name)
 	previous.crashed = true
 	c.addMember(clustermap.Member{Name: name, Zone: name, Process: previous.member.GetProcess()}, previous.store)
