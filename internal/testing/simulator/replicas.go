@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -118,10 +119,11 @@ func (v *invariants) checkReadQuorums(rule, key string, version versioned.Versio
 
 // findContinuousProcess returns the process that was replica, if it may still count as continuous, or nil.
 func (v *invariants) findContinuousProcess(replica clustermap.Replica) *process {
-	if p := v.incarnations[replica.Incarnation]; p != nil && !replica.IsDiscontinued {
-		return p
+	if replica.IsDiscontinued {
+		return nil
 	}
-	return nil
+	// A process can be expelled again before it has learned the incarnation with which it rejoined.
+	return cmp.Or(v.incarnations[replica.Incarnation], v.incarnations[replica.Process])
 }
 
 // listOutdatedQuorum returns members of every set from which a load would miss version, or nil.
