@@ -128,6 +128,20 @@ func TestRaceFailedAcquiresAreDiscardedInEitherOrder(t *testing.T) {
 	}
 }
 
+// The first node stays a member, but cannot commit its discard before it must give up the record (O5).
+func TestRaceSecondFailedAcquireOvertakesDiscardOfFirst(t *testing.T) {
+	c := newEventCluster(t)
+	c.failAcquire(nodeB, makeAcquire(0))
+	firstToken := c.stored[testKey].Version.Sequence
+	second := c.callWithTicks(nodeC, Request{Payload: &Acquire{AwaitsDelivery: true, Options: clientapi.TokenOptions{ReportsLoss: true}}})
+	c.nodes[nodeC].DiscardHandle(testKey, c.requireSuccess(second).GetHandle().Token())
+	c.nodes[nodeB].unblockQuorum()
+
+	c.runWithHints(gracePeriod + time.Second)
+
+	require.Equal(t, []uint64{firstToken}, c.takeDelivered())
+}
+
 // Nobody knows whether the client got the token. The session causes one event either way.
 func TestCrashBeforeDeliveryCausesOneEvent(t *testing.T) {
 	for _, reportsLoss := range []bool{false, true} {
