@@ -282,7 +282,8 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	if !isPlaced(draft) && countServingMembers(draft) < max(1, int(draft.Settings.InitialNodeCount)) {
 		return
 	}
-	if p.layout == nil {
+	// A first placement that did not commit may have chosen nodes that have since become coordinators (R12).
+	if p.layout == nil || !isPlaced(draft) {
 		p.layout = newLayout(p.config, draft, input)
 		p.resumeRepairs(draft, now)
 	}

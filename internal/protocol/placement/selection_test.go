@@ -183,3 +183,12 @@ func TestSelectionGrowsAtOnceAndShrinksAfterDelay(t *testing.T) {
 	c.requireSelection(9)
 	require.Subset(t, voters, c.listVoterNodes())
 }
+
+func TestUncommittedFirstPlacementSelectsNoLaterCoordinator(t *testing.T) {
+	coordinators := newSubsetCluster(t, 24, 8, 64, testNodesPerVoter).listVoterNodes()[:3]
+	c := newEmptyCluster(t, 24, 64)
+	c.current.Settings.NodesPerVoter = testNodesPerVoter
+	c.planner.Plan(c.current, Input{Joiners: makeJoiners(0, 24, 8)})
+	c.apply(Input{Joiners: makeJoiners(0, 24, 8), Coordinators: coordinators})
+	require.NotContains(t, c.listVoterNodes(), coordinators[0])
+}
