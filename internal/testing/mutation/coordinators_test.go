@@ -148,7 +148,7 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M21 a recovery awaits no witness", "membership.TestOutdatedCoordinatorsElectNoLeaderBesideWitness",
-		forceTrue("protocol/membership/coordinator", "c.hasHeardWitnesses(needsAllWitnesses)"),
+		forceTrue("protocol/membership/coordinator", "c.hasHeardWitnesses(needsPlainMember)"),
 	},
 	{
 		"M21 a minority of the members suffices as witnesses", "membership.TestOutdatedCoordinatorsElectNoLeaderWithoutWitness",

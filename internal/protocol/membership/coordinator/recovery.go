@@ -131,7 +131,7 @@ func (c *Coordinator) tryFinishRecovery() []messages.CoordinatorList {
 	r := c.recovery
 	configurations := r.getConfigurations(&selected)
 	r.refusesToRunAlone, r.emptyRaftVoters, r.missingWitnessCount = false, nil, 0
-	needsWitnesses, needsAllWitnesses := false, false
+	needsWitnesses, needsPlainMember := false, false
 	for _, configuration := range configurations {
 		if raftVoters := configuration.ListRaftVoters(); len(raftVoters) == 1 && raftVoters[0].ID == c.Identity.ID {
 			r.refusesToRunAlone = !c.mayRunAlone(&selected)
@@ -139,10 +139,10 @@ func (c *Coordinator) tryFinishRecovery() []messages.CoordinatorList {
 			active := c.Identity.Starts.ExcludeSuspended(raftVoters)
 			isComplete = isComplete && (c.canSkipDeclared(raftVoters) || c.hasEnoughLogs(active))
 			needsWitnesses = needsWitnesses || !c.hasRunningQuorum(active)
-			needsAllWitnesses = needsAllWitnesses || c.lacksSpareLog(active)
+			needsPlainMember = needsPlainMember || c.lacksSpareLog(active)
 		}
 	}
-	if isComplete && !r.refusesToRunAlone && r.creationError == nil && (!needsWitnesses || c.hasHeardWitnesses(needsAllWitnesses)) {
+	if isComplete && !r.refusesToRunAlone && r.creationError == nil && (!needsWitnesses || c.hasHeardWitnesses(needsPlainMember)) {
 		c.finishRecovery(selected)
 	}
 	return configurations

@@ -26,16 +26,17 @@ func countExpectedWitnesses(log *RaftLog) int {
 }
 
 // hasHeardWitnesses reports whether the other nodes have had the chance to show a newer
-// registry: all of them, or after a timeout most, unless needsAll is set. A leader vouches for its own.
-func (c *Coordinator) hasHeardWitnesses(needsAll bool) bool {
+// registry: all of them, or after a timeout most. With needsPlainMember, those must also exceed
+// three coordinators, if the cluster does. A leader vouches for its own.
+func (c *Coordinator) hasHeardWitnesses(needsPlainMember bool) bool {
 	m, r := c.member, c.recovery
 	heardCount := m.CountObservedNodes()
 	if m.GetLeaderInfo().Term != 0 || heardCount >= max(r.nodeCount, len(m.GetSeeds())+1) {
 		return true
 	}
 	requiredCount := r.nodeCount/2 + 1
-	if needsAll {
-		requiredCount = r.nodeCount
+	if needsPlainMember {
+		requiredCount = max(requiredCount, min(r.nodeCount, clustermap.BaseCoordinatorCount+1))
 	}
 	r.missingWitnessCount = max(requiredCount-heardCount, 0)
 	return r.missingWitnessCount == 0 && m.Now.Monotonic-r.startedAt >= witnessTimeoutLeases*m.Config.LeaseDuration
