@@ -37,7 +37,7 @@ A process that was expelled and joined again reported the unsynced writes of its
 
 ## Measurements
 
-Each figure is the median of five alternating runs against the third release, on four cores of a busy machine, with 1 KB records and half of the operations writes. Single runs differ by 10%.
+Each figure is the median of five alternating runs against 596ef666, on four cores of a busy machine, with 1 KB records and half of the operations writes. Single runs differ by 10%.
 
 | Nodes, operations/s | Cores per node, before | After | |
 |---|---|---|---|
@@ -50,7 +50,7 @@ That costs most at low rates, where a packet and a sync carry one write.
 
 With each of six nodes paused for 250 ms in turn, the slowest write of a pause took 255 to 277 ms in 17 of 18 pauses, and 306 ms in one. Before, it took 245 to 270 ms, because those figures include the paused node's own writes.
 
-The following are three alternating runs on an idle machine of 32 cores, of the third release and of 13d70fa9.
+The following are three alternating runs on an idle machine of 32 cores, of 596ef666 and of 13d70fa9.
 
 | Workload | Figure | Before | After |
 |---|---|---|---|
@@ -64,7 +64,21 @@ The following are three alternating runs on an idle machine of 32 cores, of the 
 | `burst-crash-8` | Goodput in the burst, thousands/s | 151, 231, 223 | 168, 226, 190 |
 | | After the kill | 95, 199, 180 | 129, 171, 124 |
 
-**CPU.** Direct writes miss the goal here too, by one point. In one profile of each release, with six nodes at 12,000 operations/s, `replication` itself took the same 0.98 s of about 26 s. The rise was in system calls and the Go runtime, so only fewer packets or syncs would undo it.
+A second series there is of 9e5e7423, in which a voter reports an overdue sync at once. Nine nodes had 18,750 operations and 750 moves a second.
+
+| Workload | Figure | Before | After |
+|---|---|---|---|
+| Nine nodes, steady | Cores | 5.11, 4.84, 5.35 | 5.53, 5.72, 5.86 |
+| `slow-disk-12` | Steady cores | 6.27, 6.25, 6.48 | 6.93, 7.03, 7.02 |
+| | Writes' p99 in the event | 8.3, 6.6, 7.0 ms | 8.5, 9.0, 8.7 ms |
+| | Slowest write | 30, 27, 29 ms | 197, 183, 188 ms |
+| `burst-loss-12` | Goodput in the burst, thousands/s | 173, 244, 262 | 217, 222, 205 |
+| | Resume | 4.6, 2.7, 2.5 s | 2.8, 2.9, 3.0 s |
+| | Until three copies | 7.2, 7.2, 7.3 s | 3.2, 3.9, 3.7 s |
+
+With that report, a slow disk no longer moves the p99, and the bursts lose about a tenth of their goodput. The alternative with a spare, four of five voters, would cost more CPU and 67% more disk, so it was not built.
+
+**CPU.** Direct writes miss the goal here too: by the medians of the second series they cost 12% more, which includes a sixth coordinator. In one profile of each release, with six nodes at 12,000 operations/s, `replication` itself took the same 0.98 s of about 26 s. The rise was in system calls and the Go runtime, so only fewer packets or syncs would undo it.
 
 **Pauses.** Some pauses are unchanged, and others raise the p99 by half or more. The likely cause, not confirmed by a trace, is that the other path helps only if it avoids the paused node.
 A voter also holds the logs of two other owners, whose writes to its partitions need it on both paths. With 24 members and 12 voters that adds about 2% of the writes to the paused node's own 4%. Holders that are not voters would avoid this, and were not tried.
