@@ -24,3 +24,5 @@ Models tried these, and found the behaviour intended.
 - **A drain that outlasts `drain_timeout` reports success, or leaves a wrong status.** It does not. With 200 MB and a timeout of 300 ms, `roamkv drain` exited with 5, the status listed the node as not running and advised `roamkv remove`, and all values were intact. The process exits with 0, since no acknowledged write depends on a drain.
 - **`serve --check` accepts a `drain_timeout` that is too short for a drain with handles.** It does, if the timeout exceeds the period by less than leaving takes, which depends on the data and the network. With a period of 5 s, a drain finished within 5.05 s and timed out at 5.001 s. The node then stops regardless, as documented, and the command and the status report that as above.
 - **A cluster of c68ee08 cannot roll to later commits, and its coordinators' snapshots do not open in them.** That is so, because the fix of K680 added a field to format 5. That format was unreleased and still changing; the formats of all three releases are unaffected.
+- **The simulator missed a loss event (seed 95011304 at 4be26323).** Its grace period had not ended. The check took a new voter that had yet to copy the partition for one that had purged the record, and stopped waiting. It now asks only voters that have copied.
+- **Partitions waited for ever after two bad disks in the simulator (seeds 92001874, 92004142 and 92004378 at a35c33fb).** The leader had opened a set of two whose members were already dead, and both returned with bad disks. Since e0e5c2c5 it opens none with a silent member (R20).

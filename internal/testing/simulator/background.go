@@ -124,8 +124,9 @@ func (w *workload) awaitCopies(problem string, isSettled func(key string, held v
 			id := newest.HashKey(k.name)
 			if !slices.ContainsFunc(newest.Partitions[id].Voters, func(replica clustermap.Replica) bool {
 				held, isStored := w.findNode(replica.Incarnation).disk.replicas.GetHeader(uint32(id), k.name)
-				// A voter that has no copy has purged the tombstone, or else never received it.
-				if !isStored && w.invariants.removedSequences[k.name] >= w.invariants.commits[k.name].Version.Sequence {
+				// A voter that has copied the partition and has no copy has purged the tombstone, or else never received it.
+				hasCopied := clustermap.HasReplica(newest.Partitions[id].GetCopiedSet(), replica.Incarnation)
+				if !isStored && hasCopied && w.invariants.removedSequences[k.name] >= w.invariants.commits[k.name].Version.Sequence {
 					held.Version = w.invariants.tombstones[k.name]
 				}
 				return held.Version.Compare(w.invariants.commits[k.name].Version) >= 0 && isSettled(k.name, held)
