@@ -428,3 +428,22 @@ func TestDemotedZoneKeepsOneCoordinator(t *testing.T) {
 		})
 	}
 }
+
+// D1: a successor from another zone would need one more for the spread, and the fifth of five stays.
+func TestJoinerSucceedsDemotedCoordinatorOfItsZone(t *testing.T) {
+	c := startZonedCluster(t, "abca")
+	slow := c.nodes[1]
+	c.reportRoundTrips(c.nodes, slow)
+	c.run(5 * time.Second)
+	joiner := c.addNode(slow.zone)
+	joiner.start()
+	c.shouldDrop = func(sent *packet) bool {
+		isRenewal := sent.from == joiner && sent.kind == messages.LeaseRequestKind
+		if isRenewal {
+			c.deliver(sent, c.now+2*tickInterval)
+		}
+		return isRenewal
+	}
+	c.run(2 * time.Second)
+	require.ElementsMatch(t, []*testNode{c.nodes[0], c.nodes[2], joiner}, c.listCoordinators())
+}

@@ -103,6 +103,10 @@ var coordinatorMutations = []mutation{
 		replaceText("model/clustermap", "if m.HasZoneAndNodeLayouts() &&", "if"),
 	},
 	{
+		"D1 a successor is chosen before a joiner renews", "membership.TestJoinerSucceedsDemotedCoordinatorOfItsZone",
+		forceFalse("protocol/membership", "l.hasUnrenewedJoiner()"),
+	},
+	{
 		"M17 one zone has most coordinators", "membership.TestCoordinatorsSurviveAnyZone",
 		forceTrue("model/clustermap", "zoneCount < BaseCoordinatorCount"),
 	},

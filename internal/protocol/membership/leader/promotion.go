@@ -136,7 +136,9 @@ func (l *Leader) planCoordinatorChange() *coordinator.Change {
 		improvesSpread := len(staying) == target && zoneCount+1 < mostPerZone
 		fillsVacancy := len(staying) < messages.DefaultRaftVoterCount ||
 			len(staying) < target && zoneCount < clustermap.GetCoordinatorZoneLimit(l.getMap().Members, target)
-		if fillsVacancy || improvesSpread {
+		// A member that has just joined may be the better successor of a running voter.
+		awaitsJoiner := dead == nil && len(staying) < len(raftVoters) && l.hasUnrenewedJoiner()
+		if (fillsVacancy || improvesSpread) && !awaitsJoiner {
 			candidate := l.SelectCandidate(candidates)
 			l.member.ObserveAddress(candidate.Name, candidate.Address, l.member.Now.Monotonic)
 			return &coordinator.Change{Coordinator: clustermap.Coordinator{
@@ -158,6 +160,10 @@ func (l *Leader) planCoordinatorChange() *coordinator.Change {
 		return &coordinator.Change{Coordinator: *surplus, Remove: true}
 	}
 	return cmp.Or(l.planSuspension(raftVoters), l.planRelocation(raftVoters))
+}
+
+func (l *Leader) hasUnrenewedJoiner() bool {
+	return slices.ContainsFunc(l.getMap().Members, func(entry clustermap.Member) bool { return l.leases.members[entry.Incarnation].awaitsFirstRenewal })
 }
 
 // sortByLatestJoin puts first a Raft voter that has returned since it got a successor. All must be members.
