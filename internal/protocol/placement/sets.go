@@ -146,10 +146,10 @@ func mayDeferCopy(draft *clustermap.Map, assigned *assignment, partition *cluste
 	if !assigned.awaitsReturn(now) || !slices.ContainsFunc(partition.GetCopiedSet(), isReplaced) || len(partition.ClosedSets) >= maxOptionalSetCount {
 		return false
 	}
-	// The reservation of a node that is only late is long, so it must not postpone the repair of a failure.
+	// The reservation of a node that is only late is long, so it must not postpone a third copy of any write.
 	isOnlyLate := assigned.countAvailable() == replicaCount
 	return !slices.ContainsFunc(partition.ClosedSets, func(set clustermap.ReplicaSet) bool {
-		return set.IsMajority || countRunningNodes(draft, set.Members) < minVoterCount || isOnlyLate && countWritableReplicas(draft, set.Members) < len(set.Members) ||
+		return set.IsMajority || countRunningNodes(draft, set.Members) < minVoterCount || isOnlyLate && countWritableReplicas(draft, set.Members) < replicaCount ||
 			hasReplicaWhere(draft, set.Members, func(member *clustermap.Member) bool { return member.Draining && isNeededAsSource(draft, set, member) })
 	})
 }

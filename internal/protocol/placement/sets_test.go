@@ -152,6 +152,17 @@ func TestFailedSubstituteOfLateVoterEndsDeferral(t *testing.T) {
 	require.True(t, c.current.Partitions[0].IsCopying)
 }
 
+func TestLateVoterDefersNoCopyOfSetOfTwo(t *testing.T) {
+	c := newClusterWithSpares(t, 1)
+	c.expel("n2", "n3")
+	c.runUntilStable()
+	c.requireSets("n0 n1")
+	c.join("n2", "n3")
+	c.setDemotion("n1", clustermap.Late)
+	require.Len(t, c.current.Partitions[0].ClosedSets, 2)
+	require.True(t, c.current.Partitions[0].IsCopying)
+}
+
 func TestRestartOfAllNeedsTwoDisks(t *testing.T) {
 	c := newClusterWithSpares(t, 2)
 	c.expel("n0", "n1", "n2", "n3", "n4")

@@ -65,6 +65,10 @@ var placementMutations = []mutation{
 		forceFalse("protocol/placement", "assigned.countAvailable() == replicaCount"),
 	},
 	{
+		"R21 a late voter defers the copy of a set of two", "placement.TestLateVoterDefersNoCopyOfSetOfTwo",
+		replaceText("protocol/placement", "countWritableReplicas(draft, set.Members) < replicaCount", "countWritableReplicas(draft, set.Members) < len(set.Members)"),
+	},
+	{
 		"R21 a returning node waits for the copy to its substitute", "placement.TestLastCopyIsCopiedAtOnce",
 		forceFalse("protocol/placement", "countNewcomers(partition, members) < countNewcomers(partition, partition.Voters)"),
 	},
