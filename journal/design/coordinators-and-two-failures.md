@@ -23,6 +23,7 @@ So nine begin at 18 members, and six serve from 8. Four zones take seven from 14
 Clusters of six or seven keep five: a zone and a node are half of their members or more, so a restart could not hear from most members anyway.
 
 **What gets worse.** After a restart of all nodes, five coordinators now wait if one is absent and another has an empty disk, or an old one from before it was a coordinator. That is three failures, and a declaration ends the wait (M19).
+Nine cost about 0.06 cores for the whole cluster: 24 idle nodes on a busy machine used 0.47 to 0.54 cores, against 0.41 to 0.45 with five, in three alternating runs each.
 A cluster of exactly 8, 14 or 18 members changes its count at each step of a roll.
 
 **Three coordinators.** Their W is 2, so K235 and K292 stay as they are. The proofs in their entries hold with the flag too, because each has one absent coordinator and one that has restarted.
