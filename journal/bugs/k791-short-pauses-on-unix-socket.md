@@ -10,4 +10,4 @@ State: fixed
 
 **Cost.** The first command after an idle time has up to 50 ms less. A starved poller overstates the age, which can only cause `TRYAGAIN`.
 
-**Test.** `TestBudgetIncludesAnyDelayBeforeRead`.
+**Tests.** `TestBudgetIncludesAnyDelayBeforeRead` and `TestBudgetOnUnixSocketIncludesDelayBeforeRead`.

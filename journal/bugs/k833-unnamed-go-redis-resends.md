@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** Connections without a name get a budget too, and the node refuses the writes of a resend. See [the design](../design/go-redis-resends.md).
 
-**Cost.** A command of a client without a name waits for 2.2 or 2.5 s instead of 5 s. After an abandoned pipeline, one identical write from its host gets `UNKNOWN`.
+**Cost.** A command of a client without a name waits for 2.2 s instead of 5 s. After an abandoned pipeline, one identical write from its host gets `UNKNOWN`.
 
 **Test.** `TestGoRedisAppliesBlockedPipelineOnce`.

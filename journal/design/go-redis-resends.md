@@ -5,13 +5,25 @@ go-redis 8 sends no handshake at all, and times out after 3 s.
 
 | Option | Result |
 |---|---|
-| A default `timeout` below 3 s | Bounds one command, but not a pipeline: 300 blocked reads run in five rounds. It would also shorten every Go call through a recovery. Kept only for Redis clients that show nothing of themselves. |
+| A default `timeout` below 3 s | Bounds one command, but not a pipeline: 300 blocked reads run in five rounds. It would also shorten every Go call through a recovery. It was kept for a while for Redis clients that show nothing of themselves. |
 | The budget for every client | Fails every healthy pipeline of over 2.7 s. `valkey-cli --pipe` takes 11 to 17 s for 500,000 writes on four busy cores. |
 | The budget for every client that sends lower-case commands | Fails the bulk loads that are spelled so, and a full-duplex `AutoPipeline`. |
-| **That budget only after a stall of 0.5 s, and only in the first 6 s** | Chosen. A pipeline that makes progress has no deadline, and one that outlasts both timeouts of go-redis is none of its. |
+| That budget only after a stall of 0.5 s, and only in the first 6 s | Chosen first, and unsafe: a healthy pipeline of over 3 s was resent ([K930](../bugs/k930-healthy-pipeline-of-unnamed-go-redis.md)). |
+| **The budget for every client that has not shown that it is another** | Chosen. See the evidence below. |
 | A budget for a `ReadTimeout` of 1 s, to cover lowered ones | Not built: no command would outlast a failover, and a still lower one would resend. |
 | Replay the replies to a resend | Unsafe. Another caller's identical command would get them, and be lost. |
 | **Refuse one identical write for each abandoned one** | Chosen, behind the budget. It needs no knowledge of the client's timer. |
+
+**Evidence of another client.** Only what go-redis cannot cause counts.
+
+| Sign | Result |
+|---|---|
+| Another library's name, an upper-case handshake, an inline command | Used. node-redis 6.4 starts with `HELLO`, and ioredis 6.2 names itself. |
+| Upper-case commands | Rejected. `Do` sends them as spelled, and that is how programs call `ROAM.*`. |
+| `INFO` first, as from older ioredis | Used at first, and wrong: it can be the first command on a pooled connection of go-redis 8. |
+| The client reads replies while it writes | Rejected without a trial. A proxy and the kernel's buffers do that for go-redis, exactly where a resend reaches another node. |
+| The trailer of `redis-cli --pipe`, found by reading up to 48 MiB ahead | Used. `valkey-cli --pipe` loaded 300,000 writes (25 MB) in 13.6 s without an error. go-redis sends those bytes only if an argument that is empty or ends in a newline precedes `Do("ECHO", ...)` with 20 bytes, or a value ends in them. |
+| Four reads below 1 KiB that overlap calls | Used, since a multiplexing client looks like one endless pipeline. A full-duplex `AutoPipeline` had no error in five of six runs of 5 s. With 3,000 goroutines and values of 2,000 bytes, half of its writes were refused. |
 
 **Why the refusal is right.** Its error is `UNKNOWN`, which is true of a resend and of another caller's write alike, and go-redis does not retry it. If the other caller is refused, the resend runs in its place, so there are never more runs than calls.
 Refusing all identical writes for a time was rejected, because one timeout would stop a hot counter.

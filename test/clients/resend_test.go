@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/frontend/resp"
 	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -152,6 +154,37 @@ func TestGoRedisAppliesPipelineWithLargeRepliesOnce(t *testing.T) {
 			requireAtMostOnce(t, cluster.Internal(0), resp.Config{MaxMemoryBytes: 32 << 20}, run, 4, commands)
 		})
 	}
+}
+
+// throttledConn delays each write, so that a small pipeline takes as long to send as one of millions of commands.
+type throttledConn struct{ net.Conn }
+
+func (c throttledConn) Write(data []byte) (int, error) {
+	defer time.Sleep(100 * time.Millisecond)
+	return c.Conn.Write(data)
+}
+
+func TestGoRedisAppliesPipelineOnceThatOutlastsItsWriteTimeout(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
+	first, second := startServer(t, cluster, 0, access.Policy{}), startServer(t, cluster, 0, access.Policy{})
+	dialCount := 0
+	dialNextServer := func(context.Context, string, string) (net.Conn, error) {
+		if dialCount++; dialCount > 1 {
+			return net.Dial("tcp", second.Address())
+		}
+		dialed, err := net.Dial("tcp", first.Address())
+		return throttledConn{dialed}, err
+	}
+	commands := append([][]any{{"incr", "counter"}}, repeatCommand(200, "set", "key", strings.Repeat("x", 1000))...)
+
+	t.Log("error:", useVersion8(redisv8.Options{Dialer: dialNextServer})(t.Context(), "", commands))
+
+	require.Greater(t, dialCount, 1)
+	observer := redis.NewClient(&redis.Options{Addr: second.Address()})
+	defer observer.Close()
+	counter, err := observer.IncrBy(t.Context(), "counter", 0).Result()
+	require.NoError(t, err)
+	knownissue.AllowFailure(t, "K932", func(t knownissue.T) { require.LessOrEqual(t, counter, int64(1)) })
 }
 
 func TestFailedTransactionKeepsConnectionOfGoRedis(t *testing.T) {

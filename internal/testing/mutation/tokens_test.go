@@ -64,7 +64,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H23 a close stays behind a full receive buffer", "resp.TestLongPauseDropsCommandsOfClosedConnections",
-		skipStatement("frontend/resp", "c.socket.readSenderBacklog()"),
+		skipStatement("frontend/resp", "c.socket.readSenderBacklog(maxReadAheadBytes)"),
 	},
 	{
 		"H23 the backlog of a sender counts as fresh input", "resp.TestEmptySocketCountsOnlyWithoutBacklogOfSender",

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -66,6 +67,8 @@ type Client struct {
 	net.Conn
 	T      testing.TB
 	Reader *bufio.Reader
+	// needsEmptyLine is set until the first write of a dialed client.
+	needsEmptyLine bool
 }
 
 // ConnectClient connects to the TCP address of server.
@@ -79,7 +82,7 @@ func DialAddress(t testing.TB, network, address string) *Client {
 	dialed, err := net.Dial(network, address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = dialed.Close() })
-	return &Client{Conn: dialed, T: t, Reader: bufio.NewReader(dialed)}
+	return &Client{Conn: dialed, T: t, Reader: bufio.NewReader(dialed), needsEmptyLine: true}
 }
 
 // EncodeCommand returns a command as an array of bulk strings.
@@ -89,10 +92,17 @@ func EncodeCommand(arguments ...string) string {
 	return string(encoded.Buffer)
 }
 
-// SendRaw sends data in one write.
+var upperCaseCommandPattern = regexp.MustCompile(`^\*\d+\r\n\$\d+\r\n[A-Z]`)
+
+// SendRaw sends data in one write. An empty line precedes a first command in upper case, so that the server
+// does not take the client for go-redis 8, whose time limits would make tests fail on a busy machine.
 func (c *Client) SendRaw(data string) {
 	c.T.Helper()
 	require.NoError(c.T, c.SetDeadline(time.Now().Add(testcluster.Timeout)))
+	if c.needsEmptyLine && upperCaseCommandPattern.MatchString(data) {
+		data = "\r\n" + data
+	}
+	c.needsEmptyLine = false
 	_, err := io.WriteString(c, data)
 	require.NoError(c.T, err)
 }

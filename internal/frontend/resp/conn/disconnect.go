@@ -100,7 +100,7 @@ func (c *Conn) endIfAbandoned() {
 	}
 	c.flushOutput()
 	c.mutex.Unlock()
-	c.socket.readSenderBacklog()
+	c.socket.readSenderBacklog(maxReadAheadBytes)
 	c.mutex.Lock()
 	c.isClosing = c.isClosing || c.socket.IsDisconnected()
 }

@@ -26,6 +26,7 @@ func (c *Conn) readCommands() {
 		followsEmptySocket := c.batchCount == 0 || c.socket.emptyReadCount != emptyReadCount
 		c.Library.RecordInput(goredis.Input{
 			Size: size, SentAfter: c.socket.arrival.sentAfter, FollowsIdleTime: followsEmptySocket && len(input) == size && c.pipeline.count == 0,
+			OverlapsCalls: len(input) == size && c.pipeline.count > 0,
 		})
 		c.hasPendingInput = true
 		if errors.Is(err, errSlowClient) {
@@ -34,6 +35,7 @@ func (c *Conn) readCommands() {
 		if c.Library.IsSlow() {
 			c.socket.readAhead()
 		}
+		c.detectBulkLoad(input)
 		consumed := c.runBatch(input)
 		if err != nil || c.isClosing {
 			c.Library.RecordEndOfInput(errors.Is(err, syscall.ECONNRESET))

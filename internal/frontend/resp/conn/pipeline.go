@@ -71,14 +71,6 @@ func (p *pipeline) popDone() *Call {
 
 func (p *pipeline) hasKey(key string) bool { return p.count > 0 && p.keyCounts[key] > 0 }
 
-// getBlockedTime returns how long the first call had waited for its request when the last one started.
-func (p *pipeline) getBlockedTime() time.Duration {
-	if !p.head.isSubmitted {
-		return 0
-	}
-	return p.tail.startedAt.Sub(p.head.startedAt)
-}
-
 func (p *pipeline) isFull() bool {
 	return p.count >= maxPipelineCalls || p.measureCalls() > maxPipelineBytes
 }

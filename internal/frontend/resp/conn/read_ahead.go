@@ -13,6 +13,9 @@ import (
 const (
 	maxReadAheadBytes   = maxKernelInputBytes
 	readAheadChunkBytes = 16 << 10
+	// maxBulkLoadBytes replaces maxReadAheadBytes in the search for the end of a bulk load.
+	// It is below the default limit of all reading ahead, so that other connections keep theirs.
+	maxBulkLoadBytes = 48 << 20
 	// maxRoundCount rounds transfer the 4 MiB of a sender's buffer at 1 Gbit/s.
 	maxRoundCount = 20
 )
@@ -24,10 +27,12 @@ type inputChunk struct {
 }
 
 // readAhead takes the input that has arrived, within the limit and the budget.
-func (s *socket) readAhead() {
+func (s *socket) readAhead() { s.readAheadUpTo(maxReadAheadBytes) }
+
+func (s *socket) readAheadUpTo(maxBytes int) {
 	var chunk [readAheadChunkBytes]byte
 	_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which IsDisconnected reports
-		for s.mayReadAhead() {
+		for s.mayReadAhead(maxBytes) {
 			size, arrival, _ := s.age.readInput(descriptor, chunk[:]) // after an error, Read finds the end of the input
 			if s.isDrained = size <= 0; s.isDrained {
 				s.burstBytes = 0
@@ -46,12 +51,14 @@ func (s *socket) recordInput(size int) {
 	}
 }
 
-func (s *socket) mayReadAhead() bool {
-	return s.unreadBytes < maxReadAheadBytes && s.usage.allowsIdleBuffers()
+func (s *socket) mayReadAhead(maxBytes int) bool {
+	return s.unreadBytes < maxBytes && s.usage.allowsIdleBuffers()
 }
 
 // hasBlockedInput reports whether the limits leave so much input in the kernel that more may wait at the client.
-func (s *socket) hasBlockedInput() bool { return !s.mayReadAhead() && s.hasPendingInput() }
+func (s *socket) hasBlockedInput() bool {
+	return !s.mayReadAhead(maxReadAheadBytes) && s.hasPendingInput()
+}
 
 // hasPendingInput reports whether the kernel's input may keep the receive window closed. Any goroutine may call it.
 // After a backlog even one byte can, because the kernel frees a segment only once all of it has been read.
@@ -65,13 +72,27 @@ func (s *socket) hasPendingInput() (hasInput bool) {
 }
 
 // readSenderBacklog also takes the input that a closed receive window has held back.
-func (s *socket) readSenderBacklog() {
+func (s *socket) readSenderBacklog(maxBytes int) {
 	for range maxRoundCount {
-		if s.readAhead(); !s.age.mayHaveBacklog() || !s.mayReadAhead() || s.IsDisconnected() {
+		if s.readAheadUpTo(maxBytes); !s.age.mayHaveBacklog() || !s.mayReadAhead(maxBytes) || s.IsDisconnected() {
 			return
 		}
 		time.Sleep(s.age.roundTime)
 	}
+}
+
+// getInputSuffix returns the last size bytes, or all, of input and what was read ahead behind it.
+func (s *socket) getInputSuffix(input []byte, size int) []byte {
+	var suffix []byte
+	for _, chunk := range slices.Backward(s.unread) {
+		if suffix = slices.Concat(chunk.data[max(len(chunk.data)+len(suffix)-size, 0):], suffix); len(suffix) == size {
+			return suffix
+		}
+	}
+	if input = input[max(len(input)+len(suffix)-size, 0):]; len(suffix) == 0 {
+		return input
+	}
+	return slices.Concat(input, suffix)
 }
 
 // takeUnread moves the oldest input that was read ahead to buffer.

@@ -35,6 +35,8 @@ import (
 const (
 	probeKey      = "probe"
 	probeInterval = 50 * time.Millisecond
+	// A request for slowKey takes virtualLatency.
+	virtualLatency = 90 * time.Millisecond
 )
 
 // virtualStore times out on blockedKey and on every wait for the cluster. Other requests succeed at once.
@@ -67,6 +69,10 @@ func (s *virtualStore) Submit(request *node.Request) {
 	switch request.Key {
 	case blockedKey:
 		time.AfterFunc(cmp.Or(request.Timeout, s.timeout), func() { request.Err = clientapi.ErrUnavailable; request.Done(request) })
+		return
+	case slowKey:
+		request.GetStep().Results = make([]record.Result, len(request.GetOperations()))
+		time.AfterFunc(min(cmp.Or(request.Timeout, s.timeout), virtualLatency), func() { request.Done(request) })
 		return
 	case probeKey:
 		s.probeCount.Add(1)
@@ -171,6 +177,13 @@ func newVirtualConn(t *testing.T, conn net.Conn) *virtualConn {
 }
 
 func connectInVirtualTime(t *testing.T, store *virtualStore, library string) *resptest.Client {
+	client := connectUnnamedInVirtualTime(t, store)
+	client.RequireReply("CLIENT SETINFO LIB-NAME "+library, resptest.OKReply)
+	return client
+}
+
+// connectUnnamedInVirtualTime connects through a Unix socket, and sends nothing.
+func connectUnnamedInVirtualTime(t *testing.T, store *virtualStore) *resptest.Client {
 	server, err := ListenWithCommands(Config{UnixSocket: resptest.CreateSocketPath(t), Logger: slog.New(slog.DiscardHandler)}, store)
 	require.NoError(t, err)
 	require.NoError(t, server.listeners[0].Close())
@@ -184,9 +197,7 @@ func connectInVirtualTime(t *testing.T, store *virtualStore, library string) *re
 	store.connection = newConnection(server, socket, nil)
 	server.connections.Go(store.connection.serveClient)
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
-	client := &resptest.Client{Conn: clientEnd, T: t, Reader: bufio.NewReader(clientEnd)}
-	client.RequireReply("CLIENT SETINFO LIB-NAME "+library, resptest.OKReply)
-	return client
+	return &resptest.Client{Conn: clientEnd, T: t, Reader: bufio.NewReader(clientEnd)}
 }
 
 // sendAndDelayRead imitates any delay of the server between the arrival of commands and its read.

@@ -48,9 +48,6 @@ func (s *Server) Shutdown() {
 // followStop runs on a goroutine of its own once the server is stopping, until isServing ends.
 func (c *Conn) followStop(isServing context.Context) {
 	c.socket.interruptReads()
-	c.mutex.Lock()
-	c.Library.RecordStop()
-	c.mutex.Unlock()
 	select {
 	case <-isServing.Done():
 	case <-time.After(cancelCallsAfter):

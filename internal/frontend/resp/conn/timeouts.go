@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/frontend/resp/codec"
 	"github.com/roamkv/roamkv/internal/frontend/resp/goredis"
 )
@@ -33,6 +34,16 @@ func (c *Conn) adaptErrors() {
 
 func (s *Server) logRetryReason(reason string) {
 	s.retryWarnings.Do(func() { s.config.Logger.Info("answered TRYAGAIN to a go-redis client", "reason", reason) })
+}
+
+// detectBulkLoad passes the end of the input to the library, after reading ahead if the pipeline is long. input is what has been read.
+func (c *Conn) detectBulkLoad(input []byte) {
+	if c.role != access.RoleNone && c.Library.MayBeBulkLoad() {
+		c.mutex.Unlock()
+		c.socket.readSenderBacklog(maxBulkLoadBytes)
+		c.mutex.Lock()
+	}
+	c.Library.RecordInputSuffix(c.socket.getInputSuffix(input, goredis.PipeTrailerBytes))
 }
 
 // recordStall takes the error of a call that has its reply.
@@ -62,7 +73,7 @@ func (c *Conn) limitCall(pending *Call) error {
 	}
 	// The time is read first, so that a pause cannot postpone the deadline.
 	now := c.server.node.ReadMonotonicTime()
-	maxTimeout, err := c.Library.GetCallTimeout(c.socket.unreadBytes, c.pipeline.getBlockedTime())
+	maxTimeout, err := c.Library.GetCallTimeout(c.socket.unreadBytes)
 	if err != nil {
 		return err
 	}

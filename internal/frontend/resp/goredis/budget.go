@@ -24,17 +24,11 @@ const (
 	// Before a timeout, that is limited to maxEarlyReservePercent of ReadTimeout, so that one slow call does not end a large pipeline.
 	refusalTimePerByte     = time.Microsecond
 	maxEarlyReservePercent = 20
-	// A probable client may be a bulk load by another program, so its pipeline has a deadline only after a gap of maxProgressGap.
-	maxProgressGap = 500 * time.Millisecond
-	// A possible client gets possibleCallTimeout for each call, and a deadline once a call has timed out.
-	// It gets neither if the node's timeout was raised above its default.
-	possibleCallTimeout = 2500 * time.Millisecond
-	defaultNodeTimeout  = 5 * time.Second
 )
 
-// ErrBudgetExhausted refuses the rest of a pipeline.
-var ErrBudgetExhausted = fmt.Errorf("%w: the pipeline has taken most of the client's ReadTimeout: "+
-	"shorten it, or raise ReadTimeout and declare that with an IdentitySuffix such as read_timeout=60s", clientapi.ErrUnavailable)
+// ErrBudgetExhausted refuses the rest of a pipeline. Version 9 does not get its text, so that is for the other clients without a name.
+// It is short, because a client may read none of the refusals until it has written its whole pipeline.
+var ErrBudgetExhausted = fmt.Errorf("%w: pipeline too slow; to lift its limit, first send CLIENT SETINFO LIB-NAME name", clientapi.ErrUnavailable)
 
 // budget is the time of one pipeline.
 type budget struct {
@@ -44,9 +38,6 @@ type budget struct {
 	hasOneCommand bool
 	// hasTimedOut is also set by a refusal for lack of time.
 	hasTimedOut bool
-	// hasStalled is set once maxProgressGap has passed after progressAt, the start of the latest call.
-	hasStalled bool
-	progressAt time.Time
 	// delayedAt is the latest time of a timeout, of such a refusal, or of a stall that blocked the client's write.
 	delayedAt time.Time
 	// wroteAt is the start of the latest write. It outlasts a restart, because a long pipeline arrives in pieces.
@@ -64,6 +55,8 @@ type Input struct {
 	SentAfter time.Time
 	// FollowsIdleTime is set if the socket was empty before, and every earlier command complete and answered.
 	FollowsIdleTime bool
+	// OverlapsCalls is set if every earlier command was complete, but not every one answered.
+	OverlapsCalls bool
 }
 
 // RecordInput follows each read, and is the only function that restarts a budget.
@@ -72,6 +65,7 @@ func (c *Client) RecordInput(input Input) {
 	if c.certainty == excluded || input.Size == 0 {
 		return
 	}
+	c.detectMultiplexing(input)
 	b, now := &c.budget, time.Now()
 	if input.FollowsIdleTime {
 		b.idleTime += now.Sub(b.readAt)
@@ -82,14 +76,14 @@ func (c *Client) RecordInput(input Input) {
 		if b.readAt.After(startedAt) {
 			startedAt = b.readAt
 		}
-		*b = budget{startedAt: startedAt, progressAt: startedAt, wroteAt: b.wroteAt}
+		*b = budget{startedAt: startedAt, wroteAt: b.wroteAt}
 		c.writes.startPipeline(startedAt)
 	} else {
 		c.recordProgress()
 	}
 	c.writes.isUnanswered.Store(true)
 	b.readAt, b.inputBytes = now, b.inputBytes+input.Size
-	if b.exhaustedAt.IsZero() && c.hasDeadline() && c.getShare(b.startedAt) < c.getMinTimeout() {
+	if b.exhaustedAt.IsZero() && c.hasBudget() && c.getShare(b.startedAt) < c.getMinTimeout() {
 		b.exhaustedAt = now
 	}
 }
@@ -124,42 +118,13 @@ func (c *Client) RecordTimeout() {
 // RecordBlockedInput follows a stall during which the client could not finish its write.
 func (c *Client) RecordBlockedInput() { c.budget.delayedAt = time.Now() }
 
-// isBulkLoad reports whether a client without a name has outlasted go-redis, which at its defaults
-// ends a pipeline within its WriteTimeout and its ReadTimeout. Nothing then limits that pipeline.
-func (c *Client) isBulkLoad() bool {
-	return c.certainty != named && time.Since(c.budget.startedAt) >= 2*c.readTimeout
-}
-
-func (c *Client) hasBudget() bool {
-	return c.isResending() && !c.isBulkLoad() || (c.budget.hasTimedOut || c.isStopping) && c.getTimeoutWithoutBudget() != 0
-}
-
-// hasDeadline reports whether the pipeline as a whole is limited, and not only each call.
-func (c *Client) hasDeadline() bool {
-	return c.certainty == named || (c.budget.hasStalled || c.budget.hasTimedOut || c.isStopping) && c.hasBudget()
-}
-
 // GetDeadline returns the time at which all waits of the pipeline end, if there is one.
 func (c *Client) GetDeadline() (deadline time.Time, isLimited bool) {
-	return c.getDeadline(c.updateStart()), c.hasBudget()
+	return c.getDeadline(c.budget.startedAt), c.hasBudget()
 }
 
 func (c *Client) getDeadline(startedAt time.Time) time.Time {
 	return startedAt.Add(c.readTimeout * budgetPercent / 100)
-}
-
-// updateStart precedes a wait, and returns the time from which the budget counts for it.
-func (c *Client) updateStart() time.Time {
-	b := &c.budget
-	if c.certainty != probable {
-		return b.startedAt
-	}
-	now := time.Now()
-	b.hasStalled, b.progressAt = b.hasStalled || now.Sub(b.progressAt) >= maxProgressGap, now
-	if c.hasDeadline() {
-		return b.startedAt
-	}
-	return now
 }
 
 // getShare returns the part of the remaining time that a call gets.
@@ -183,17 +148,16 @@ func (c *Client) getRefusalTime(unreadBytes int) time.Duration {
 
 // IsSlow reports whether the pipeline has used half of its time. GetCallTimeout should then know all of its input.
 func (c *Client) IsSlow() bool {
-	return c.hasDeadline() && time.Since(c.budget.startedAt) >= c.readTimeout/2
+	return c.hasBudget() && time.Since(c.budget.startedAt) >= c.readTimeout/2
 }
 
 // GetCallTimeout returns the limit for a request that starts now, or 0 for none. Its error is ErrBudgetExhausted.
-// unreadBytes is the known input behind the request, and blockedTime the age of the oldest request in progress.
-func (c *Client) GetCallTimeout(unreadBytes int, blockedTime time.Duration) (time.Duration, error) {
+// unreadBytes is the known input behind the request.
+func (c *Client) GetCallTimeout(unreadBytes int) (time.Duration, error) {
 	if !c.hasBudget() {
-		timeout := c.getTimeoutWithoutBudget()
-		return max(timeout-blockedTime, min(timeout, MinStallTime)), nil
+		return 0, nil
 	}
-	timeout := c.getShare(c.updateStart()) - c.getRefusalTime(unreadBytes)
+	timeout := c.getShare(c.budget.startedAt) - c.getRefusalTime(unreadBytes)
 	if timeout < c.getMinTimeout() {
 		c.RecordTimeout()
 		return 0, ErrBudgetExhausted
@@ -201,17 +165,10 @@ func (c *Client) GetCallTimeout(unreadBytes int, blockedTime time.Duration) (tim
 	return timeout, nil
 }
 
-func (c *Client) getTimeoutWithoutBudget() time.Duration {
-	if c.certainty == possible && c.nodeTimeout <= defaultNodeTimeout && !c.isBulkLoad() {
-		return possibleCallTimeout
-	}
-	return 0
-}
-
 // CheckBudget returns the error of GetCallTimeout once a call has timed out, so that the rest of a pipeline is refused cheaply.
 func (c *Client) CheckBudget(unreadBytes int) (err error) {
 	if c.budget.hasTimedOut {
-		_, err = c.GetCallTimeout(unreadBytes, 0)
+		_, err = c.GetCallTimeout(unreadBytes)
 	}
 	return err
 }
@@ -223,10 +180,9 @@ func (c *Client) RecordWrite(startedAt time.Time) { c.budget.wroteAt = startedAt
 // A delay before the read does not count for a single command that writes no record, because a resend of that is harmless.
 func (c *Client) GetReplyTimeout() (timeout time.Duration, isLimited bool) {
 	if !c.hasBudget() {
-		timeout = c.getTimeoutWithoutBudget()
-		return min(timeout, c.nodeTimeout), timeout != 0
+		return 0, false
 	}
-	startedAt := c.updateStart()
+	startedAt := c.budget.startedAt
 	if b := &c.budget; b.hasOneCommand && b.wroteAt.Before(b.readAt) {
 		startedAt = b.readAt
 	}
@@ -237,5 +193,5 @@ func (c *Client) GetReplyTimeout() (timeout time.Duration, isLimited bool) {
 // go-redis sends all pieces of a pipeline within its WriteTimeout, whose default is its ReadTimeout.
 func (c *Client) GetScanTimeout() (timeout time.Duration, isLimited bool) {
 	b := &c.budget
-	return c.getShare(c.updateStart()), c.hasBudget() && !b.wroteAt.IsZero() && b.startedAt.Sub(b.wroteAt) < c.readTimeout
+	return c.getShare(b.startedAt), c.hasBudget() && !b.wroteAt.IsZero() && b.startedAt.Sub(b.wroteAt) < c.readTimeout
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const defaultNodeTimeout = 5 * time.Second
+
 // startPipeline returns a client that has sent commands, which commas separate, in size bytes.
 func startPipeline(t *testing.T, commands string, size int) *Client {
 	c := NewGuard().NewClient("", nil, defaultNodeTimeout)
@@ -33,14 +35,16 @@ func TestFirstCommandsSelectTimeoutOfCall(t *testing.T) {
 		"auth secret,ROAM.ACQUIRE key":              2160 * time.Millisecond,
 		"ROAM.ACQUIRE key,incr key":                 2160 * time.Millisecond,
 		"incr key,INFO":                             2160 * time.Millisecond,
-		"ROAM.ACQUIRE key":                          possibleCallTimeout,
+		"ROAM.ACQUIRE key":                          2160 * time.Millisecond,
 		"AUTH secret,incr key":                      0,
 		"COMMAND DOCS,incr key":                     0,
-		"info,incr key":                             0,
+		"info,incr key":                             2160 * time.Millisecond,
+		"CLIENT LIST,incr key":                      2160 * time.Millisecond,
+		"CLIENT SETNAME name,incr key":              0,
 		"hello 3,name=ioredis,incr key":             0,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			timeout, err := startPipeline(t, commands, 1).GetCallTimeout(0, 0)
+			timeout, err := startPipeline(t, commands, 1).GetCallTimeout(0)
 			require.NoError(t, err)
 			require.Equal(t, expected, timeout, commands)
 		})
@@ -53,7 +57,7 @@ func TestBudgetCountsWholeDurationOfPipeline(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startPipeline(t, commands, 1)
 				time.Sleep(duration)
-				if timeout, err := c.GetCallTimeout(0, 0); err == nil {
+				if timeout, err := c.GetCallTimeout(0); err == nil {
 					require.Less(t, duration+timeout, readTimeout)
 				}
 			})
@@ -61,19 +65,43 @@ func TestBudgetCountsWholeDurationOfPipeline(t *testing.T) {
 	}
 }
 
-func TestBulkLoadOfUnnamedClientHasNoDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startPipeline(t, "set key value", minSplitBytes)
-		for startedAt := time.Now(); time.Since(startedAt) < time.Minute; {
-			if time.Sleep(maxProgressGap / 2); time.Since(startedAt) > 2*earlyReadTimeout {
-				time.Sleep(maxProgressGap)
-			}
-			c.RecordInput(Input{Size: minSplitBytes, SentAfter: startedAt})
-			timeout, err := c.GetCallTimeout(12<<20, 0)
-			require.NoError(t, err)
-			require.Equal(t, time.Since(startedAt) >= 2*earlyReadTimeout, timeout == 0)
+func TestHealthyPipelineOfUnnamedClientEndsBeforeReadTimeout(t *testing.T) {
+	for _, commands := range []string{"incr key", "INCR key", "hello 3,incr key"} {
+		for _, nodeTimeout := range []time.Duration{defaultNodeTimeout, time.Minute} {
+			synctest.Test(t, func(t *testing.T) {
+				c, startedAt := startPipeline(t, commands, minSplitBytes), time.Now()
+				c.nodeTimeout = nodeTimeout
+				for timeout, err := c.GetCallTimeout(0); err == nil; timeout, err = c.GetCallTimeout(0) {
+					require.Positive(t, timeout, commands)
+					require.Less(t, time.Since(startedAt)+timeout, earlyReadTimeout, commands)
+					time.Sleep(MinStallTime)
+					c.RecordInput(Input{Size: minSplitBytes, SentAfter: startedAt, OverlapsCalls: true})
+				}
+			})
 		}
-	})
+	}
+}
+
+func TestOnlyConsecutiveSmallOverlappingReadsLiftBudget(t *testing.T) {
+	small, large := Input{Size: maxSmallReadBytes - 1, OverlapsCalls: true}, Input{Size: maxSmallReadBytes, OverlapsCalls: true}
+	for name, test := range map[string]struct {
+		commands              string
+		inputs                []Input
+		hasBudget, isVersion9 bool
+	}{
+		"multiplexed":       {"INCR key", []Input{small, small, small}, false, false},
+		"AutoPipeline":      {"hello 3", []Input{small, small, small}, false, true},
+		"named":             {"name=go-redis", []Input{small, small, small}, true, true},
+		"tails of pieces":   {"incr key", []Input{large, small, large, small, large, small, small}, true, false},
+		"separate commands": {"incr key", []Input{{Size: 1}, {Size: 1}, {Size: 1}, {Size: 1}}, true, false},
+	} {
+		c := startPipeline(t, test.commands, 1)
+		for _, input := range test.inputs {
+			c.RecordInput(input)
+		}
+		require.Equal(t, test.hasBudget, c.hasBudget(), name)
+		require.Equal(t, test.isVersion9, c.OmitsRetryReason(), name)
+	}
 }
 
 func TestUnreadInputEndsNoPipelineAtItsStart(t *testing.T) {
@@ -104,22 +132,4 @@ func TestOnlyLargePipelineWithTimeoutContinuesAfterItsReplies(t *testing.T) {
 	require.False(t, mayContinue(minSplitBytes-1, true, 0))
 	require.False(t, mayContinue(minSplitBytes, false, 0))
 	require.False(t, mayContinue(minSplitBytes, true, time.Hour))
-}
-
-func TestPipelineOfUnnamedClientGetsDeadlineAtTimeoutOrStop(t *testing.T) {
-	for command, record := range map[string]func(*Client){"INCR key": (*Client).RecordTimeout, "incr key": (*Client).RecordStop, "SET key": (*Client).RecordStop} {
-		synctest.Test(t, func(t *testing.T) {
-			c := startPipeline(t, command, 1)
-			for range earlyReadTimeout / MinStallTime {
-				time.Sleep(MinStallTime)
-				_, err := c.GetCallTimeout(0, 0)
-				require.NoError(t, err)
-			}
-
-			record(c)
-
-			_, err := c.GetCallTimeout(0, 0)
-			require.ErrorIs(t, err, ErrBudgetExhausted, command)
-		})
-	}
 }

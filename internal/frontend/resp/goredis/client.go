@@ -33,6 +33,8 @@ const (
 	probable
 	// named has named go-redis in CLIENT SETINFO.
 	named
+	// multiplexed is version 9 without a name that writes while it awaits replies, as a full-duplex AutoPipeline does.
+	multiplexed
 	// redisPy has named redis-py, which resends likewise if it has a socket_timeout. That has no default, so it gets no budget.
 	redisPy
 	// excluded is another client.
@@ -44,10 +46,10 @@ type Client struct {
 	certainty certainty
 	// isVersion9 is set by the lower-case HELLO with which that version starts.
 	isVersion9 bool
-	// isStopping is set once a resend would go to another node.
-	isStopping    bool
-	hasCommands   bool
-	name, version string
+	// smallReadCount counts the latest reads that were small, and each but the first of which overlapped calls.
+	smallReadCount int
+	hasCommands    bool
+	name, version  string
 	// nodeTimeout is the default timeout of a request.
 	nodeTimeout, readTimeout time.Duration
 
@@ -62,8 +64,17 @@ func (g *Guard) NewClient(host string, peer Peer, nodeTimeout time.Duration) *Cl
 	return c
 }
 
-// otherHandshakes start the connections of other clients. go-redis spells them in lower case, and sends no INFO, as ioredis does.
-var otherHandshakes = []string{"AUTH", "HELLO", "SELECT", "CLIENT", "COMMAND", "INFO", "info"}
+// isOtherHandshake reports whether line sets up a connection as go-redis never does, because it spells those commands in lower case.
+// INFO, with which older versions of ioredis start, is no evidence: it can be the first command on any connection of a pool.
+func isOtherHandshake(line []string) bool {
+	switch line[0] {
+	case "AUTH", "HELLO", "SELECT":
+		return true
+	case "CLIENT", "COMMAND":
+		return len(line) > 1 && slices.Contains([]string{"SETINFO", "SETNAME", "DOCS"}, line[1])
+	}
+	return false
+}
 
 // RecordCommand precedes each command, whose name is line[0].
 func (c *Client) RecordCommand(line []string) {
@@ -71,7 +82,7 @@ func (c *Client) RecordCommand(line []string) {
 		return
 	}
 	switch name := line[0]; {
-	case !c.hasCommands && slices.Contains(otherHandshakes, name):
+	case !c.hasCommands && isOtherHandshake(line):
 		c.certainty = excluded
 	case name != "" && 'a' <= name[0] && name[0] <= 'z':
 		c.certainty, c.isVersion9 = probable, c.isVersion9 || name == "hello" && len(line) > 1
@@ -135,15 +146,14 @@ func (c *Client) updateReadTimeout() error {
 	return nil
 }
 
-func (c *Client) isResending() bool { return c.certainty == probable || c.certainty == named }
-
-// RecordStop follows the close of the server's listeners. A resend then reaches another node, whose Guard does not know it.
-func (c *Client) RecordStop() { c.isStopping = true }
+// hasBudget reports whether the client may be a go-redis that resends a pipeline after a timeout.
+// The resend may reach another node, whose Guard does not know it, so this includes every client that has not shown otherwise.
+func (c *Client) hasBudget() bool { return c.certainty <= named }
 
 // OmitsRetryReason reports whether TRYAGAIN must have no text after it. Version 9 would otherwise resend
 // the applied commands of its pipeline, or repeat a refused transaction without its WATCH.
 func (c *Client) OmitsRetryReason() bool {
-	return c.certainty == named || c.certainty == probable && c.isVersion9
+	return c.certainty == named || c.certainty == multiplexed || c.certainty == probable && c.isVersion9
 }
 
 // IsTxPipeline reports whether line, an EXEC, ends a TxPipeline of version 9. The error of such a transaction must be
@@ -155,7 +165,7 @@ func (c *Client) IsTxPipeline(line []string) bool {
 // LimitDelay returns delay, for which the server would hold up a pipeline on purpose, or less if the client would resend.
 func (c *Client) LimitDelay(delay time.Duration) time.Duration {
 	const maxDelayDivisor = 12 // less than a budget leaves
-	if c.isResending() {
+	if c.hasBudget() {
 		return min(delay, c.readTimeout/maxDelayDivisor)
 	}
 	return delay

@@ -18,6 +18,8 @@ import (
 const (
 	// A pipeline counts as abandoned only from minAbandonedAge. An earlier close is no timeout.
 	minAbandonedAge = minDeclaredReadTimeout
+	// minHalfCloseStallTime is the stall after which even an earlier close of a possible client counts.
+	minHalfCloseStallTime = 500 * time.Millisecond
 	// resendWindow exceeds the back-off of go-redis, its wait for a connection, and the resent pipeline.
 	resendWindow = 10 * time.Second
 	// indexInterval is below minAbandonedAge, so that every abandoned pipeline is in the index.
@@ -168,13 +170,10 @@ func (c *Client) recordProgress() {
 
 // getMinStallTime is 0 for a client that is certainly go-redis or redis-py. Another may close its output and still read, as nc does.
 func (c *Client) getMinStallTime() time.Duration {
-	switch {
-	case c.OmitsRetryReason() || c.certainty == redisPy || c.budget.hasTimedOut:
+	if c.OmitsRetryReason() || c.certainty == redisPy || c.budget.hasTimedOut {
 		return 0
-	case c.certainty == probable:
-		return minAbandonedAge
 	}
-	return maxProgressGap
+	return minAbandonedAge
 }
 
 // RecordAnswered precedes the sending of the last reply for the input so far.
@@ -193,6 +192,9 @@ func (c *Client) RecordEndOfInput(isReset bool) {
 	l := &c.writes
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if c.certainty == possible && time.Since(l.startedAt) < minAbandonedAge {
+		l.minStallTime = minHalfCloseStallTime
+	}
 	if isReset && l.answeredAt.Sub(l.startedAt) >= minAbandonedAge && time.Since(l.answeredAt) < c.readTimeout {
 		l.abandonLocked()
 	}

@@ -126,7 +126,7 @@ func TestMemoryOfGuardIsBoundedAndFreed(t *testing.T) {
 
 func TestUnnamedClientMayCloseItsOutputWhileItProgresses(t *testing.T) {
 	for _, level := range []certainty{possible, probable} {
-		for _, abandon := range []func(*testPeer){func(*testPeer) { time.Sleep(maxProgressGap) }, func(p *testPeer) { p.isReset = true }} {
+		for _, abandon := range []func(*testPeer){func(*testPeer) { time.Sleep(minAbandonedAge) }, func(p *testPeer) { p.isReset = true }} {
 			synctest.Test(t, func(t *testing.T) {
 				guard := NewGuard()
 				original := connectPeer(guard, "")
@@ -143,6 +143,24 @@ func TestUnnamedClientMayCloseItsOutputWhileItProgresses(t *testing.T) {
 				require.Equal(t, []error{errResent}, connectPeer(guard, "").checkWrites("key"))
 			})
 		}
+	}
+}
+
+func TestCloseOfUpperCaseClientIsTimeoutUnlessItFollowsInputAtOnce(t *testing.T) {
+	const readTimeout = 250 * time.Millisecond
+	for closeDelay, expected := range map[time.Duration]error{readTimeout: errResent, 0: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			guard := NewGuard()
+			original := connectPeer(guard, "")
+			original.certainty = possible
+			original.checkWrites("key")
+			time.Sleep(closeDelay)
+			original.isClosed = true
+			original.RecordEndOfInput(false)
+			time.Sleep(readTimeout - closeDelay)
+
+			require.Equal(t, []error{expected}, connectPeer(guard, "").checkWrites("key"))
+		})
 	}
 }
 
