@@ -7,8 +7,8 @@ import (
 
 // overdueSync finds a sync that is holding up writes right now (D6).
 type overdueSync struct {
-	// The process has run without a pause from runningSince to tickedAt.
-	runningSince, tickedAt time.Duration
+	// The process has run without a pause from runningSince to tickedAt, which are monotonic times.
+	runningSince, tickedAt atomic.Int64
 	isOverdue              atomic.Bool
 }
 
@@ -16,9 +16,8 @@ type overdueSync struct {
 // Time in which the process was paused does not count, since that sync may have ended long ago.
 func (m *Monitor) SetPendingSync(age time.Duration) {
 	state, now, limit := &m.overdueSync, m.readClock(), m.config.OverdueSync
-	if now-state.tickedAt > limit/2 {
-		state.runningSince = now
+	if now-time.Duration(state.tickedAt.Swap(int64(now))) > limit/2 {
+		state.runningSince.Store(int64(now))
 	}
-	state.tickedAt = now
-	state.isOverdue.Store(min(age, now-state.runningSince) >= limit)
+	state.isOverdue.Store(min(age, now-time.Duration(state.runningSince.Load())) >= limit)
 }

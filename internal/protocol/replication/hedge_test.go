@@ -65,6 +65,18 @@ func TestLoadAsksOneSourceAndSpreadsReads(t *testing.T) {
 	require.Equal(t, 3, c.sentCounts[KindLoadRequest])
 }
 
+func TestLoadIsNotAnsweredByItsOwnNodeAlone(t *testing.T) {
+	c := startSetCluster(t, DefaultConfig(), clustermap.Settings{})
+	c.write("abc", "key", makeCopy(1, 1, "value"))
+	owner := c.getNode("a")
+	owner.client.Load("key", 3)
+	c.runFor(2*DefaultConfig().MaxRetransmitTimeout, matchNodes("a"))
+	require.Empty(t, owner.loaded)
+
+	c.runFor(2*DefaultConfig().MaxRetransmitTimeout, matchNodes("ab"))
+	require.Equal(t, "value", owner.loaded["key"].copied.Value)
+}
+
 func TestLoadAvoidsNewDrainingAndDemotedMembers(t *testing.T) {
 	for _, change := range []func(*clustermap.Member){
 		func(member *clustermap.Member) { member.Draining = true },

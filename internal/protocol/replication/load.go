@@ -12,8 +12,8 @@ func (c *Client) Load(key string, sequence uint64) {
 	c.startKeyRequest(c.writesAndLoads, request{kind: loadKind, key: key, sequence: sequence})
 }
 
-// chooseSoleSource returns a voter other than excluded whose answer would suffice for load, or 0 if it should ask
-// all sources. It prefers the most responsive, and then this node. Otherwise the sequence spreads the reads.
+// chooseSoleSource returns a voter other than excluded and this node whose answer would suffice for load, or 0 if it should ask
+// all sources. It prefers the most responsive. Otherwise the sequence spreads the reads.
 func (c *Client) chooseSoleSource(load *request, excluded clustermap.Incarnation) (chosen clustermap.Incarnation) {
 	configuration := c.getConfiguration(load)
 	if c.config.HedgeTimeout == 0 || !isServing(configuration) {
@@ -22,10 +22,10 @@ func (c *Client) chooseSoleSource(load *request, excluded clustermap.Incarnation
 	voters, chosenDelay := configuration.Voters, demotedVoter
 	for offset := range uint64(len(voters)) {
 		member := c.clusterMap.FindMember(voters[(load.sequence+offset)%uint64(len(voters))].Incarnation)
-		if member == nil || member.Incarnation == excluded || !configuration.IsSoleSource(member) {
+		if member == nil || member.Incarnation == excluded || member.Incarnation == c.self || !configuration.IsSoleSource(member) {
 			continue
 		}
-		if delay := c.classifyVoter(member); chosen == 0 || delay < chosenDelay || delay == chosenDelay && member.Incarnation == c.self {
+		if delay := c.classifyVoter(member); chosen == 0 || delay < chosenDelay {
 			chosen, chosenDelay = member.Incarnation, delay
 		}
 	}
@@ -47,7 +47,7 @@ func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) 
 	if reply.Found && (!load.found || reply.Copy.Version.Compare(load.copied.Version) > 0) {
 		load.copied, load.found = reply.Copy, true
 	}
-	if !c.hasReadQuorum(load) {
+	if !c.hasReadQuorum(load) || c.awaitsOtherNode(load) {
 		return
 	}
 	copied, found := load.copied, load.found
@@ -56,6 +56,12 @@ func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) 
 	c.completeRequest(load)
 	c.stats.Loads++
 	c.listener.OnLoaded(reply.Key, reply.Sequence, copied, found)
+}
+
+// awaitsOtherNode reports whether only this node has answered load, although there are other sources.
+// It may have been expelled or cut off, and the requests in its write-back would then have an unknown outcome (H8).
+func (c *Client) awaitsOtherNode(load *request) bool {
+	return len(load.sources) == 1 && load.sources[0].Member.Incarnation == c.self && len(c.appendTargets(nil, load)) > 0
 }
 
 // handleLoad answers with every accepted write, synced or not (R1). It runs again

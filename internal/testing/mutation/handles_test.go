@@ -107,6 +107,10 @@ var handleMutations = []mutation{
 		replaceText("protocol/owner#executeAcquire", "t.inDoubt = true", "t.inDoubt = len(request.GetOperations()) > 0 || acquire.Condition.Token != 0"),
 	},
 	{
+		"H8 a node's own copy completes its load", "replication.TestLoadIsNotAnsweredByItsOwnNodeAlone",
+		forceFalse("protocol/replication", "c.awaitsOtherNode(load)"),
+	},
+	{
 		"H8 a node without a lease sends a write at once", "owner.TestWriteAfterPauseWaitsForNextIncarnation",
 		skipStatement("protocol/owner", "shard.holdWriteWithoutLease(p, j.task)"),
 	},

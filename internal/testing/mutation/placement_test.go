@@ -165,7 +165,7 @@ var placementMutations = []mutation{
 	},
 	{
 		"D6 a pause counts as an overdue sync", "health.TestPauseIsNoOverdueSync",
-		forceFalse("protocol/health", "now-state.tickedAt > limit/2"),
+		forceFalse("protocol/health", "now-time.Duration(state.tickedAt.Swap(int64(now))) > limit/2"),
 	},
 	{
 		"D6 a late member stays in its sets", "placement.TestDemotedMemberLosesOnlyAffectedRoles",

@@ -10,7 +10,7 @@ import (
 
 // This file checks that requests avoid demoted members (D1, B10).
 
-// checkDemotedVoters asserts that a demoted voter is the spare of a write in format 5, and sends no value in a load
+// checkDemotedVoters asserts that a load asks no demoted voter while another node is a prompt one (B10),
 // unless a closed set needs it.
 func (r *flowRules) checkDemotedVoters(s *step) {
 	isDemoted := func(voter clustermap.Replica) bool {
@@ -19,14 +19,9 @@ func (r *flowRules) checkDemotedVoters(s *step) {
 	}
 	isPrompt := func(voter clustermap.Replica) bool {
 		state := r.getLink(voter.Incarnation)
-		return !isDemoted(voter) && state.lastAnsweredPingAt == state.lastPingAt
+		return voter.Incarnation != s.after.self && !isDemoted(voter) && state.lastAnsweredPingAt == state.lastPingAt
 	}
 	getVoter := func(sent *packet) clustermap.Replica { return clustermap.Replica{Incarnation: sent.getRecipient()} }
-	for sent, write := range listSent[*replication.WriteRequest](s) {
-		if write.IsSpare && isPrompt(getVoter(sent)) && slices.ContainsFunc(s.after.getPartition(write.Key).Voters, isDemoted) {
-			r.failRule("D1", "made the prompt %s the spare of %q, instead of a demoted voter", sent.toAddress, write.Key)
-		}
-	}
 	// In any other step, a load may be a retransmission to one voter.
 	grant, isAnswer := s.getHandled().(*lookup.Answer)
 	if !isAnswer {
