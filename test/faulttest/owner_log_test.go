@@ -281,13 +281,11 @@ func TestLogWithOneCopyWaitsForDeclaration(t *testing.T) {
 			// The first is no voter, since a partition that loses two disks can lose writes.
 			first := c.findNode(member.Name)
 			partners := excludeNodes(c.listHolders(status, first), first)
-			if member.IsCoordinator { // Two absent coordinators would need declarations for an election too (M19).
-				partners = excludeNodes(partners, c.listCoordinators(status)...)
-			}
-			if member.Replicas == 0 && len(partners) > 0 {
+			if member.Replicas == 0 {
 				missing = []*node{first, partners[0]}
 			}
 		}
+		require.NotEmpty(c.t, missing)
 		written, stop := c.startCounters()
 		c.killTogether(c.nodes...)
 		stop()

@@ -135,6 +135,7 @@ func (t *handleTable) finishAcquire(e *entry, acquire *Acquire) {
 		*acquire.Handle = Handle{key: e.key, token: e.sequence, connectionID: acquire.ConnectionID, onLost: acquire.OnLost, onChange: acquire.OnChange}
 		acquire.Handle.awaitsFirstWrite = record.AreReadOnly(acquire.Operations)
 		acquire.Handle.isUndelivered.Store(acquire.AwaitsDelivery)
+		acquire.Handle.isReplyNext = acquire.IsReplyNext
 		acquire.Handle.hasArmedInheritance = e.inheritance == session.ArmedInheritance
 		t.attachHandle(e, acquire.Handle)
 	case t.unverified.isPending(resumed):

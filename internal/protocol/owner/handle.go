@@ -26,6 +26,8 @@ type Handle struct {
 	awaitsFirstWrite bool
 	// hasArmedInheritance is set if the acquire has left armed an event of an earlier token (H22).
 	hasArmedInheritance bool
+	// isReplyNext is that of the acquire.
+	isReplyNext bool
 	// acquiredAt is in Unix seconds.
 	acquiredAt uint32
 	// isUndelivered is set from an acquire with Request.AwaitsDelivery until MarkDelivered.

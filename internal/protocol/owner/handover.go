@@ -89,7 +89,7 @@ func (shard *Shard) releaseOwnership(e *entry) {
 		return
 	}
 	message, committed, isIdle := e.pipeline.transfer, e.getCommitted(), e.pipeline.isIdle()
-	isUndelivered := e.handle != nil && e.handle.isUndelivered.Load()
+	isUndelivered := e.handle != nil && e.handle.isUndelivered.Load() && !e.handle.isReplyNext
 	shard.removeEntry(e)
 	switch {
 	case message == nil:

@@ -364,6 +364,19 @@ func TestLongChainOfUndeliveredTokensKeepsEventOfHolder(t *testing.T) {
 	}
 }
 
+func TestRaceFailedAcquireOvertakesReplyThatIsNext(t *testing.T) {
+	c := newEventCluster(t)
+	request := Request{Payload: &Acquire{AwaitsDelivery: true, IsReplyNext: true, Options: clientapi.TokenOptions{ReportsLoss: true}}}
+	overtaken := c.requireSuccess(c.call(nodeB, request)).GetHandle()
+
+	c.failAcquire(nodeC, makeAcquire(0))
+	overtaken.MarkDelivered()
+	c.nodes[nodeC].unblockQuorum()
+
+	c.handle = overtaken
+	c.requireLossAfter(gracePeriod)
+}
+
 func TestAcquireThatIsCancelledBeforeItRunsLeavesHolder(t *testing.T) {
 	c := newEventCluster(t)
 

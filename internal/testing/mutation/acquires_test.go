@@ -31,6 +31,10 @@ var acquireMutations = []mutation{
 		skipStatement("protocol/owner", "p.isTokenUndelivered = message.IsUndelivered"),
 	},
 	{
+		"H22 a token whose reply is next passes on an inherited event", "owner.TestRaceFailedAcquireOvertakesReplyThatIsNext",
+		forceTrue("protocol/owner", "!e.handle.isReplyNext"),
+	},
+	{
 		"H22 a delivered token passes on an inherited event", "owner.TestDiscardedTokenCausesEventOfLatestDeliveredOne",
 		forceTrue("protocol/owner#executeAcquire", "p.isTokenUndelivered"),
 	},
