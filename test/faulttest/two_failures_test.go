@@ -31,7 +31,7 @@ const (
 	twoFailuresPartitionCount      = 64
 	// maxFailoverTime and maxRestartTime are the promised times until every key is served.
 	maxFailoverTime, maxRestartTime = 3 * time.Second, 10 * time.Second
-	// maxOverloadDelay is what an overload may add for a node without an exit watcher, such as the embedded ones (M16).
+	// maxOverloadDelay is the longest delay that an overload explains (M16). A longer one fails the test.
 	maxOverloadDelay = 4200 * time.Millisecond
 	// syncLag is for how long a disk has stopped syncing at a power loss. No node is replaced for less.
 	syncLag = 100 * time.Millisecond
@@ -173,15 +173,14 @@ func (f *twoFailures) serveEveryKey(servers []*node, since time.Time) interval {
 	return newIntervalSince(since)
 }
 
-// requireEveryKeyWithin allows for a machine that stalls, or is too small for the cluster.
+// requireEveryKeyWithin skips a missed limit if the machine has stalled, or is too small for the cluster. The history is checked either way.
 func (f *twoFailures) requireEveryKeyWithin(limit time.Duration, servers []*node, since time.Time) {
 	during := f.serveEveryKey(servers, since)
-	if f.wasOverloaded {
-		limit += maxOverloadDelay
-	}
-	isInTime, description := during.end.Sub(since) <= limit, fmt.Sprintf("every key is served within %v, but it took %v", limit, during.end.Sub(since))
+	elapsed := during.end.Sub(since)
+	isInTime, description := elapsed <= limit, fmt.Sprintf("every key is served within %v, but it took %v", limit, elapsed)
+	isExplainedByOverload := f.wasOverloaded && elapsed <= limit+maxOverloadDelay
 	// Only the proxies see a node's silence.
-	if !isInTime && f.options.bypassesProxies && hasMachineStalled(during) {
+	if !isInTime && (isExplainedByOverload || f.options.bypassesProxies && hasMachineStalled(during)) {
 		f.skippedChecks = append(f.skippedChecks, description)
 		return
 	}
