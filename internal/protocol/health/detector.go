@@ -46,7 +46,7 @@ type memberState struct {
 	report      Report
 
 	hasRenewed, hasWatcher, isSuspected bool
-	// isInherited is set if it joined under an earlier leader.
+	// isInherited is set if it has neither joined nor renewed in the leader's present term.
 	isInherited bool
 	// isSlow omits a demotion that came during an excused silence, because it may be an effect of that.
 	isSlow bool
@@ -112,10 +112,17 @@ func canSpareDemotedMembers(members []clustermap.Member) bool {
 	return healthyCount >= clustermap.ReplicaCount && len(healthyZones) >= min(len(zones), clustermap.MaxZoneCount)
 }
 
-// ListUnconfirmed returns the members that have not renewed with this leader, or not for half of lease.
+// BeginTerm follows the leader's re-election. Its clock has stood still meanwhile, so earlier renewals only seem recent.
+func (d *Detector) BeginTerm() {
+	for _, state := range d.members {
+		state.isInherited = true
+	}
+}
+
+// ListUnconfirmed returns the members that have not renewed in the leader's term, or not for half of lease.
 func (d *Detector) ListUnconfirmed(now, lease time.Duration) (incarnations []clustermap.Incarnation) {
 	for _, state := range d.members {
-		if state.isInherited && !state.hasRenewed || now-state.confirmedAt >= lease/2 {
+		if state.isInherited || now-state.confirmedAt >= lease/2 {
 			incarnations = append(incarnations, state.incarnation)
 		}
 	}
@@ -150,6 +157,7 @@ func (d *Detector) RecordRenewal(incarnation clustermap.Incarnation, renewal Ren
 	if !state.report.IsInMinority {
 		state.resignedAt = now
 	}
+	state.isInherited = false
 	state.lateness.recordOverdueSync(renewal.Report.IsSyncOverdue, now)
 	state.report, state.renewedAt, state.hasRenewed, state.hasWatcher = renewal.Report, now, true, renewal.HasWatcher
 	if state.grantDueAt != 0 && now >= state.grantDueAt {

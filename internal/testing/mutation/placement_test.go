@@ -53,6 +53,10 @@ var placementMutations = []mutation{
 		forceFalse("protocol/placement", "holder.isTolerable()"),
 	},
 	{
+		"R20 a renewal of an earlier term confirms a member", "leader.TestReelectedLeaderConfirmsMembersAnew",
+		skipStatement("protocol/membership/leader", "former.detector.BeginTerm()"),
+	},
+	{
 		"R21 a substitute copies at once", "placement.TestExpulsionOpensFullSetAndDefersItsCopy",
 		forceFalse("protocol/placement", "mayDeferCopy(draft, assigned, partition, now)"),
 	},

@@ -132,6 +132,7 @@ func (e *experiment) delayFrames(delay time.Duration, matches func(source, targe
 func slowDownMostLinks(e *experiment) {
 	nodes := e.shuffleNodes(func(*node) bool { return false })
 	e.startTraffic()
+	e.runFor(2 * e.lease) // An idle observer has no round trips to report.
 	defer e.delayFrames(e.lease/6, func(source, target *node) bool { return source == nodes[0] && slices.Contains(nodes[2:], target) })()
 	e.runFor(6 * e.lease)
 }

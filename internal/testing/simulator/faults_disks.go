@@ -53,7 +53,13 @@ func (c *cluster) hasOnlyFullSets() bool {
 	return true
 }
 
-// mayOpenSetOfTwo reports whether a small cluster has just lost a voter, so that a change which has yet to commit may open one.
+// mayOpenSetOfTwo reports whether a cluster has just lost a voter and lacks a substitute, so that a change which has yet to commit may open one.
 func (j *injector) mayOpenSetOfTwo() bool {
-	return len(j.invariants.newest.Members) <= fullCopyCount && !j.hasAllCopies()
+	runningCount := 0
+	for _, member := range j.invariants.newest.Members {
+		if j.invariants.incarnations[member.Incarnation] != nil && j.invariants.isRunningMember(member.Incarnation) {
+			runningCount++
+		}
+	}
+	return runningCount < fullCopyCount || len(j.invariants.newest.Members) <= fullCopyCount && !j.hasAllCopies()
 }

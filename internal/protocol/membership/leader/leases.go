@@ -66,6 +66,7 @@ type lease struct {
 func newLeaseTable(config health.Config, term uint64, former *leaseTable, now, leaseDuration time.Duration) *leaseTable {
 	if former != nil && former.term+1 == term {
 		former.term = term
+		former.detector.BeginTerm()
 		return former
 	}
 	return &leaseTable{
