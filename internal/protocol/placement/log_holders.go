@@ -156,13 +156,11 @@ func sortZones(zones [][]*clustermap.Member) {
 	slices.SortStableFunc(zones, func(a, b []*clustermap.Member) int { return len(b) - len(a) })
 }
 
-// choosePartner returns a further holder. A second zone is required, and a third only
-// preferred, so that the few nodes of a small zone do not hold every log.
+// choosePartner returns a further holder. It is of a further zone if there is one, however many logs that
+// zone's nodes hold, since the loss of a zone and a node could otherwise take every holder.
 func choosePartner(holders, candidates []*clustermap.Member, logCounts map[*clustermap.Member]int) (best *clustermap.Member) {
-	sharedZoneCost, bestCost := replicaCount, 0
-	if countMemberZones(holders) < 2 {
-		sharedZoneCost = len(logCounts) + replicaCount
-	}
+	const sharedZoneCost = 1 << 30 // above any count of logs
+	bestCost := 0
 	for _, candidate := range candidates {
 		cost := logCounts[candidate]
 		if hasZone(holders, candidate.Zone) {

@@ -101,8 +101,8 @@ func TestHoldersSpanZones(t *testing.T) {
 		{[]int{8, 6, 6, 4}, holderLayout{24, 8, 3, 3}},
 		{slices.Repeat([]int{2}, 12), holderLayout{24, 8, 3, 3}},
 		{[]int{9, 9, 8}, holderLayout{26, 10, 3, 4}},
-		{[]int{12, 6, 6}, holderLayout{24, 12, 2, 4}},
-		{[]int{20, 2, 2}, holderLayout{24, 20, 2, 8}},
+		{[]int{12, 6, 6}, holderLayout{24, 12, 3, 4}},
+		{[]int{20, 2, 2}, holderLayout{24, 20, 3, 12}},
 		{[]int{12, 12}, holderLayout{24, 24, 2, 4}},
 	} {
 		t.Run(fmt.Sprint(test.zoneSizes), func(t *testing.T) {

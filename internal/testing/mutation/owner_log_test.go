@@ -3,6 +3,10 @@ package mutation
 // ownerLogMutations remove the rules of docs/protocol/owner-log.md.
 var ownerLogMutations = []mutation{
 	{
+		"L1 a small zone is left out of logs", "placement.TestHoldersSpanZones",
+		replaceText("protocol/placement", "const sharedZoneCost = 1 << 30", "const sharedZoneCost = replicaCount"),
+	},
+	{
 		"L1 logs end at the size at which they begin", "simulator.TestLogsBeginAndEndWithClusterSize",
 		skipStatement("protocol/placement", "minMemberCount -= minMemberCount / 3"),
 	},
