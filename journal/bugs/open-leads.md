@@ -4,6 +4,7 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## Seen once
 
+- In simulator seed 98002902 at f4bc7d93, a partition never served again. A delayed join request of a node that had drained and left for good made it a member and a voter. Before that set was copied, a second member's disk was corrupted and the third crashed. The set then awaits a declaration of the absent node's disk (R4), which the simulator's operator does not make. No check of safety failed.
 - After random faults had ended, one node's acquires timed out for over 15 s, on overloaded cores. It did not repeat after 59 bursts of kills, pauses, cuts and packet loss, with 5, 6 and 24 processes on four shared cores: no acquire failed later than 0.9 s after a burst.
 - A slow node that could not receive and had no watcher was expelled after 5.1 s, against a stated 4 s, on saturated cores. Twenty repeats took at most 2.4 s.
 - Two runs of d015576's MQTT example on this library refused connections on overloaded cores. No logs were kept, and four repeats passed.

@@ -28,3 +28,4 @@ Models tried these, and found the behaviour intended.
 - **Partitions waited for ever after two bad disks in the simulator (seeds 92001874, 92004142 and 92004378 at a35c33fb).** The leader had opened a set of two whose members were already dead, and both returned with bad disks. Since e0e5c2c5 it opens none with a silent member (R20).
 - **A partition waited after two bad disks in the simulator (seed 97023178 at 991aee72).** Three of five nodes had stopped, and a set of the other two was about to commit when both got empty disks. That set needs a declaration (R8). The fault now skips a cluster with fewer than three running members.
 - **A node with slow links to all but one peer became late in the simulator (seed 97017083 at 991aee72).** That peer had been idle and reported no round trip yet, so every observer found the node slow. The experiment now starts its traffic two leases earlier.
+- **The simulator missed an inherited expiry event (seed 98003866 at f4bc7d93).** The token's own event had been delivered and acknowledged between two commits that the check saw. The check now accepts that, as it does a stored one.

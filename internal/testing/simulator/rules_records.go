@@ -87,7 +87,9 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 		expected := previous.listEventIDs()
 		if before := &previous.getMetadata().Token; before.Token == token.Token && before.Options.ReportsExpiry && !token.Options.ReportsExpiry {
 			expiryToken := cmp.Or(before.ExpiryToken, before.Token)
-			if inherited := before.Inherited.ExpiryToken; inherited != 0 && !slices.Contains(next.listEventIDs(), clientapi.EventID{Kind: clientapi.RecordExpired, Token: expiryToken}) {
+			own := clientapi.EventID{Kind: clientapi.RecordExpired, Token: expiryToken}
+			hasOwnEvent := slices.Contains(next.listEventIDs(), own) || h.acknowledged[clientapi.Event{Key: key, ID: own}]
+			if inherited := before.Inherited.ExpiryToken; inherited != 0 && !hasOwnEvent {
 				expiryToken = inherited // The token may have been discarded since the previous commit (H21).
 			}
 			expected = append(expected, clientapi.EventID{Kind: clientapi.RecordExpired, Token: expiryToken})
