@@ -117,6 +117,8 @@ type layout struct {
 	healthyNodes, receivers []*node
 	groups                  []group
 	groupSize               int
+	// healthyNodePerZone has one of healthyNodes from each of their first replicaCount zones, which is more than two voters can occupy.
+	healthyNodePerZone []*node
 	// tripleCount is 0 unless the selection is to form disjoint triples (R15).
 	tripleCount int
 }
@@ -173,7 +175,7 @@ func (l *layout) update(draft *clustermap.Map, input Input) bool {
 	}
 	for index := range l.groups {
 		isChanged = l.fillEmptySlots(&l.groups[index]) || isChanged
-		l.addSubstitutes(&l.groups[index])
+		l.addSubstitutes(&l.groups[index], input.Now)
 	}
 	// The substitute of a node without a reservation takes its slot at once.
 	if l.reviewSubstitutes(input.Now) {

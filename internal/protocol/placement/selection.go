@@ -53,11 +53,14 @@ func (l *layout) selectNodes(draft *clustermap.Map, now time.Duration) (isChange
 	}
 
 	previous, hasSurplus := l.receivers, false
-	l.healthyNodes, l.receivers = nil, nil
+	l.healthyNodes, l.healthyNodePerZone, l.receivers = nil, nil, nil
 	for _, member := range draft.Members {
 		known := l.nodes[member.Name]
 		if known.isHealthy() {
 			l.healthyNodes = append(l.healthyNodes, known)
+			if len(l.healthyNodePerZone) < replicaCount && !slices.ContainsFunc(l.healthyNodePerZone, func(other *node) bool { return other.zone == known.zone }) {
+				l.healthyNodePerZone = append(l.healthyNodePerZone, known)
+			}
 		}
 		if known.canReceive() {
 			l.receivers = append(l.receivers, known)

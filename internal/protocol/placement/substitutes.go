@@ -48,8 +48,13 @@ func (l *layout) reviewSubstitutes(now time.Duration) (isChanged bool) {
 
 // addSubstitutes finds one for each node of g that should take no writes. Only a slow node, which
 // would delay every write, is worth the loss of a zone.
-func (l *layout) addSubstitutes(g *group) {
+func (l *layout) addSubstitutes(g *group, now time.Duration) {
 	for slot, holder := range g.slots {
+		// A substitute that costs a zone cannot take a demoted node's slot, and rebalance skips its group (R10).
+		if substitute := g.substitutes[slot]; substitute != nil && !g.isFrozen && !holder.isReserved(now) && l.canGainZone(&g.assignment, slot) {
+			g.substitutes[slot] = nil
+			substitute.substituteLoad -= g.size
+		}
 		if g.isFrozen || holder == nil || holder.isHealthy() || g.substitutes[slot] != nil {
 			continue
 		}
@@ -65,6 +70,14 @@ func (l *layout) addSubstitutes(g *group) {
 		substitute.substituteLoad += g.size
 		l.storeAssignment(g)
 	}
+}
+
+// canGainZone reports whether the substitute of slot shares its zone with another member of a,
+// while a healthy node is in a zone that no member has.
+func (l *layout) canGainZone(a *assignment, slot int) bool {
+	members := assignment{slots: a.getMembers()}
+	return members.countZoneConflicts(slot, a.substitutes[slot]) > 0 &&
+		slices.ContainsFunc(l.healthyNodePerZone, func(candidate *node) bool { return members.countZoneConflicts(slot, candidate) == 0 })
 }
 
 // substituteRank orders the candidates that add equally many zones, best first.

@@ -57,6 +57,10 @@ var placementMutations = []mutation{
 		skipStatement("protocol/membership/leader", "former.detector.BeginTerm()"),
 	},
 	{
+		"R20 a substitute stays although another would add a zone", "placement.TestJoinerOfMissingZoneReplacesSubstitute",
+		forceFalse("protocol/placement", "l.canGainZone(&g.assignment, slot)"),
+	},
+	{
 		"R21 a substitute copies at once", "placement.TestExpulsionOpensFullSetAndDefersItsCopy",
 		forceFalse("protocol/placement", "mayDeferCopy(draft, assigned, partition, now)"),
 	},
