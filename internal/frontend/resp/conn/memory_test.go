@@ -16,9 +16,10 @@ import (
 )
 
 // sendInBackground sends data, of which the server may read only a part.
+// The empty line before it lifts the time limits of go-redis, as in SendRaw.
 func sendInBackground(c *resptest.Client, data string) {
 	var sender sync.WaitGroup
-	sender.Go(func() { _, _ = io.WriteString(c, data) })
+	sender.Go(func() { _, _ = io.WriteString(c, "\r\n"+data) })
 	c.T.Cleanup(func() {
 		_ = c.Close()
 		sender.Wait()

@@ -82,6 +82,7 @@ func TestShutdownClosesBusyConnectionBetweenPipelines(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runOnEachTransport(t, store, Config{}, func(t *testing.T, server *Server, client *resptest.Client) {
 				key, answeredCount := strings.ReplaceAll(t.Name(), " ", ""), int64(0)
+				client.RequireReply("PING", resptest.StatusReply("PONG")) // This lifts the time limits of go-redis.
 				for ; ; answeredCount += length {
 					_, _ = io.WriteString(client, strings.Repeat(resptest.EncodeCommand("INCR", key), int(length))) // after the close, so does the read
 					if answeredCount == length {
