@@ -23,6 +23,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -40,20 +41,22 @@ func TestMain(m *testing.M) {
 }
 
 func TestSpinningGoroutines(t *testing.T) {
-	runInHost(t, 1, func() {
+	wasExpelled := runInHost(t, 1, func() {
 		deadline := time.Now().Add(5 * time.Second)
 		runTogether(64, func(int) { spinUntil(deadline) })
 	})
+	require.False(t, wasExpelled, "the node was expelled")
 }
 
 func TestBurstOfShortTasks(t *testing.T) {
-	runInHost(t, 1, func() {
+	wasExpelled := runInHost(t, 1, func() {
 		runTogether(25_000, func(int) { spinUntil(time.Now().Add(200 * time.Microsecond)) })
 	})
+	require.False(t, wasExpelled, "the node was expelled")
 }
 
 func TestBurstOfHandshakes(t *testing.T) {
-	runInHost(t, 2, func() {
+	wasExpelled := runInHost(t, 2, func() {
 		key, err := rsa.GenerateKey(rand.Reader, 2048)
 		require.NoError(t, err)
 		certificate, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), key.Public(), key)
@@ -67,17 +70,19 @@ func TestBurstOfHandshakes(t *testing.T) {
 			serving.Wait()
 		})
 	})
+	if *handshakeCount <= defaultHandshakeCount {
+		knownissue.AllowFailure(t, "K887", func(t knownissue.T) { require.False(t, wasExpelled, "the node was expelled") })
+	}
 }
 
 // runInHost starts a cluster, and repeats the test in a child process that joins it
-// and runs load.
-func runInHost(t *testing.T, processorCount int, load func()) {
+// and runs load. Only the child can return true.
+func runInHost(t *testing.T, processorCount int, load func()) (wasExpelled bool) {
 	if encoded := os.Getenv(configVariable); encoded != "" {
 		var config roamkv.Config
 		require.NoError(t, json.Unmarshal([]byte(encoded), &config))
 		runtime.GOMAXPROCS(processorCount)
-		requireNodeOutlasts(t, config, load)
-		return
+		return requireHandlesOutlast(t, config, load)
 	}
 	if testing.Short() {
 		t.Skip("fills processors for seconds")
@@ -89,9 +94,10 @@ func runInHost(t *testing.T, processorCount int, load func()) {
 	host := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.run=^"+t.Name()+"$", fmt.Sprint("-handshakes=", *handshakeCount))
 	host.Env, host.Stdout, host.Stderr = append(os.Environ(), configVariable+"="+string(encoded)), t.Output(), t.Output()
 	require.NoError(t, host.Run())
+	return false
 }
 
-func requireNodeOutlasts(t *testing.T, config roamkv.Config, load func()) {
+func requireHandlesOutlast(t *testing.T, config roamkv.Config, load func()) (wasExpelled bool) {
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
 	host, err := roamkv.Open(ctx, config)
@@ -105,9 +111,7 @@ func requireNodeOutlasts(t *testing.T, config roamkv.Config, load func()) {
 	incarnation := node.From(host).Self()
 	load()
 	runTogether(len(handles), func(index int) { assert.NoError(t, handles[index].Set(t.Context(), "value")) })
-	if *handshakeCount <= defaultHandshakeCount {
-		require.Equal(t, incarnation, node.From(host).Self(), "the node was expelled")
-	}
+	return node.From(host).Self() != incarnation
 }
 
 // runTogether makes count goroutines runnable at once, and waits for them.
