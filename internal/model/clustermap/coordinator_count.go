@@ -31,7 +31,7 @@ func (m *Map) CountCoordinators() int {
 		return count <= 0
 	}
 	for _, layout := range zoneAndNodeLayouts {
-		if m.HasZoneAndNodeLayouts() && len(m.Members) >= layout.minMemberCount && canPlace(layout.count, layout.zoneLimit) {
+		if m.HasZoneAndNodeLayouts() && m.CountStableMembers() >= layout.minMemberCount && canPlace(layout.count, layout.zoneLimit) {
 			return layout.count
 		}
 	}
@@ -50,7 +50,7 @@ func GetCoordinatorZoneLimit(members []Member, coordinatorCount int) int {
 
 // CountExpectedCoordinators returns how many Raft voters the cluster has once it has settled.
 func (m *Map) CountExpectedCoordinators() int {
-	return min(m.CountCoordinators(), len(m.Members))
+	return min(m.CountCoordinators(), m.CountStableMembers())
 }
 
 // ListDemotedCoordinatorZones returns the zones that need a Raft voter although all their
@@ -65,7 +65,7 @@ func ListDemotedCoordinatorZones(members []Member) (zones []string) {
 		return nil
 	}
 	for _, member := range members {
-		if !member.Draining && !member.Demotion.Has(FailedDisk) && healthyCounts[member.Zone] == 0 && !slices.Contains(zones, member.Zone) {
+		if member.IsStable() && !member.Draining && !member.Demotion.Has(FailedDisk) && healthyCounts[member.Zone] == 0 && !slices.Contains(zones, member.Zone) {
 			zones = append(zones, member.Zone)
 		}
 	}
@@ -81,13 +81,13 @@ func countEligibleMembers(members []Member) map[string]int {
 	return counts
 }
 
-// countHealthyMembers counts the members that are not demoted, for each zone that has
-// a member that is not draining.
+// countHealthyMembers counts the stable members that are not demoted, for each zone that has
+// one that is not draining.
 func countHealthyMembers(members []Member) map[string]int {
 	counts := map[string]int{}
 	for _, member := range members {
 		switch {
-		case member.Draining:
+		case member.Draining || !member.IsStable():
 		case member.Demotion.DelaysQuorums():
 			counts[member.Zone] += 0
 		default:

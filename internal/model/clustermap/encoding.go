@@ -65,6 +65,9 @@ func (m *Member) Code(c *wire.Codec) {
 	if c.Version() >= 4 {
 		wire.Uint(c, &m.Process)
 	}
+	if c.Version() >= 6 {
+		wire.Bool(c, &m.Ephemeral)
+	}
 }
 
 // Code implements wire.Codable for a replica of a partition.

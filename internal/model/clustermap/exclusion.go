@@ -11,7 +11,7 @@ func (m *Map) ExcludeMembers(names []string) *Map {
 	for _, member := range m.Members {
 		if !slices.Contains(names, member.Name) {
 			draft.Members = append(draft.Members, member)
-		} else if !member.Decommissioning && !slices.ContainsFunc(absentZones, func(absent AbsentZone) bool { return absent.Zone == member.Zone }) {
+		} else if member.IsStable() && !member.Decommissioning && !slices.ContainsFunc(absentZones, func(absent AbsentZone) bool { return absent.Zone == member.Zone }) {
 			absentZones = append(absentZones, AbsentZone{Zone: member.Zone, LastNode: member.Name})
 		}
 	}

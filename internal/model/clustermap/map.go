@@ -25,7 +25,7 @@ type PartitionID uint32
 type Settings struct {
 	ClusterID      string
 	PartitionCount uint32
-	// InitialNodeCount members must join before any partition is placed.
+	// InitialNodeCount stable members must join before any partition is placed.
 	InitialNodeCount uint32
 	// MemoryDurability lets voters acknowledge a write before they sync it.
 	MemoryDurability bool
@@ -48,8 +48,8 @@ type Settings struct {
 	CreationID uint64
 	// RestoredAt is the cluster time, in Unix milliseconds, at which a restore ended, or 0 (M10).
 	RestoredAt int64
-	// PeakMemberCount, unless it is 0, is at least the size of every map that an expelled
-	// voter or holder can have (M20).
+	// PeakMemberCount, unless it is 0, is at least the number of stable members of every map
+	// that an expelled voter or holder can have (M20).
 	PeakMemberCount uint32
 
 	// FormatVersion is read with Map.GetFormatVersion (M12).
@@ -88,6 +88,8 @@ type Member struct {
 	// replicas are replaced rather than reserved (M9).
 	Decommissioning bool
 	Demotion        Demotion
+	// Ephemeral is read with IsStable. It never changes.
+	Ephemeral bool
 }
 
 // GetProcess returns the id of the member's process, which outlasts its rejoins: its

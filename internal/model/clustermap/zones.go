@@ -59,14 +59,14 @@ func (z *AbsentZones) Code(c *wire.Codec) {
 // ZoneRule is the number of zones of a cluster, up to MaxZoneCount.
 type ZoneRule int
 
-// GetZoneRule counts the zones of the members that are not decommissioning, the absent zones, and
+// GetZoneRule counts the zones of the stable members that are not decommissioning, the absent zones, and
 // those of absent voters whose disks are not declared lost. Failures therefore never lower it.
 // With fewer than MaxZoneCount zones it visits every partition, so call it once for a map.
 func (m *Map) GetZoneRule() ZoneRule {
 	zones := make([]string, 0, MaxZoneCount)
 	isNew := func(zone string) bool { return len(zones) < MaxZoneCount && !slices.Contains(zones, zone) }
 	for index := 0; index < len(m.Members) && len(zones) < MaxZoneCount; index++ {
-		if member := &m.Members[index]; !member.Decommissioning && isNew(member.Zone) {
+		if member := &m.Members[index]; member.IsStable() && !member.Decommissioning && isNew(member.Zone) {
 			zones = append(zones, member.Zone)
 		}
 	}
@@ -95,9 +95,9 @@ func (m *Map) mayReturn(voter Replica) bool {
 // names of the nodes for which it counts. It stops counting once all are removed with lost disks.
 func (m *Map) ListAbsentZoneNodes() map[string][]string {
 	namesByZone, hasMember := map[string][]string{}, map[string]bool{}
-	for index := range m.Members {
-		if !m.Members[index].Decommissioning {
-			hasMember[m.Members[index].Zone] = true
+	for member := range m.ListStableMembers() {
+		if !member.Decommissioning {
+			hasMember[member.Zone] = true
 		}
 	}
 	for _, absent := range m.Settings.AbsentZones.List() {

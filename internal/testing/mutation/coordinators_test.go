@@ -96,7 +96,7 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M17 three zones have five coordinators", "membership.TestZoneAndCoordinatorNeedAtMostOneToReturn",
-		forceFalse("model/clustermap", "len(m.Members) >= layout.minMemberCount"),
+		forceFalse("model/clustermap", "m.CountStableMembers() >= layout.minMemberCount"),
 	},
 	{
 		"M17 six coordinators precede format 6", "membership.TestFormat5KeepsFiveCoordinators",
