@@ -65,6 +65,9 @@ func (m *Member) Code(c *wire.Codec) {
 	if c.Version() >= 4 {
 		wire.Uint(c, &m.Process)
 	}
+	if c.Version() >= replicaSetsFormatVersion {
+		wire.Uint(c, &m.DiskEpoch)
+	}
 	if c.Version() >= 6 {
 		wire.Bool(c, &m.Ephemeral)
 	}
@@ -76,6 +79,7 @@ func (s *Replica) Code(c *wire.Codec) {
 		wire.Uint(c, &s.Process)
 		wire.Uint(c, &s.EmptyIncarnation)
 		wire.Bool(c, &s.IsDiscontinued)
+		wire.Uint(c, &s.SyncMark)
 	}
 }
 

@@ -81,6 +81,8 @@ type Member struct {
 	Address string
 	// JoinEpoch is the epoch of the first map that lists this incarnation.
 	JoinEpoch uint64
+	// DiskEpoch is an epoch that the member's disk had stored when it asked to join, or 0 (R8).
+	DiskEpoch uint64
 	// MaxFormatVersion is the newest format that its release supports (M12).
 	MaxFormatVersion uint32
 	Draining         bool

@@ -25,7 +25,7 @@ type Replica struct {
 	// IsDiscontinued is set once scans do without the member, whose process then is no source by itself (R16).
 	IsDiscontinued bool
 	// SyncMark is one that the holder of a log has stored, so a disk with a lower one is old (L8).
-	// A partition has CopiedConfigNumber instead.
+	// In a partition it is an epoch, until the set has been copied and CopiedConfigNumber replaces it (R8).
 	SyncMark uint64
 }
 

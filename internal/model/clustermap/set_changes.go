@@ -8,6 +8,14 @@ import "slices"
 // replicaSetsFormatVersion is the first format in which a partition can have replica sets.
 const replicaSetsFormatVersion = 6
 
+const (
+	// DiskEpochInterval is the most maps that a member installs without storing their epoch (R8).
+	DiskEpochInterval = 8
+	// diskEpochLag is how many maps back an epoch is durable on every working disk. The repairs
+	// make that at most 5 minutes, and the leader's batching a few seconds at least.
+	diskEpochLag = 4 * DiskEpochInterval
+)
+
 // HasReplicaSets reports whether the format allows Partition.HasSets.
 func (m *Map) HasReplicaSets() bool { return m.GetFormatVersion() >= replicaSetsFormatVersion }
 
@@ -22,9 +30,24 @@ func (m *Map) OpenSet(p *Partition, replicas []Replica) *Partition {
 		next.ClosedSets = append(slices.Clone(p.ClosedSets), ReplicaSet{Members: p.Voters})
 	}
 	next.Voters, next.HasSets, next.IsNew, next.IsCopying = m.addProcesses(replicas), true, !p.IsPlaced(), !p.IsPlaced()
+	for index := range next.Voters {
+		next.Voters[index].SyncMark = m.findDiskEpoch(next.Voters[index].Incarnation)
+	}
 	opened := m.DiscontinueExpelled(&next)
 	opened.ConfigNumber = p.ConfigNumber + 1
 	return opened
+}
+
+// findDiskEpoch returns an epoch that the disk of a member has stored, even if it loses power now.
+func (m *Map) findDiskEpoch(incarnation Incarnation) uint64 {
+	switch member := m.FindMember(incarnation); {
+	case member == nil:
+		return 0
+	case m.Epoch >= member.JoinEpoch+diskEpochLag:
+		return m.Epoch - diskEpochLag
+	default:
+		return member.DiskEpoch
+	}
 }
 
 // addProcesses returns a copy of replicas that names the process of each that is a member.
@@ -58,6 +81,10 @@ func (p *Partition) FinishCopy() *Partition {
 		next.PurgedConfigNumber = p.ConfigNumber
 	}
 	next.ClosedSets, next.IsNew, next.IsCopying = nil, false, false
+	next.Voters = slices.Clone(p.Voters)
+	for index := range next.Voters {
+		next.Voters[index].SyncMark = 0
+	}
 	next.CopiedConfigNumber, next.ConfigNumber = p.ConfigNumber, p.ConfigNumber+1
 	return &next
 }

@@ -75,8 +75,9 @@ func DefaultConfig() Config {
 type Joiner struct {
 	Name, Zone, Address string
 	// Process is 0 unless the process has been a member before.
-	Process  clustermap.Incarnation
-	Demotion clustermap.Demotion
+	Process   clustermap.Incarnation
+	DiskEpoch uint64
+	Demotion  clustermap.Demotion
 }
 
 // Input lists the membership changes that are due. Entries that the map
@@ -260,7 +261,7 @@ func planMembers(current *clustermap.Map, input Input) *clustermap.Delta {
 		incarnation++
 		members = append(members, clustermap.Member{
 			Incarnation: incarnation, Name: joiner.Name, Zone: joiner.Zone, Address: joiner.Address, JoinEpoch: current.Epoch + 1,
-			Process: joiner.Process, Demotion: joiner.Demotion,
+			Process: joiner.Process, DiskEpoch: joiner.DiskEpoch, Demotion: joiner.Demotion,
 		})
 	}
 	if len(removed)+len(members) == 0 {

@@ -38,7 +38,8 @@ type unsyncedMark struct {
 // have changed. A copy that lacks sources is dropped, so that it takes no slot of the window.
 func (v *Voter) updateCopy(partition clustermap.PartitionID) {
 	state, configuration := &v.partitions[partition], v.clusterMap.Partitions[partition]
-	isDue := clustermap.HasReplica(configuration.Next, v.self) || configuration.IsCopying && clustermap.HasReplica(configuration.Voters, v.self) &&
+	isRequested := configuration.IsCopying || v.needsCatchUp(partition)
+	isDue := clustermap.HasReplica(configuration.Next, v.self) || isRequested && clustermap.HasReplica(configuration.Voters, v.self) &&
 		state.copiedNumber != configuration.ConfigNumber && (configuration.IsNew || v.clusterMap.CanRead(configuration))
 	if !isDue {
 		state.copy = nil
@@ -171,8 +172,7 @@ func (v *Voter) reportSyncedCopies() {
 	for len(v.copies.unsynced) > 0 && v.copies.unsynced[0].position <= v.syncedPosition {
 		mark := v.copies.unsynced[0]
 		v.copies.unsynced = v.copies.unsynced[1:]
-		if mark.number == v.clusterMap.Partitions[mark.partition].ConfigNumber {
-			v.host.ReportSync(mark.partition, mark.number, false)
-		}
+		v.partitions[mark.partition].syncedNumber = mark.number
+		v.reportSyncedCopy(mark.partition)
 	}
 }

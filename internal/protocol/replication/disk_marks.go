@@ -10,8 +10,48 @@ import (
 //	partition's mark    number                    the node has copied the partition under number
 //	                    number | erasedFlag       it has erased its stale data under number, and has not copied since
 //	one further mark    process                   the first process that ran on this disk
+//	DiskEpochIndex      epoch                     a recent map that the node has installed
 
-const erasedFlag = 1 << 62
+const (
+	erasedFlag = 1 << 62
+	// DiskEpochIndex follows the other marks of any cluster.
+	DiskEpochIndex = 1<<16 + 1
+)
+
+// diskEpoch tracks the mark at DiskEpochIndex.
+type diskEpoch struct {
+	// stored is durable once the store has synced position, and synced is durable already.
+	stored, position, synced uint64
+}
+
+// GetDiskEpoch returns an epoch that the disk has durably stored, or 0 (R8).
+func (v *Voter) GetDiskEpoch() uint64 { return v.diskEpoch.synced }
+
+// loadDiskMarks takes a disk for a new one if a set expects a later epoch of it.
+func (v *Voter) loadDiskMarks() {
+	v.firstProcess = clustermap.Incarnation(v.store.GetSyncMark(v.getFirstProcessIndex()))
+	v.diskEpoch = diskEpoch{stored: v.store.GetSyncMark(DiskEpochIndex), position: v.store.Position()}
+	member := v.clusterMap.FindMember(v.self)
+	for _, configuration := range v.clusterMap.Partitions {
+		for replica := range configuration.ListReplicas() {
+			if replica.Name == member.Name && replica.Process != member.GetProcess() && replica.SyncMark > v.diskEpoch.stored {
+				v.firstProcess = 0
+			}
+		}
+	}
+}
+
+// updateDiskEpoch follows updateFirstProcess, so that an old disk is marked as new before it loses its old epoch.
+func (v *Voter) updateDiskEpoch() {
+	epoch, stored := v.clusterMap.Epoch, v.diskEpoch.stored
+	if v.firstProcess == 0 {
+		epoch = 0
+	}
+	if epoch != stored && (epoch == 0 || stored < v.member.JoinEpoch || epoch >= stored+clustermap.DiskEpochInterval) {
+		v.store.SetSyncMark(DiskEpochIndex, epoch)
+		v.diskEpoch = diskEpoch{stored: epoch, position: v.store.Position(), synced: min(v.diskEpoch.synced, epoch)}
+	}
+}
 
 // getFirstProcessIndex returns the index of the mark that follows those of the partitions.
 func (v *Voter) getFirstProcessIndex() uint32 { return uint32(len(v.partitions)) }

@@ -7,7 +7,7 @@ import "slices"
 
 // isEmpty reports whether the index has no copy and no sync mark.
 func (x *logIndex) isEmpty() bool {
-	return x.keyCount == 0 && !slices.ContainsFunc(x.partitions, func(p partitionIndex) bool { return p.syncMark != 0 })
+	return x.keyCount == 0 && !slices.ContainsFunc(x.partitions, func(p *partitionIndex) bool { return p != nil && p.syncMark != 0 })
 }
 
 // needsReset requires l.mutex. It is false if no batch takes space, since a reset would only hide the failure.

@@ -157,11 +157,11 @@ var placementMutations = []mutation{
 	},
 	{
 		"R21 a restarted node is not ready while another is absent", "simulator.TestRestartedNodeIsReadyWithoutAbsentVoter",
-		forceFalse("protocol/core", "slices.ContainsFunc(partition.GetCopiedSet(), isAbsent)"),
+		replaceText("protocol/replication#mayServeBeforeCopy", "v.hasAbsentSource(configuration)", "false"),
 	},
 	{
 		"R21 a node with an empty disk is ready while another is absent", "simulator.TestEmptiedNodeIsNotReadyWhileItsPartitionsWait",
-		forceFalse("protocol/core", "getSyncMark(uint32(id)) < partition.CopiedConfigNumber"),
+		replaceText("protocol/replication", "v.partitions[partition].syncedNumber != 0", "v.getMarks(partition).SyncMark < configuration.CopiedConfigNumber || v.partitions[partition].syncedNumber != 0"),
 	},
 	{
 		"D6 an overdue sync waits for the comparison of reports", "simulator.TestSlowDiskLeavesItsSetsDuringItsFirstSync",

@@ -8,7 +8,7 @@ var recoveryMutations = []mutation{
 	},
 	{
 		"R8 a node is ready while its partitions wait", "simulator.TestEmptiedNodeIsNotReadyWhileItsPartitionsWait",
-		replaceText("protocol/core#hasFormerReplica", "replica.Name != name", "len(partition.Next) == 0 || replica.Name != name"),
+		replaceText("protocol/replication", "replica.Name == v.member.Name && replica.Incarnation != v.self", "len(configuration.Next) > 0 && replica.Name == v.member.Name && replica.Incarnation != v.self"),
 	},
 	{
 		"M6 an empty log needs no declaration", "simulator.TestReturningDisksRecoverEveryWrite",

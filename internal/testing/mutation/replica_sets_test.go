@@ -43,6 +43,22 @@ var replicaSetMutations = []mutation{
 		forceTrue("model/clustermap", "source.Marks.FirstProcess <= replica.Incarnation"),
 	},
 	{
+		"R8 the old disk of a new member counts as current", "replication.TestOldDiskOfMemberThatHasNotCopiedIsNotCurrent",
+		forceFalse("protocol/replication", "replica.SyncMark > v.diskEpoch.stored"),
+	},
+	{
+		"R8 a set expects an epoch that may not be durable", "replication.TestSetIsReadableAfterPowerLossThatDropsLatestDiskEpochs",
+		replaceText("model/clustermap", "return m.Epoch - diskEpochLag", "return m.Epoch"),
+	},
+	{
+		"R21 a node is ready beside an absent member before it has caught up", "simulator.TestOldDisksInTurnBesideAbsentVoterLoseNoWrite",
+		forceTrue("protocol/replication", "v.partitions[partition].syncedNumber != 0"),
+	},
+	{
+		"R21 a restarted node waits for the deferred copy", "simulator.TestRestartedNodeIsReadyWithoutAbsentVoter",
+		forceFalse("protocol/replication", "v.needsCatchUp(partition)"),
+	},
+	{
 		"R8 a disk does not store its first process", "replication.TestSetThatNoMemberHasSeenIsReadable",
 		skipStatement("protocol/replication", "v.store.SetSyncMark(v.getFirstProcessIndex(), uint64(first))"),
 	},
@@ -68,7 +84,7 @@ var replicaSetMutations = []mutation{
 	},
 	{
 		"R5 a copy without sources takes a slot", "replication.TestCopyResumesWhenSourceReturns",
-		forceTrue("protocol/replication", "v.clusterMap.CanRead(configuration)"),
+		forceTrue("protocol/replication#updateCopy", "v.clusterMap.CanRead(configuration)"),
 	},
 	{
 		"R5 a load ignores a source that returns", "replication.TestCopyResumesWhenSourceReturns",

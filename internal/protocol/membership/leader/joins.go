@@ -103,7 +103,7 @@ func (l *Leader) listJoiners() []placement.Joiner {
 			zones.known[waiting.request.Zone] = true
 			joiners = append(joiners, placement.Joiner{
 				Name: name, Zone: waiting.request.Zone, Address: waiting.request.Address,
-				Process: waiting.request.Process, Demotion: l.getJoinerDemotion(&waiting.request),
+				Process: waiting.request.Process, DiskEpoch: waiting.request.DiskEpoch, Demotion: l.getJoinerDemotion(&waiting.request),
 			})
 		}
 	}

@@ -34,6 +34,8 @@ type Config struct {
 	Logger    *slog.Logger
 	Placement placement.Config
 	Health    health.Config
+	// GetDiskEpoch, if not nil, returns an epoch that the replica store has durably stored (R8).
+	GetDiskEpoch func() uint64
 	// MaxFormatVersion is the newest format that the node supports. Tests vary it to
 	// run several releases together.
 	MaxFormatVersion uint32

@@ -125,7 +125,7 @@ func (m *Member) tickMember() {
 		m.Host.Send(m.discovery.leader.Address, &messages.JoinRequest{
 			Token: state.token, Name: m.Config.Name, Zone: m.Config.Zone, Address: m.Config.Address, IsRejoin: m.Counters.Joins > 0,
 			MaxFormatVersion: m.Config.MaxFormatVersion, NeedsZoneCheck: m.needsZoneCheck, Process: state.process,
-			IsWaiting: isWaiting,
+			IsWaiting: isWaiting, DiskEpoch: m.getDiskEpoch(),
 		})
 	}
 }
@@ -373,3 +373,10 @@ var ErrOutdatedCoordinators = errors.New("the coordinators' disks are older than
 // ErrZoneRequired reports the first join of a node whose zone was not configured, and
 // would be one of more than maxUnconfiguredZones (M7).
 var ErrZoneRequired = errors.New("a cluster of more than three hosts requires the setting zone")
+
+func (m *Member) getDiskEpoch() uint64 {
+	if m.Config.GetDiskEpoch == nil {
+		return 0
+	}
+	return m.Config.GetDiskEpoch()
+}

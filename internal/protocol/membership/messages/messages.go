@@ -153,6 +153,8 @@ type JoinRequest struct {
 	Process clustermap.Incarnation
 	// IsWaiting says that the sender must not join yet, and only needs a reply (M8).
 	IsWaiting bool
+	// DiskEpoch becomes clustermap.Member.DiskEpoch.
+	DiskEpoch uint64
 }
 
 // Kind implements wire.Message.
@@ -174,6 +176,9 @@ func (m *JoinRequest) Code(c *wire.Codec) {
 	if c.Version() > wire.MaplessVersion {
 		wire.Uint(c, &m.Process)
 		wire.Bool(c, &m.IsWaiting)
+	}
+	if c.Version() >= 6 {
+		wire.Uint(c, &m.DiskEpoch)
 	}
 }
 
