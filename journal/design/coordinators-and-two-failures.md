@@ -27,4 +27,4 @@ Nine cost about 0.06 cores for the whole cluster: 24 idle nodes on a busy machin
 A cluster of exactly 8, 14 or 18 members changes its count at each step of a roll.
 
 **Three coordinators.** Their W is 2, so K235 and K292 stay as they are. The proofs in their entries hold with the flag too, because each has one absent coordinator and one that has restarted.
-When all three have answered and one is empty, they still continue with two logs, since no other can appear. If one of those is old, they can lose a change of the map that the third had not yet stored: see [K872](../bugs/k872-three-coordinators-lose-last-change.md).
+When all three have answered and one is empty, they still continue with two logs, since no other can appear. If one of those is old, only the members can show that it lacks a change of the map: see [K872](../bugs/k872-three-coordinators-lose-last-change.md).

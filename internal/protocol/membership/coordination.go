@@ -34,10 +34,12 @@ func (l *Layer) handleDiscovery(fromAddress string, message *messages.DiscoveryM
 	l.adoptRegistry(message.Registry)
 	if l.isLeader() {
 		l.getLeader().StopIfContradicted(&message.Registry)
+		l.getLeader().NoteShownPosition(message.Position)
 	}
 	l.RecordDiscovery(fromAddress, message)
 	if l.coordinator != nil {
 		l.coordinator.CheckCreation(&message.Registry)
+		l.coordinator.RecordWitness(message.Name, message.Position)
 	}
 	if own := l.GetRegistry().Coordinators.FindByName(l.Config.Name); own != nil && own.ID == message.ResumeID && l.coordinator == nil {
 		l.createCoordinator(coordinator.Identity{ID: own.ID}, coordinator.RaftLog{})

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 func TestFullMapRecordsSkippedRemovals(t *testing.T) {
@@ -15,7 +17,7 @@ func TestFullMapRecordsSkippedRemovals(t *testing.T) {
 	failedNode.crashWithWatcher()()
 	c.waitUntil("the member is expelled", func() bool { return !c.latestMap.IsMember(incarnation) })
 
-	observer.layer.InstallFullMap(c.latestMap)
+	observer.layer.InstallFullMap(c.latestMap, messages.Position{})
 	require.False(t, observer.layer.ListExpulsions(epoch).HasGap)
 	removals := observer.layer.ListExpulsions(epoch).Expulsions
 	require.Len(t, removals, 1)

@@ -226,6 +226,6 @@ func TestOlderFullMapIsIgnored(t *testing.T) {
 	older := node.current
 	c.addNode("zone3").start()
 	c.waitUntilStable()
-	node.layer.InstallFullMap(older)
+	node.layer.InstallFullMap(older, messages.Position{})
 	require.Greater(t, node.current.Epoch, older.Epoch)
 }

@@ -44,7 +44,7 @@ func New(config Config, host Host, writer LogWriter, storedEntries [][]byte) (*L
 	if err != nil {
 		return nil, fmt.Errorf("membership log: %w", err)
 	}
-	l := &Layer{Member: member.New(config, host, writer, stored.Registry, len(storedEntries) == 0)}
+	l := &Layer{Member: member.New(config, host, writer, stored.Registry, stored.Position, len(storedEntries) == 0)}
 	if stored.Identity.ID != 0 {
 		l.createCoordinator(stored.Identity, stored.RaftLog)
 		l.coordinator.BeginRecovery()

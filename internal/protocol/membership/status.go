@@ -29,6 +29,8 @@ type Status struct {
 	HasOutdatedLogs bool
 	// MissingWitnessCount is how many more nodes must answer it, since their disks may be newer than those logs (M21).
 	MissingWitnessCount int
+	// MissingWitnessNames has those, if it needs every member because a coordinator's disk is empty (M29).
+	MissingWitnessNames []string
 	// RefusesToRunAlone is set if this node is the sole Raft voter of its log, but has
 	// seeds or was created with other nodes. It can only join a cluster (M7).
 	RefusesToRunAlone bool
@@ -71,6 +73,7 @@ func (l *Layer) Status() Status {
 		recovery := l.coordinator.DescribeRecovery()
 		status.AwaitedCoordinators, status.HasOutdatedLogs = recovery.AwaitedNames, recovery.HasOutdatedLogs
 		status.MissingWitnessCount, status.RefusesToRunAlone = recovery.MissingWitnessCount, recovery.RefusesToRunAlone
+		status.MissingWitnessNames = recovery.MissingWitnessNames
 		status.JoinError = cmp.Or(recovery.CreationError, status.JoinError)
 	}
 	return status

@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
 // listCoordinators starts with the leader.
@@ -21,9 +21,11 @@ func (c *cluster) listCoordinators() []*testNode {
 }
 
 // commitOnlyAt commits a change of the map that keeps the members, and runs for delay. Only the coordinators of quorum store it.
-func (c *cluster) commitOnlyAt(quorum []*testNode, delay time.Duration) {
+// If there are witnesses, no other node receives the map.
+func (c *cluster) commitOnlyAt(quorum []*testNode, delay time.Duration, witnesses ...*testNode) {
 	c.shouldDrop = func(sent *packet) bool {
-		return !slices.Contains(quorum, sent.to) && c.isRaftMessage(sent, raftpb.MsgApp)
+		isMapWithheld := len(witnesses) > 0 && sent.kind == messages.MapUpdateKind && !slices.Contains(witnesses, sent.to)
+		return !slices.Contains(quorum, sent.to) && (isMapWithheld || c.isRaftMessage(sent, raftpb.MsgApp))
 	}
 	const maxRecordBytes = 2 << 20
 	quorum[0].layer.RequestSettings(SettingsRequest{Parameters: clustermap.Parameters{MaxRecordBytes: maxRecordBytes}, Epoch: c.latestMap.Epoch})
@@ -167,39 +169,4 @@ func TestRestartOfSixCoordinatorsAwaitsNoZone(t *testing.T) {
 	c := startZonedCluster(t, strings.Repeat("abc", 3))
 	c.restartAllExcept(c.filterNodes(func(node *testNode) bool { return node.zone == "a" })...)
 	require.Less(t, c.waitUntil("the running nodes have leases", c.hasLeaderAndLeases), 3*time.Second)
-}
-
-// damageTwoOfThreeCoordinators commits a change without the third coordinator of four nodes, and cuts the power
-// after delay. The other two return with an old and an empty disk, and the fourth node returns late.
-func damageTwoOfThreeCoordinators(t *testing.T, delay time.Duration) *cluster {
-	c := startZonedCluster(t, "abca")
-	quorum, witness := c.listCoordinators()[:2], c.listPlainMembers()[0]
-	oldDisk, lagging := quorum[0].disk, c.listCoordinators()[2]
-	lagging.syncLatency = time.Hour
-	c.commitOnlyAt(quorum, delay)
-	c.crashAll()
-	lagging.syncLatency = 0
-	c.heal()
-	c.latestMap = nil
-	clear(c.mapDigests)
-	quorum[0].disk, quorum[1].disk = oldDisk, nil
-	c.restartAllExcept(witness)
-	c.run(3 * time.Second)
-	witness.start()
-	c.run(3 * time.Second)
-	return c
-}
-
-// M21.
-func TestWitnessRefutesOldAndEmptyDiskOfThreeCoordinators(t *testing.T) {
-	c := damageTwoOfThreeCoordinators(t, 50*time.Millisecond)
-	require.Nil(t, c.latestMap, "a coordinator has recovered")
-	require.True(t, c.nodes[0].layer.Status().HasOutdatedLogs)
-}
-
-func TestLastChangeOutlastsOldAndEmptyDiskOfThreeCoordinators(t *testing.T) {
-	c := damageTwoOfThreeCoordinators(t, 0)
-	knownissue.ExpectFailure(t, "K872", func(t knownissue.T) {
-		require.True(t, c.latestMap == nil || c.latestMap.Settings.Configured.MaxRecordBytes != 0, "the map has lost its last change")
-	})
 }

@@ -30,6 +30,12 @@ func (r *Reporter) ListClusterProblems(view *ClusterView) (problems []Problem) {
 			IsCritical: true, Nodes: names, Cause: "the logs of the coordinators that answer " + r.source.Name + " are older than what another node has stored",
 			Repair: "start " + FormatNames(names) + " on their current disks. If those are lost, restore a backup into a new cluster",
 		})
+	} else if missing := status.MissingWitnessNames; len(missing) > 0 {
+		problems = append(problems, Problem{
+			IsCritical: !r.source.Core.HasLease(), Nodes: missing,
+			Cause:  "a coordinator's disk is empty, so " + r.source.Name + " waits for all members, because their disks show whether the other logs are outdated",
+			Repair: "start " + FormatNames(missing) + " with 'roamkv serve'. If their disks are lost, start them on empty data directories",
+		})
 	} else if count := status.MissingWitnessCount; count > 0 {
 		problems = append(problems, Problem{
 			IsCritical: !r.source.Core.HasLease(),

@@ -59,6 +59,8 @@ func (r *Readiness) DescribeUnreadiness() string {
 	case len(status.EmptyCoordinators) > 0:
 		return fmt.Sprintf("it waits for the data directories of the coordinators %q, or for 'roamkv remove NODE --disk-lost' for each, "+
 			"which can lose acknowledged writes and needs --accept-data-loss", status.EmptyCoordinators)
+	case len(status.MissingWitnessNames) > 0:
+		return fmt.Sprintf("a coordinator's disk is empty, so it waits for the members %q to start", status.MissingWitnessNames)
 	case status.MissingWitnessCount > 0:
 		return fmt.Sprintf("it waits for %d more nodes to start, so that most members run", status.MissingWitnessCount)
 	case len(status.AwaitedCoordinators) > 0:

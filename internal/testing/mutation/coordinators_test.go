@@ -152,11 +152,11 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M21 a recovery awaits no witness", "membership.TestOutdatedCoordinatorsElectNoLeaderBesideWitness",
-		forceTrue("protocol/membership/coordinator", "c.hasHeardWitnesses(needsPlainMember)"),
+		forceTrue("protocol/membership/coordinator", "c.hasHeardWitnesses()"),
 	},
 	{
 		"M21 a minority of the members suffices as witnesses", "membership.TestOutdatedCoordinatorsElectNoLeaderWithoutWitness",
-		forceTrue("protocol/membership/coordinator", "r.missingWitnessCount == 0"),
+		replaceText("protocol/membership/coordinator", "nodeCount/2+1-heardCount", "0"),
 	},
 	{
 		"M21 a change of members awaits the checkpoint interval", "membership.TestOutdatedCoordinatorsElectNoLeaderBesideWitness",
@@ -167,12 +167,28 @@ var coordinatorMutations = []mutation{
 		skipStatement("protocol/membership", "l.getLeader().StopIfContradicted(&message.Registry)"),
 	},
 	{
-		"M21 a change on two disks awaits the checkpoint interval", "membership.TestWitnessRefutesOldAndEmptyDiskOfThreeCoordinators",
-		forceFalse("protocol/membership", "l.isMapOnTwoDisks()"),
+		"M29 a voter installs a map before it has stored its position", "membership.TestLastChangeOutlastsOldAndEmptyDiskOfThreeCoordinators",
+		forceTrue("protocol/membership/member", "update.Position.Index <= m.position.synced.Index"),
 	},
 	{
-		"M21 two logs of three need only most witnesses", "membership.TestWitnessRefutesOldAndEmptyDiskOfThreeCoordinators",
+		"M29 a rewritten log loses the position", "membership.TestPositionOutlastsRewriteOfLog",
+		forceFalse("protocol/membership/member", "m.position.appended.Index != 0"),
+	},
+	{
+		"M29 two logs of three need only most witnesses", "membership.TestLastChangeOutlastsOldAndEmptyDiskOfThreeCoordinators",
 		forceFalse("protocol/membership", "c.lacksSpareLog(active)"),
+	},
+	{
+		"M29 a recovery ignores positions", "membership.TestLastChangeOutlastsOldAndEmptyDiskOfThreeCoordinators",
+		replaceText("protocol/membership/coordinator", "selected.RaiseCommit(shown.Index, shown.Term) && hasCheckpoint", "shown.Index > 0 || hasCheckpoint"),
+	},
+	{
+		"M29 a leader ignores positions", "membership.TestLeaderStopsAtPositionThatItLacks",
+		skipStatement("protocol/membership", "l.getLeader().NoteShownPosition(message.Position)"),
+	},
+	{
+		"M29 a node outside all sets waits for its disk", "membership.TestHungDiskDelaysOnlyMapsOfItsSets",
+		forceTrue("protocol/membership/member", "acknowledgesWrites(next, m.Config.Name)"),
 	},
 	{
 		"M21 a forked leader continues", "membership.TestForkedLeaderStopsWhenWitnessReturns",

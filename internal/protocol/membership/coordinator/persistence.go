@@ -15,6 +15,8 @@ func newRecordBody(kind member.RecordKind) wire.Codable {
 	switch kind {
 	case member.RegistryRecord:
 		return new(messages.Registry)
+	case member.PositionRecord:
+		return new(messages.Position)
 	case member.IdentityRecord:
 		return new(Identity)
 	case member.RaftLogRecord, member.RaftUpdateRecord:
@@ -43,6 +45,7 @@ func (i *Identity) Code(c *wire.Codec) {
 // StoredState is the result of reading the Log.
 type StoredState struct {
 	Registry messages.Registry
+	Position messages.Position
 	Identity Identity
 	RaftLog  RaftLog
 }
@@ -66,6 +69,8 @@ func (s *StoredState) loadRecord(encoded []byte, maxVersion uint32) error {
 	switch body := decoded.(type) {
 	case *messages.Registry:
 		s.Registry = *body
+	case *messages.Position:
+		s.Position = *body
 	case *Identity:
 		s.Identity = *body
 	case *RaftLog:

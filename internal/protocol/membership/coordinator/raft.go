@@ -179,8 +179,7 @@ func (c *Coordinator) persist(ready *raft.Ready) {
 	}
 	if hasSnapshot {
 		c.State, c.Applied = MustDecodeState(c.Log.Snapshot), c.Log.SnapshotIndex
-		c.member.InstallFullMap(c.State.Map)
-		c.member.RewriteLog()
+		c.storeSnapshot()
 	} else if ready.MustSync {
 		c.member.AppendRecord(member.RaftUpdateRecord, update)
 	}
@@ -188,6 +187,12 @@ func (c *Coordinator) persist(ready *raft.Ready) {
 		c.stopLeading()
 		c.recordBallot(isNewTerm)
 	}
+}
+
+// storeSnapshot rewrites the Log after State was replaced, and installs its map.
+func (c *Coordinator) storeSnapshot() {
+	c.member.RewriteLog()
+	c.member.InstallSnapshot(c.State.Map, c.GetPosition())
 }
 
 // finishReads finishes the ReadIndex rounds whose index is applied (M2).
@@ -294,9 +299,7 @@ func (c *Coordinator) applyEntry(entry *raftpb.Entry) error {
 	if c.leader != nil {
 		c.leader.HandleMapChange(previous, &decoded.MapChange, entry.GetData())
 	}
-	if m.ApplyChange(&decoded.MapChange, entry.GetData()) {
-		m.AnnounceMap()
-	}
+	m.InstallChange(&decoded.MapChange, entry.GetData(), c.GetPosition())
 	return nil
 }
 

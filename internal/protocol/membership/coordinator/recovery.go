@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
@@ -23,11 +24,15 @@ type recovery struct {
 	// configurations caches listConfigurations for the selected log, which has configurationsKey.
 	configurations    []messages.CoordinatorList
 	configurationsKey logKey
-	// nodeCount is the size of the cluster according to that log.
-	nodeCount int
-	// missingWitnessCount is how many more of them must answer, once the logs suffice (M21).
+	// lastMap is the map at the last entry of that log.
+	lastMap *clustermap.Map
+	// shownPositions has what each node has shown, by name (M29).
+	shownPositions map[string]messages.Position
+	// missingWitnessCount is how many more nodes must answer, once the logs suffice (M21).
 	missingWitnessCount int
-	// lacksCheckpoint is set while reports have arrived, but no log has the registry's checkpoint (M21).
+	// missingWitnessNames has those, if no other node can answer in their place (M29).
+	missingWitnessNames []string
+	// lacksCheckpoint is set while reports have arrived, but no log has the registry's checkpoint and shownPositions (M21, M29).
 	lacksCheckpoint bool
 	// emptyRaftVoters await an operator's declaration, because too few others have a log.
 	emptyRaftVoters messages.CoordinatorList
@@ -48,7 +53,7 @@ func (r *recovery) getConfigurations(selected *RaftLog) []messages.CoordinatorLi
 	key := logKey{&selected.Snapshot[0], selected.Commit, selected.GetLastIndex(), selected.getTerm(selected.GetLastIndex())}
 	if key != r.configurationsKey {
 		r.configurations, r.configurationsKey = listConfigurations(selected), key
-		r.nodeCount = countExpectedWitnesses(selected)
+		r.lastMap = computeLastMap(selected)
 	}
 	return r.configurations
 }
@@ -66,6 +71,7 @@ func (c *Coordinator) BeginRecovery() {
 	c.recovery = &recovery{
 		startedAt: m.Now.Monotonic, nextRequestAt: m.Now.Monotonic,
 		reports: map[uint64]*RaftLog{}, isFromRunning: map[uint64]bool{}, declaredAt: map[uint64]time.Duration{},
+		shownPositions: map[string]messages.Position{m.Config.Name: m.GetLatestPosition()},
 	}
 	next := c.Identity.Starts.GetStart(c.Identity.ID)
 	next.Counter, next.Random = next.Counter+1, max(m.Config.Random.Uint64(), 1) // 0 marks a fence (M18).
@@ -130,8 +136,8 @@ func (c *Coordinator) tryFinishRecovery() []messages.CoordinatorList {
 	}
 	r := c.recovery
 	configurations := r.getConfigurations(&selected)
-	r.refusesToRunAlone, r.emptyRaftVoters, r.missingWitnessCount = false, nil, 0
-	needsWitnesses, needsPlainMember := false, false
+	r.refusesToRunAlone, r.emptyRaftVoters, r.missingWitnessCount, r.missingWitnessNames = false, nil, 0, nil
+	needsWitnesses, needsAllMembers := false, false
 	for _, configuration := range configurations {
 		if raftVoters := configuration.ListRaftVoters(); len(raftVoters) == 1 && raftVoters[0].ID == c.Identity.ID {
 			r.refusesToRunAlone = !c.mayRunAlone(&selected)
@@ -139,18 +145,19 @@ func (c *Coordinator) tryFinishRecovery() []messages.CoordinatorList {
 			active := c.Identity.Starts.ExcludeSuspended(raftVoters)
 			isComplete = isComplete && (c.canSkipDeclared(raftVoters) || c.hasEnoughLogs(active))
 			needsWitnesses = needsWitnesses || !c.hasRunningQuorum(active)
-			needsPlainMember = needsPlainMember || c.lacksSpareLog(active)
+			needsAllMembers = needsAllMembers || c.lacksSpareLog(active)
 		}
 	}
-	if isComplete && !r.refusesToRunAlone && r.creationError == nil && (!needsWitnesses || c.hasHeardWitnesses(needsPlainMember)) {
+	isComplete = isComplete && !r.refusesToRunAlone && r.creationError == nil
+	if isComplete && (!needsAllMembers || c.hasHeardAllMembers()) && (!needsWitnesses || c.hasHeardWitnesses()) {
 		c.finishRecovery(selected)
 	}
 	return configurations
 }
 
 // selectLog returns the highest log, with the highest commit index and term that
-// the reports prove (M6, step 5). The registry proves that its checkpoint is
-// committed; hasCheckpoint is false if the log lacks it, and so cannot be the highest.
+// the reports prove (M6, step 5). The registry's checkpoint and the shown positions are
+// committed; hasCheckpoint is false if the log lacks one, and so cannot be the highest.
 func (c *Coordinator) selectLog() (selected RaftLog, hasCheckpoint bool) {
 	logsByID := maps.Clone(c.recovery.reports)
 	logsByID[c.Identity.ID] = &c.Log
@@ -171,6 +178,9 @@ func (c *Coordinator) selectLog() (selected RaftLog, hasCheckpoint bool) {
 	}
 	known := c.member.GetRegistry()
 	hasCheckpoint = selected.RaiseCommit(known.Index, known.Term)
+	for _, shown := range c.recovery.shownPositions {
+		hasCheckpoint = selected.RaiseCommit(shown.Index, shown.Term) && hasCheckpoint
+	}
 	return selected, hasCheckpoint
 }
 
@@ -202,10 +212,9 @@ func (c *Coordinator) finishRecovery(log RaftLog) {
 	}
 	c.Log, c.State, c.Applied = log, state, log.Commit
 	c.Log.Vote = c.Identity.ID
-	m.RewriteLog()
+	c.storeSnapshot()
 	c.blockUntilSynced()
 	m.Logger.Info("coordinator recovered its log", "raft_id", c.Identity.ID, "term", log.Term, "commit", log.Commit)
-	m.InstallFullMap(c.State.Map)
 	c.StartRaft()
 	// After a full restart there is no leader to wait for.
 	c.CampaignAt = m.Now.Monotonic
@@ -228,7 +237,7 @@ func (c *Coordinator) IsRecovering() bool { return c.recovery != nil }
 
 // RecoveryStatus says what a recovery waits for. membership.Status documents the fields.
 type RecoveryStatus struct {
-	AwaitedNames                       []string
+	AwaitedNames, MissingWitnessNames  []string
 	MissingWitnessCount                int
 	HasOutdatedLogs, RefusesToRunAlone bool
 	CreationError                      error
@@ -237,5 +246,5 @@ type RecoveryStatus struct {
 // DescribeRecovery requires IsRecovering.
 func (c *Coordinator) DescribeRecovery() RecoveryStatus {
 	r := c.recovery
-	return RecoveryStatus{slices.Clone(r.awaitedNames), r.missingWitnessCount, r.lacksCheckpoint, r.refusesToRunAlone, r.creationError}
+	return RecoveryStatus{slices.Clone(r.awaitedNames), slices.Clone(r.missingWitnessNames), r.missingWitnessCount, r.lacksCheckpoint, r.refusesToRunAlone, r.creationError}
 }

@@ -182,7 +182,7 @@ func (l *Leader) HandleMapChange(previous *clustermap.Map, change *messages.MapC
 	m, current := l.member, l.getMap()
 	l.followDemotions(previous, change)
 	l.synchronizeLeases(joinGraceLeases * l.getLeaseDuration())
-	update := &messages.MapUpdate{Epoch: current.Epoch, Changes: [][]byte{encoded}}
+	update := &messages.MapUpdate{Epoch: current.Epoch, Changes: [][]byte{encoded}, Position: l.coordinator.GetPosition()}
 	l.pushUpdate(update, len(change.Delta.Removed) > 0)
 	for index, incarnation := range change.Delta.Removed {
 		if removed := previous.FindMember(incarnation); removed != nil {
@@ -217,7 +217,7 @@ func (l *Leader) pushUpdate(update *messages.MapUpdate, isUrgent bool) {
 		direct, grouped = append(grouped, direct...), nil
 	}
 	for group := range slices.Chunk(grouped, m.Config.FanOut) {
-		m.Host.Send(group[0], &messages.MapUpdate{Epoch: update.Epoch, Changes: update.Changes, ForwardTo: group[1:]})
+		m.Host.Send(group[0], &messages.MapUpdate{Epoch: update.Epoch, Changes: update.Changes, ForwardTo: group[1:], Position: update.Position})
 	}
 	for _, address := range direct {
 		m.Host.Send(address, update)

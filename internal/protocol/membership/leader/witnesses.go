@@ -2,7 +2,6 @@ package leader
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -16,29 +15,18 @@ type witnessState struct {
 	// checkpointMap is the map at the last checkpoint that this leader proposed, at checkpointAt.
 	checkpointMap *clustermap.Map
 	checkpointAt  time.Duration
-	// forkRound is the first round that began while the log lacked the registry's checkpoint, or 0.
-	forkRound uint64
+	// forkRound is the first round that began while the log lacked the committed entry at missingIndex, or 0.
+	forkRound, missingIndex uint64
 }
 
 // isCheckpointDue is true once the members have changed, and after CheckpointInterval for any other
 // change. Each checkpoint costs every node a sync, so a series of changes shares one per lease.
 func (l *Leader) isCheckpointDue() bool {
 	previous, current, elapsed := l.witnesses.checkpointMap, l.getMap(), l.member.Now.Monotonic-l.witnesses.checkpointAt
-	if previous != nil && previous.Epoch != current.Epoch && l.isMapOnTwoDisks() {
-		return true
-	}
 	if previous == nil || previous.LastIncarnation != current.LastIncarnation || len(previous.Members) != len(current.Members) {
 		return previous == nil || elapsed >= l.member.Config.LeaseDuration*time.Duration(current.GetSizeFactor())
 	}
 	return previous.Epoch != current.Epoch && elapsed >= l.member.Config.CheckpointInterval
-}
-
-// isMapOnTwoDisks reports whether one of only three Raft voters lags, while another member could witness the map at once.
-func (l *Leader) isMapOnTwoDisks() bool {
-	c := l.coordinator
-	raftVoters := c.State.Coordinators.Current
-	return len(raftVoters) == clustermap.BaseCoordinatorCount && len(l.getMap().Members) > len(raftVoters) &&
-		slices.ContainsFunc(raftVoters, func(entry clustermap.Coordinator) bool { return !c.HasMatched(entry.ID, c.Applied) })
 }
 
 // proposeCheckpoint commits the registry that follows a change of coordinators.
@@ -60,9 +48,19 @@ func (l *Leader) renewRegistry() {
 
 // noteMissingCheckpoint runs when a round has begun.
 func (l *Leader) noteMissingCheckpoint() {
-	log, known := l.coordinator.Log, l.member.GetRegistry()
-	if l.witnesses.forkRound == 0 && !log.RaiseCommit(known.Index, known.Term) {
-		l.witnesses.forkRound = l.rounds.started
+	known := l.member.GetRegistry()
+	l.noteCommittedEntry(messages.Position{Index: known.Index, Term: known.Term}, l.rounds.started)
+}
+
+// NoteShownPosition takes the position that a node has stored (M29).
+func (l *Leader) NoteShownPosition(shown messages.Position) {
+	l.noteCommittedEntry(shown, l.rounds.started+1)
+}
+
+// noteCommittedEntry takes an entry that committed before round begins.
+func (l *Leader) noteCommittedEntry(committed messages.Position, round uint64) {
+	if log := l.coordinator.Log; l.witnesses.forkRound == 0 && !log.RaiseCommit(committed.Index, committed.Term) {
+		l.witnesses.forkRound, l.witnesses.missingIndex = round, committed.Index
 	}
 }
 
@@ -71,7 +69,7 @@ func (l *Leader) noteMissingCheckpoint() {
 func (l *Leader) stopIfForked() bool {
 	isForked := l.witnesses.forkRound != 0 && l.rounds.finished >= l.witnesses.forkRound
 	if isForked {
-		l.stopAsOutdated(l.member.GetRegistry().Index)
+		l.stopAsOutdated(l.witnesses.missingIndex)
 	}
 	return isForked
 }

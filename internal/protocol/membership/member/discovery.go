@@ -169,7 +169,9 @@ func (m *Member) askForLeader(coordinators []clustermap.Coordinator) {
 
 // NewDiscoveryMessage returns what this node knows about the coordinators and the leader.
 func (m *Member) NewDiscoveryMessage(expectsReply bool) *messages.DiscoveryMessage {
-	message := &messages.DiscoveryMessage{Name: m.Config.Name, ExpectsReply: expectsReply, Registry: m.discovery.registry, AwaitsDeclaration: m.awaitsDeclaration()}
+	message := &messages.DiscoveryMessage{
+		Name: m.Config.Name, ExpectsReply: expectsReply, Registry: m.discovery.registry, AwaitsDeclaration: m.awaitsDeclaration(), Position: m.GetLatestPosition(),
+	}
 	if m.HasLeader() {
 		message.Leader = m.discovery.leader
 	}
@@ -213,9 +215,11 @@ func (m *Member) StoreRegistry(newer messages.Registry, wasRetired bool) {
 }
 
 // showStoredRegistry precedes the first join of a process, because a fork may have replaced that registry with one of a higher index.
+// It also shows the position, which no other node passes on.
 func (m *Member) showStoredRegistry() {
-	if stored := m.discovery.storedRegistry; m.Counters.Joins == 0 && stored.Index != 0 && stored.Index < m.discovery.registry.Index {
-		m.Host.Send(m.discovery.leader.Address, &messages.DiscoveryMessage{Name: m.Config.Name, Registry: stored})
+	stored, position := m.discovery.storedRegistry, m.GetLatestPosition()
+	if m.Counters.Joins == 0 && (stored.Index != 0 && stored.Index < m.discovery.registry.Index || position.Index != 0) {
+		m.Host.Send(m.discovery.leader.Address, &messages.DiscoveryMessage{Name: m.Config.Name, Registry: stored, Position: position})
 	}
 }
 

@@ -41,6 +41,7 @@ const (
 	RaftUpdateRecord                       // a RaftLog with only the hard state and new entries
 	StoredTimeRecord                       // written only in format 5, and ignored
 	BootOriginRecord                       // likewise
+	PositionRecord                         // a position (M29)
 )
 
 // EncodeRecord returns one entry of the Log in the format version.
@@ -63,6 +64,9 @@ func (m *Member) EncodeRecord(kind RecordKind, body wire.Codable) []byte {
 
 func (m *Member) encodeAllRecords() [][]byte {
 	records := [][]byte{m.EncodeRecord(RegistryRecord, &m.discovery.registry)}
+	if m.position.appended.Index != 0 {
+		records = append(records, m.encodePosition())
+	}
 	if m.coordinator != nil {
 		records = append(records, m.coordinator.EncodeRecords()...)
 	}

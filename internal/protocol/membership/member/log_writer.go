@@ -63,8 +63,12 @@ func (q *logQueue) isSynced() bool { return q.running == nil && len(q.next.recor
 
 // AppendRecord starts to store one record.
 func (m *Member) AppendRecord(kind RecordKind, body wire.Codable) {
+	m.appendEncodedRecord(m.EncodeRecord(kind, body))
+}
+
+func (m *Member) appendEncodedRecord(record []byte) {
 	m.log.appendCount++
-	m.log.next.records = append(m.log.next.records, m.EncodeRecord(kind, body))
+	m.log.next.records = append(m.log.next.records, record)
 	m.startLogWrite()
 }
 

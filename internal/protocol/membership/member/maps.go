@@ -18,6 +18,8 @@ const maxFetchBackoff = 8
 type mapCache struct {
 	// current is nil until the first map is installed.
 	current *clustermap.Map
+	// position is that of current, or zero (M29).
+	position messages.Position
 	// self is the incarnation that was last announced to the Host.
 	self clustermap.Incarnation
 	// encoded caches the encoding of current.
@@ -80,7 +82,7 @@ func (m *Member) HandleMapRequest(fromAddress string, request *messages.MapReque
 	if cache.current == nil || request.HasMap && request.Epoch >= cache.current.Epoch {
 		return
 	}
-	update := &messages.MapUpdate{Epoch: cache.current.Epoch}
+	update := &messages.MapUpdate{Epoch: cache.current.Epoch, Position: cache.position}
 	if missing := cache.current.Epoch - request.Epoch; request.HasMap && missing <= uint64(len(cache.history)) {
 		update.Changes = cache.history[len(cache.history)-int(missing):]
 	} else {
@@ -94,64 +96,99 @@ func (m *Member) HandleMapRequest(fromAddress string, request *messages.MapReque
 
 // HandleMapUpdate forwards update, and installs what is newer than the current map.
 func (m *Member) HandleMapUpdate(fromAddress string, update *messages.MapUpdate) {
-	forwarded := &messages.MapUpdate{Epoch: update.Epoch, Changes: update.Changes}
+	forwarded := &messages.MapUpdate{Epoch: update.Epoch, Changes: update.Changes, Position: update.Position}
 	for _, address := range update.ForwardTo {
 		m.Host.Send(address, forwarded)
 	}
+	m.installUpdate(fromAddress, update)
+}
+
+func (m *Member) installUpdate(fromAddress string, update *messages.MapUpdate) {
 	if m.maps.hasEpoch(update.Epoch) {
 		return
 	}
 	if len(update.FullMap) > 0 {
 		full := new(clustermap.Map)
-		if m.CheckDecoded(wire.DecodeVersioned(update.FullMap, m.Config.MaxFormatVersion, full)) && full.Settings.ClusterID == m.Config.ClusterID {
-			m.InstallFullMap(full)
+		isValid := m.CheckDecoded(wire.DecodeVersioned(update.FullMap, m.Config.MaxFormatVersion, full)) && full.Settings.ClusterID == m.Config.ClusterID
+		if isValid && !m.postponeUpdate(fromAddress, update, full) {
+			m.InstallFullMap(full, update.Position)
 		}
 		return
 	}
-	hasChanged := false
+	var steps []mapStep
+	latest := m.maps.current
 	for _, encoded := range update.Changes {
-		var decoded messages.Command
-		if m.CheckDecoded(decoded.Decode(encoded, m.Config.MaxFormatVersion)) && decoded.Kind == messages.MapCommand && m.ApplyChange(&decoded.MapChange, encoded) {
-			hasChanged = true
+		decoded := new(messages.Command)
+		if !m.CheckDecoded(decoded.Decode(encoded, m.Config.MaxFormatVersion)) || decoded.Kind != messages.MapCommand {
+			continue
+		}
+		if next := applyDelta(latest, &decoded.MapChange.Delta); next != nil {
+			steps, latest = append(steps, mapStep{&decoded.MapChange, encoded, next}), next
 		}
 	}
-	if hasChanged {
-		m.AnnounceMap()
+	if len(steps) > 0 {
+		if m.postponeUpdate(fromAddress, update, latest) {
+			return
+		}
+		m.installSteps(update.Position, steps...)
+	} else if m.position.appended != m.position.synced {
+		m.maps.fetch = mapFetch{} // The earlier requests were answered, so their back-off must not delay this one.
 	}
 	m.scheduleMapFetch(fromAddress, update.Epoch, 0)
 }
 
-// ApplyChange advances the current map if change applies to it.
-func (m *Member) ApplyChange(change *messages.MapChange, encoded []byte) bool {
-	cache := &m.maps
-	if cache.current == nil || cache.current.Epoch != change.Delta.BaseEpoch {
-		return false
+// mapStep is a change of the map with its encoding and its result.
+type mapStep struct {
+	change  *messages.MapChange
+	encoded []byte
+	next    *clustermap.Map
+}
+
+// applyDelta returns nil unless delta applies to base, which may be nil.
+func applyDelta(base *clustermap.Map, delta *clustermap.Delta) *clustermap.Map {
+	if base == nil || base.Epoch != delta.BaseEpoch {
+		return nil
 	}
-	next, err := cache.current.Apply(&change.Delta)
+	next, err := base.Apply(delta)
 	if err != nil {
-		return false
+		return nil
 	}
-	m.recordExpulsions(next, change)
-	m.Counters.DeltasInstalled++
-	cache.current, cache.encoded = next, nil
-	cache.history = append(cache.history, encoded)
-	cache.historyBytes += len(encoded)
+	return next
+}
+
+// InstallChange installs a change that this node's Raft log has stored at position, if it applies to the current map.
+func (m *Member) InstallChange(change *messages.MapChange, encoded []byte, position messages.Position) {
+	if next := applyDelta(m.maps.current, &change.Delta); next != nil {
+		m.installSteps(position, mapStep{change, encoded, next})
+	}
+}
+
+// installSteps takes consecutive steps from the current map to that of position.
+func (m *Member) installSteps(position messages.Position, steps ...mapStep) {
+	cache := &m.maps
+	for _, step := range steps {
+		m.recordExpulsions(step.next, step.change)
+		m.Counters.DeltasInstalled++
+		cache.current, cache.encoded, cache.position = step.next, nil, position
+		cache.history = append(cache.history, step.encoded)
+		cache.historyBytes += len(step.encoded)
+	}
 	for len(cache.history) > m.Config.MaxHistoryChanges || cache.historyBytes > m.Config.MaxHistoryBytes {
 		cache.historyBytes -= len(cache.history[0])
 		cache.history = slices.Delete(cache.history, 0, 1)
 	}
-	return true
+	m.AnnounceMap()
 }
 
 // InstallFullMap installs full unless that would take the map back (M1).
-func (m *Member) InstallFullMap(full *clustermap.Map) {
+func (m *Member) InstallFullMap(full *clustermap.Map, position messages.Position) {
 	cache := &m.maps
 	if cache.hasEpoch(full.Epoch) {
 		return
 	}
 	m.recordExpulsions(full, new(messages.MapChange))
 	m.Counters.FullMapsInstalled++
-	cache.current, cache.encoded, cache.history, cache.historyBytes = full, nil, nil, 0
+	cache.current, cache.encoded, cache.history, cache.historyBytes, cache.position = full, nil, nil, 0, position
 	m.AnnounceMap()
 }
 

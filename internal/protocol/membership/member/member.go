@@ -61,6 +61,7 @@ type Member struct {
 
 	discovery discovery
 	maps      mapCache
+	position  storedPosition
 	state     joinState
 	departure departure
 	removals  []pendingRemoval
@@ -112,14 +113,14 @@ func (m *Member) DrawDuration(limit time.Duration) time.Duration {
 	return time.Duration(m.Config.Random.Int64N(int64(limit) + 1))
 }
 
-// New returns the member of a node that has stored known. config must be valid.
-func New(config Config, host Host, writer LogWriter, known messages.Registry, hasEmptyLog bool) *Member {
+// New returns the member of a node that has stored known and position. config must be valid.
+func New(config Config, host Host, writer LogWriter, known messages.Registry, position messages.Position, hasEmptyLog bool) *Member {
 	m := &Member{Config: config, Host: host, Logger: config.Logger, log: logQueue{writer: writer}, Now: host.Now()}
 	if m.Logger == nil {
 		m.Logger = slog.New(slog.DiscardHandler)
 	}
 	m.needsZoneCheck = config.HasDefaultZone && hasEmptyLog
-	m.discovery = newDiscovery(&config, known, m.Now.Monotonic)
+	m.discovery, m.position = newDiscovery(&config, known, m.Now.Monotonic), storedPosition{position, position}
 	m.timeline.Store(presence.NewTimeline(outageLeases * config.LeaseDuration))
 	m.resetMember()
 	return m

@@ -123,6 +123,8 @@ type DiscoveryMessage struct {
 	ResumeID uint64
 	// AwaitsDeclaration says that the sender's empty disk blocks the coordinators (M6).
 	AwaitsDeclaration bool
+	// Position is the latest that the sender has stored or installed (M29).
+	Position Position
 }
 
 // Kind implements wire.Message.
@@ -137,6 +139,7 @@ func (m *DiscoveryMessage) Code(c *wire.Codec) {
 	m.Leader.Code(c)
 	wire.Uint(c, &m.ResumeID)
 	wire.Bool(c, &m.AwaitsDeclaration)
+	m.Position.codeTrailing(c)
 }
 
 // JoinRequest asks the leader for an incarnation. Token is random, and makes
@@ -323,6 +326,8 @@ type MapUpdate struct {
 	Changes [][]byte
 	// ForwardTo lists addresses to which the recipient forwards the update.
 	ForwardTo []string
+	// Position is that of the map of Epoch (M29).
+	Position Position
 }
 
 // Kind implements wire.Message.
@@ -337,6 +342,7 @@ func (m *MapUpdate) Code(c *wire.Codec) {
 	if c.Version() >= 5 {
 		SkipExits(c)
 	}
+	m.Position.codeTrailing(c)
 }
 
 // RemovalRequest is an operator's request to remove a stopped node.
