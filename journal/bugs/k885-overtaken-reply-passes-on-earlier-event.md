@@ -12,8 +12,9 @@ State: fixed
 |---|---|
 | Fail the reply of a token that has been replaced | Nearly every contended acquire would fail |
 | Delay the handover until the reply is sent | A client that does not read would delay takeovers |
-| **Count a token as delivered if its reply waits behind no other** | Exact unless the connection closes in that moment, which is the case of [K923](k923-overtaken-discard-renames-event.md) |
+| Count a token as delivered if its reply waits behind no other | The first fix. It was still a guess, and wrong for a reply that waited in a pipeline and was then sent |
+| **Do not guess: the token stays unproven, and its process reports later whether the reply was sent** | Exact. It is the rule H25 of [K923](k923-overtaken-discard-renames-event.md) |
 
-**What remains.** A token that is replaced while its reply waits in a pipeline still passes on its predecessor's event, even if the reply follows. That token never worked, and one event follows either way. Keeping both sets would not cover a chain.
+**Cost.** A reply that is never sent would delay the event for ever, so its connection is closed 15 s after the handle has ended.
 
-**Test.** `TestRaceFailedAcquireOvertakesReplyThatIsNext`.
+**Tests.** `TestRaceFailedAcquireOvertakesUnsentReply`, `TestEventNamesLastDeliveredTokenForEveryOrderOfProofs` and `TestOverdueReplyEndsItsConnectionUnlessItIsSent`.

@@ -22,4 +22,3 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - The order of `ROAM.DEPARTURES` differed between nodes in two simulated runs, probably after a skipped map. The manual promises no order across nodes.
 - With counters of 5 bits in the simulator, the renewal of a home term (M24) seemed to starve while every pass of the planner changed the map. A real term has 2^27 sequences left when its renewal is due.
 - Two runs of the history checker on heavily overloaded cores missed its limit of 90 s for a recovery. They were not traced, and later runs of those sizes recovered.
-- The simulator never marks an acquire's reply as the next one ([K885](k885-overtaken-reply-passes-on-earlier-event.md)), so only scripted tests cover that rule.

@@ -112,6 +112,8 @@ type Detachment struct {
 	IsDiscarded bool
 	// IsUndelivered is set if the handle has ended before its reply was sent, so that a discard may follow.
 	IsUndelivered bool
+	// Inherited, which package session encodes, lets a discard take effect after Token has been replaced (H25).
+	Inherited string
 }
 
 // Code implements wire.Codable.
@@ -122,7 +124,9 @@ func (d *Detachment) Code(c *wire.Codec) {
 	if wire.Bool(c, &d.IsDiscarded); c.Version() < 6 {
 		d.codeUnsentReply(c)
 	}
-	wire.Bool(c, &d.IsUndelivered)
+	if wire.Bool(c, &d.IsUndelivered); c.Version() >= 6 {
+		wire.String(c, &d.Inherited)
+	}
 }
 
 // codeUnsentReply codes the flag by which format 5 tells an unsent reply from a failed acquire.

@@ -174,8 +174,8 @@ type Handover struct {
 	Copy     versioned.Copy
 	// RecentMoves is the damping state (O12).
 	RecentMoves uint32
-	// IsUndelivered is set if the sender has a handle whose reply is still unsent (H22).
-	IsUndelivered bool
+	// If the sender has a handle, IsUndelivered is set while its reply is unsent, and IsDelivered after that (H25).
+	IsUndelivered, IsDelivered bool
 }
 
 // Kind implements wire.Message.
@@ -188,7 +188,9 @@ func (m *Handover) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Sequence)
 	m.Copy.Code(c)
 	wire.Uint(c, &m.RecentMoves)
-	wire.Bool(c, &m.IsUndelivered)
+	if wire.Bool(c, &m.IsUndelivered); c.Version() >= 6 {
+		wire.Bool(c, &m.IsDelivered)
+	}
 }
 
 // TransferResult is how an owner ends a transfer.

@@ -19,6 +19,8 @@ const (
 	StatusTimeAhead
 	StatusRequestIDExpired
 	StatusRequestIDAhead
+	// StatusDiscardTooEarly asks for a repeat of the call's Detachment (H25).
+	StatusDiscardTooEarly
 )
 
 // Outcome is the result of a call, in the form that is sent and remembered.

@@ -112,7 +112,7 @@ func (shard *Shard) executeAcquire(p *pipeline, t *task) error {
 	}
 	t.inDoubt = true
 	if acquire.resumed == nil {
-		t.newToken, token.Inherited = token.Token, p.latest.getToken().GetSuccessorEvents(acquire.Condition, p.isTokenUndelivered)
+		t.newToken, t.inherited = token.Token, shard.sessions.inheritEvents(p, &token, acquire.Condition)
 	}
 	metadata := p.latest.getMetadata()
 	metadata.Generation = max(metadata.Generation, acquire.Generation)
@@ -123,11 +123,11 @@ func (shard *Shard) executeAcquire(p *pipeline, t *task) error {
 }
 
 // finishAcquire gives e the handle of an acquire whose token has committed.
-func (t *handleTable) finishAcquire(e *entry, acquire *Acquire) {
+func (t *handleTable) finishAcquire(e *entry, acquire *Acquire, inherited string) {
 	switch resumed := acquire.resumed; {
 	case resumed == nil:
 		if replaced := t.unverified.byKey[e.key]; replaced != nil {
-			t.unverified.End(e.key, replaced.token, clientapi.TakenOver)
+			t.process.endReplacedHandle(replaced, clientapi.TakenOver, e.pipeline.latest.getToken().GetDeliveredToken())
 		}
 		if acquire.Handle = acquire.HandleBuffer; acquire.Handle == nil {
 			acquire.Handle = new(Handle)
@@ -135,7 +135,7 @@ func (t *handleTable) finishAcquire(e *entry, acquire *Acquire) {
 		*acquire.Handle = Handle{key: e.key, token: e.sequence, connectionID: acquire.ConnectionID, onLost: acquire.OnLost, onChange: acquire.OnChange}
 		acquire.Handle.awaitsFirstWrite = record.AreReadOnly(acquire.Operations)
 		acquire.Handle.isUndelivered.Store(acquire.AwaitsDelivery)
-		acquire.Handle.isReplyNext = acquire.IsReplyNext
+		acquire.Handle.unproven = newUnprovenToken(acquire, inherited)
 		acquire.Handle.hasArmedInheritance = e.inheritance == session.ArmedInheritance
 		t.attachHandle(e, acquire.Handle)
 	case t.unverified.isPending(resumed):

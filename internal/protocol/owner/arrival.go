@@ -53,7 +53,7 @@ func (shard *Shard) handleHandover(from clustermap.Incarnation, message *lookup.
 	if session.IsAttached(e.holder) {
 		p := shard.startPipeline(e)
 		p.unreportedProcess, p.unreportedLimit = session.DecodeAttachment(e.holder)
-		p.isTokenUndelivered = message.IsUndelivered
+		p.isTokenUndelivered, p.isTokenDelivered = message.IsUndelivered, message.IsDelivered
 	}
 	shard.finalizeToken(e)
 	shard.acceptRecord(o, e)

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -12,7 +13,7 @@ import (
 // This file detaches the tokens that have no handle in this process (H18). No owner
 // can tell that by itself, because an unverified handle is invisible to it.
 
-// makeDetachment returns the detachment for a handle that ends without a write.
+// makeDetachment returns the detachment for a handle that has ended without a write.
 func makeDetachment(h *Handle) lookup.Detachment {
 	return lookup.Detachment{Token: h.token, IsUndelivered: h.isUndelivered.Load()}
 }
@@ -52,7 +53,7 @@ func (p *Process) deferDetachment(partition clustermap.PartitionID, next queuedD
 
 // countDetachments returns the number of detachments that wait.
 func (p *Process) countDetachments() int {
-	count := len(p.detachQueue)
+	count := len(p.detachQueue) + len(p.pausedDiscards)
 	for _, deferred := range p.deferredByPartition {
 		count += len(deferred.queue)
 	}
@@ -92,7 +93,9 @@ func (shard *Shard) startDeferredDetachment(deferred *deferredDetachments) {
 // addDetachmentTask returns the task of next, which queues next again unless it takes effect.
 func (shard *Shard) addDetachmentTask(next queuedDetachment, done func(isAnswered bool)) *task {
 	return shard.tasks.addInternal(&Request{Key: next.key, Payload: &detachToken{detachment: next.Detachment}}, func(err error) {
-		if err != nil {
+		if errors.Is(err, errDiscardTooEarly) {
+			shard.process.pausedDiscards, err = append(shard.process.pausedDiscards, pausedDiscard{next, shard.now.Monotonic + shard.config.RetryInterval}), nil
+		} else if err != nil {
 			shard.process.deferDetachment(shard.clusterMap.HashKey(next.key), next)
 		}
 		done(err == nil)

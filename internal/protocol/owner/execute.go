@@ -40,8 +40,7 @@ func (shard *Shard) executeTask(p *pipeline, t *task) error {
 		shard.stats.Operations++
 		return shard.executeAcquire(p, t)
 	case *detachToken:
-		shard.sessions.detachToken(p, payload.detachment)
-		return nil
+		return convertStatus(shard.sessions.detachToken(p, payload.detachment), request, &shard.config)
 	case *Acknowledge:
 		t.inDoubt = true
 		shard.sessions.acknowledgeEvent(p, payload.ID)
@@ -72,7 +71,7 @@ func (shard *Shard) executeTask(p *pipeline, t *task) error {
 func (shard *Shard) executeCall(p *pipeline, c *lookup.Call) string {
 	p.entry.useCount.Add(1)
 	if c.Detached.Token != 0 {
-		shard.sessions.detachToken(p, c.Detached)
+		return shard.encodeString(&lookup.Outcome{Status: shard.sessions.detachToken(p, c.Detached)})
 	}
 	if c.Acknowledged.Token != 0 {
 		shard.sessions.acknowledgeEvent(p, c.Acknowledged)

@@ -43,3 +43,17 @@ func TestUnsentReplyOfPreviousReleaseIsDiscard(t *testing.T) {
 	require.NoError(t, wire.Header{Version: finalFormatVersion - 1}.Decode([]byte{7, 0, 1, 0}, &decoded))
 	require.Equal(t, lookup.Detachment{Token: 7, IsDiscarded: true}, decoded)
 }
+
+func TestFormat5PassesOnEventOfHolderPastUnsentReply(t *testing.T) {
+	c := new(eventCluster)
+	c.testCluster = newTestCluster(t, func(config *Config) { config.EventSink = &c.sink })
+	c.useFormat5()
+	c.acquireWithEvent()
+	c.requireSuccess(c.call(nodeB, makeUndeliveredAcquire(true)))
+	second := c.requireSuccess(c.call(nodeC, makeUndeliveredAcquire(true))).GetHandle()
+	require.Zero(t, c.getStoredToken().Unproven)
+
+	c.nodes[nodeC].DiscardHandle(testKey, second.Token())
+
+	c.requireLossAfter(gracePeriod)
+}

@@ -70,9 +70,13 @@ func (s *sessionEditor) expireToken(p *pipeline) {
 func (s *state) getEndTime() int64 { return s.getToken().GetEndTime(s.record) }
 
 // restartPeriods restarts the periods of the detached token after an outage. Without a lease, one may just have begun (N6).
+// They also last while a member has yet to say whose event their end causes (H25).
 func (s *sessionEditor) restartPeriods(p *pipeline) {
 	evidence := session.OutageEvidence{
 		StallEnd: s.stalls.getEnd(p), IsIncomplete: !s.host.HasLease(s.now) || s.mayHaveMissedUnblocking(p), RecheckDelay: s.config.MaxRetryInterval,
+	}
+	if p.latest.getToken().AwaitsProof(s.buildSessionContext(p)) {
+		evidence.IsIncomplete = true
 	}
 	token, idleStart := p.latest.getToken().RestartPeriods(p.latest.record, evidence, s.buildSessionContext(p))
 	if s.setToken(p, token); idleStart != 0 {

@@ -26,14 +26,14 @@ type Handle struct {
 	awaitsFirstWrite bool
 	// hasArmedInheritance is set if the acquire has left armed an event of an earlier token (H22).
 	hasArmedInheritance bool
-	// isReplyNext is that of the acquire.
-	isReplyNext bool
 	// acquiredAt is in Unix seconds.
 	acquiredAt uint32
 	// isUndelivered is set from an acquire with Request.AwaitsDelivery until MarkDelivered.
 	isUndelivered atomic.Bool
 	onLost        func(*Handle)
 	onChange      func(*Handle)
+	// unproven is nil unless an event has depended on the delivery of token (H25).
+	unproven *unprovenToken
 }
 
 // EndedHandleCounts is indexed by clientapi.LossReason.
@@ -58,6 +58,9 @@ func (h *Handle) MarkDelivered() (needsRequest bool) {
 	return h.hasArmedInheritance
 }
 
+// IsUndelivered reports whether h still awaits MarkDelivered.
+func (h *Handle) IsUndelivered() bool { return h.isUndelivered.Load() }
+
 // Lost returns a channel that is closed when the handle ends.
 func (h *Handle) Lost() <-chan struct{} {
 	if h.lost.Load() == nil {
@@ -80,8 +83,9 @@ func (h *Handle) Read() (record.Record, bool) {
 }
 
 // end tells the holder of a handle that is no longer current or unverified.
-func (h *Handle) end(reason clientapi.LossReason, counts *EndedHandleCounts) {
-	counts[reason]++
+func (h *Handle) end(reason clientapi.LossReason, handles *unverifiedHandles) {
+	handles.endedCounts[reason]++
+	handles.unsent.addIfUnsent(h)
 	h.lossReason.Store(uint32(reason))
 	if channel := h.lost.Swap(closedChannel); channel != nil {
 		close(*channel)
@@ -132,7 +136,7 @@ func (t *handleTable) takeHandle(e *entry) *Handle {
 // revokeHandle ends the handle of e, if it has one.
 func (t *handleTable) revokeHandle(e *entry, reason clientapi.LossReason) {
 	if h := t.takeHandle(e); h != nil {
-		h.end(reason, &t.unverified.endedCounts)
+		h.end(reason, t.unverified)
 	}
 }
 
@@ -140,9 +144,9 @@ func (t *handleTable) revokeHandle(e *entry, reason clientapi.LossReason) {
 // whether there was one. It queues the token, since no write that ends it has committed (H18).
 func (t *handleTable) endLocalHandle(key string, token uint64, reason clientapi.LossReason) bool {
 	if e := t.entries.find(key); e != nil && e.hasHandle(token) {
-		detached := makeDetachment(e.handle)
+		h := e.handle
 		t.revokeHandle(e, reason)
-		t.process.queueDetachment(e.key, detached)
+		t.process.queueDetachment(e.key, makeDetachment(h))
 		return true
 	}
 	return t.process.EndUnverified(key, token, reason)

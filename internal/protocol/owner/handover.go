@@ -89,7 +89,8 @@ func (shard *Shard) releaseOwnership(e *entry) {
 		return
 	}
 	message, committed, isIdle := e.pipeline.transfer, e.getCommitted(), e.pipeline.isIdle()
-	isUndelivered := e.handle != nil && e.handle.isUndelivered.Load() && !e.handle.isReplyNext
+	isUndelivered := e.handle != nil && e.handle.isUndelivered.Load()
+	isDelivered := e.handle != nil && !isUndelivered
 	shard.removeEntry(e)
 	switch {
 	case message == nil:
@@ -101,7 +102,7 @@ func (shard *Shard) releaseOwnership(e *entry) {
 		shard.stats.MovesOut++
 		shard.host.Send(message.Attempt.Origin, &lookup.Handover{
 			Key: e.key, Attempt: message.Attempt.AddHop(), Sequence: message.NewSequence,
-			Copy: committed, RecentMoves: e.countMove(message.Purpose), IsUndelivered: isUndelivered,
+			Copy: committed, RecentMoves: e.countMove(message.Purpose), IsUndelivered: isUndelivered, IsDelivered: isDelivered,
 		})
 		shard.answerTransfer(message, lookup.TransferHandedOver)
 	default:

@@ -56,7 +56,15 @@ func TestFailedAcquireFencesHolderAndCausesItsEvent(t *testing.T) {
 }
 
 func TestFailedAcquireOfNewKeyCausesNoEvent(t *testing.T) {
-	c := newEventCluster(t)
+	t.Run("format 6", func(t *testing.T) { testFailedAcquireOfNewKey(t, newEventCluster(t)) })
+	t.Run("format 5", func(t *testing.T) {
+		c := newEventCluster(t)
+		c.useFormat5()
+		testFailedAcquireOfNewKey(t, c)
+	})
+}
+
+func testFailedAcquireOfNewKey(t *testing.T, c *eventCluster) {
 	c.requireSuccess(c.call(nodeA, makeRelease(c.handle)))
 	c.failAcquire(nodeB, makeAcquire(0))
 	// The next acquire takes the record before the detach queue of the first has run.
@@ -124,7 +132,7 @@ func TestRaceFailedAcquiresAreDiscardedInEitherOrder(t *testing.T) {
 
 		c.runFor(gracePeriod + time.Second)
 
-		require.Len(t, c.takeDelivered(), 1)
+		require.Equal(t, []uint64{c.handle.Token()}, c.takeDelivered())
 	}
 }
 
@@ -132,14 +140,13 @@ func TestRaceFailedAcquiresAreDiscardedInEitherOrder(t *testing.T) {
 func TestRaceSecondFailedAcquireOvertakesDiscardOfFirst(t *testing.T) {
 	c := newEventCluster(t)
 	c.failAcquire(nodeB, makeAcquire(0))
-	firstToken := c.stored[testKey].Version.Sequence
 	second := c.callWithTicks(nodeC, Request{Payload: &Acquire{AwaitsDelivery: true, Options: clientapi.TokenOptions{ReportsLoss: true}}})
 	c.nodes[nodeC].DiscardHandle(testKey, c.requireSuccess(second).GetHandle().Token())
 	c.nodes[nodeB].unblockQuorum()
 
 	c.runWithHints(gracePeriod + time.Second)
 
-	require.Equal(t, []uint64{firstToken}, c.takeDelivered())
+	require.Equal(t, []uint64{c.handle.Token()}, c.takeDelivered())
 }
 
 // Nobody knows whether the client got the token. The session causes one event either way.
@@ -325,13 +332,14 @@ func TestContinuationProvesDeliveryOfTokenWithoutEvent(t *testing.T) {
 
 func TestRaceHandoverOvertakesDiscard(t *testing.T) {
 	c := newEventCluster(t)
-	c.acquireUndeliveredAtNodeB()
+	first := c.acquireUndeliveredAtNodeB()
 	shard := c.nodes[nodeB]
 	// The handle ends, and the record leaves before the detach queue runs.
 	shard.handles.revokeHandle(shard.entries.find(testKey), clientapi.Released)
 	second := c.requireSuccess(c.call(nodeC, Request{Payload: &Acquire{AwaitsDelivery: true}})).GetHandle()
 
 	c.nodes[nodeC].DiscardHandle(testKey, second.Token())
+	shard.DiscardHandle(testKey, first.Token())
 
 	c.requireLossAfter(gracePeriod)
 }
@@ -364,9 +372,9 @@ func TestLongChainOfUndeliveredTokensKeepsEventOfHolder(t *testing.T) {
 	}
 }
 
-func TestRaceFailedAcquireOvertakesReplyThatIsNext(t *testing.T) {
+func TestRaceFailedAcquireOvertakesUnsentReply(t *testing.T) {
 	c := newEventCluster(t)
-	request := Request{Payload: &Acquire{AwaitsDelivery: true, IsReplyNext: true, Options: clientapi.TokenOptions{ReportsLoss: true}}}
+	request := Request{Payload: &Acquire{AwaitsDelivery: true, Options: clientapi.TokenOptions{ReportsLoss: true}}}
 	overtaken := c.requireSuccess(c.call(nodeB, request)).GetHandle()
 
 	c.failAcquire(nodeC, makeAcquire(0))

@@ -50,6 +50,8 @@ func convertStatus(result lookup.Status, request *Request, config *Config) error
 		return fmt.Errorf("%w: the batch exceeds its limit of work, or of %d bytes of results", clientapi.ErrUnavailable, config.MaxBatchBytes)
 	case lookup.StatusTimeAhead:
 		return errTimeAhead
+	case lookup.StatusDiscardTooEarly:
+		return errDiscardTooEarly
 	default:
 		return errMemoryFull
 	}

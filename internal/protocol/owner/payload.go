@@ -60,9 +60,9 @@ type Acquire struct {
 	IsCancelled func() bool
 	// AwaitsDelivery promises a call of Handle.MarkDelivered or Shard.DiscardHandle for the result (H22).
 	AwaitsDelivery bool
-	// IsReplyNext is set with AwaitsDelivery if the reply waits behind no other. A takeover
-	// then counts the token as delivered, since its client is about to get it (H22).
-	IsReplyNext bool
+	// AbortReply, if not nil, is called like Request.Done if a record has waited too long for either call.
+	// DiscardHandle must then follow, unless the reply has been sent (H25).
+	AbortReply func(*Handle)
 
 	// OnChange, if not nil, is called like Request.Done when the record has changed other
 	// than through the handle (N1, N2).

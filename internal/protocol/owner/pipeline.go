@@ -79,10 +79,10 @@ type pipeline struct {
 	// latest has its token.
 	acquirer    *task
 	isAttaching bool
-	// failedToken, if not 0, is that of an acquire that has failed since the last job (H21).
-	failedToken uint64
-	// isTokenUndelivered is set if the record has arrived from a handle whose reply was unsent (H22).
-	isTokenUndelivered bool
+	// discard, if not nil, is that of an acquire that has failed since the last job (H21).
+	discard *lookup.Detachment
+	// These are the flags of the record's handover (H25).
+	isTokenUndelivered, isTokenDelivered bool
 	// unreportedProcess had the token when the record arrived, and awaits a report (H19), or is 0.
 	unreportedProcess clustermap.Incarnation
 	// unreportedLimit is the limit with which it had the token (H14).
@@ -242,7 +242,7 @@ func (shard *Shard) advancePipeline(e *entry) {
 	shard.runQueuedJobs(e)
 	shard.sessions.disarmInheritance(p)
 	shard.decideTransfer(e)
-	if (p.mustDetach() && !p.isLeaving || p.failedToken != 0) && len(p.queued) == 0 {
+	if (p.mustDetach() && !p.isLeaving || p.discard != nil) && len(p.queued) == 0 {
 		p.enqueue(job{})
 		shard.runQueuedJobs(e)
 	}
@@ -291,7 +291,7 @@ func (shard *Shard) finishJob(e *entry, j job) {
 		return
 	}
 	if j.isAcquire() && j.task == e.pipeline.acquirer {
-		shard.handles.finishAcquire(e, j.task.request.AsAcquire())
+		shard.handles.finishAcquire(e, j.task.request.AsAcquire(), j.task.inherited)
 	}
 	e.recordAnswer(j.task)
 	shard.tasks.complete(j.task, j.err)

@@ -18,6 +18,8 @@ type Process struct {
 	// of its values that have none in progress.
 	deferredByPartition map[clustermap.PartitionID]*deferredDetachments
 	readyDeferred       []*deferredDetachments
+	// pausedDiscards is ordered by dueAt (H25).
+	pausedDiscards []pausedDiscard
 	// lastLeaseAt precedes the start of the latest absence. It is monotonic, like expiresAt.
 	lastLeaseAt time.Duration
 	// expiresAt is when the handles end unless the process has rejoined (H17).
@@ -53,7 +55,7 @@ func (p *Process) EndUnverified(key string, token uint64, reason clientapi.LossR
 // DiscardHandle is Shard.DiscardHandle for a handle that is not current.
 func (p *Process) DiscardHandle(key string, token uint64) {
 	p.unverified.End(key, token, clientapi.Released)
-	p.queueDetachment(key, lookup.Detachment{Token: token, IsDiscarded: true})
+	p.queueDetachment(key, lookup.Detachment{Token: token, IsDiscarded: true, Inherited: p.unverified.unsent.takeInherited(key, token)})
 }
 
 // EndAllUnverified is EndUnverified for every handle.

@@ -78,7 +78,7 @@ func (shard *Shard) queueResume(o *origin, h *unverifiedHandle) bool {
 	h.resume = shard.tasks.addInternal(request, func(err error) {
 		h.resume = nil
 		if fenced, isFenced := errors.AsType[*fencedError](err); isFenced {
-			shard.handles.unverified.End(h.key, h.token, fenced.reason)
+			shard.process.endReplacedHandle(h, fenced.reason, 0)
 		} else if err != nil {
 			shard.handles.sweep.awaitReport(h, shard.now.Monotonic)
 			shard.handles.unverified.changed = append(shard.handles.unverified.changed, h)
@@ -113,6 +113,7 @@ func (shard *Shard) tickHandles() {
 	// By then the next owner has committed, or a transfer no longer waits for it (O5).
 	shard.handles.sweep.tick(shard.now.Monotonic - shard.config.DeferredTransferTimeout)
 	shard.tokenReporter.tick()
+	shard.process.queueDueProofs(shard.now.Monotonic)
 }
 
 // advanceResumes runs the calls whose handle has resumed or ended, and continues the sweep.

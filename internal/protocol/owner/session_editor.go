@@ -2,10 +2,10 @@ package owner
 
 import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/events"
-	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
@@ -34,10 +34,14 @@ func (p *pipeline) mustDetach() bool {
 	return session.IsAttached(p.latest.holder) && versioned.DecodeHolderLimit(p.latest.holder) == 0 && !p.hasHolder()
 }
 
+func (s *sessionEditor) getProcessID() clustermap.Incarnation {
+	return s.clusterMap.FindMember(s.self).GetProcess()
+}
+
 // attachToken makes token the latest, and attaches it to this process (H14).
 func (s *sessionEditor) attachToken(p *pipeline, token session.Token) {
 	*p.latest.getToken(), p.entry.inheritance = token, token.GetInheritance()
-	p.latest.holder = token.EncodeAttachment(p.latest.record, s.clusterMap.FindMember(s.self).GetProcess(), s.config.GracePeriod, s.buildSessionContext(p))
+	p.latest.holder = token.EncodeAttachment(p.latest.record, s.getProcessID(), s.config.GracePeriod, s.buildSessionContext(p))
 	s.updateHolder(p)
 }
 
@@ -77,9 +81,9 @@ func (s *sessionEditor) endToken(p *pipeline, reason clientapi.LossReason) {
 // applyExpiry makes what has expired a change like any other. It also starts or
 // cancels the idle expiry, as the token's state requires.
 func (s *sessionEditor) applyExpiry(p *pipeline) {
-	if token := p.failedToken; token != 0 {
-		p.failedToken = 0
-		s.detachToken(p, lookup.Detachment{Token: token, IsDiscarded: true})
+	if discard := p.discard; discard != nil {
+		p.discard = nil
+		s.detachToken(p, *discard)
 	}
 	s.disarmInheritance(p)
 	if p.latest.holder != 0 && !p.hasHolder() {

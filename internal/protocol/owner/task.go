@@ -24,6 +24,8 @@ type task struct {
 	hasEndedHandle bool
 	// newToken is the token of an acquire that has run. A resume has none.
 	newToken uint64
+	// inherited is for the discard of newToken (H25).
+	inherited string
 	// isSkipped is set while an overload lets later requests go first (B2, B3).
 	isSkipped bool
 	// locate is the outstanding lookup of a Locate, or nil.
@@ -149,7 +151,7 @@ func (shard *Shard) failTask(t *task, reason string) {
 		t.hasEndedHandle = true
 	}
 	if t.newToken != 0 {
-		shard.handles.discardFailedToken(t.request.Key, t.newToken)
+		shard.handles.discardFailedToken(t)
 	}
 	if t.inDoubt || t.hasEndedHandle {
 		class = clientapi.ErrOutcomeUnknown

@@ -21,6 +21,8 @@ type tokenReport struct {
 	// Token is 0 if the sender is of format 5, and may still restore an earlier token.
 	Token     uint64
 	EndReason clientapi.LossReason
+	// DeliveredToken spares the holder of that token, or of an earlier one, its proof (H25).
+	DeliveredToken uint64
 }
 
 func (*tokenReport) Kind() wire.Kind { return KindTokenReport }
@@ -29,12 +31,14 @@ func (m *tokenReport) Code(c *wire.Codec) {
 	wire.String(c, &m.Key)
 	wire.Uint(c, &m.Sequence)
 	wire.Uint(c, &m.Token)
-	wire.Uint(c, &m.EndReason)
+	if wire.Uint(c, &m.EndReason); c.Version() >= 6 {
+		wire.Uint(c, &m.DeliveredToken)
+	}
 }
 
 func newTokenReport(e *entry) *tokenReport {
 	token := &decodeMetadata(e.metadata).Token
-	return &tokenReport{Key: e.key, Sequence: e.sequence, Token: token.Token, EndReason: token.EndReason}
+	return &tokenReport{Key: e.key, Sequence: e.sequence, Token: token.Token, EndReason: token.EndReason, DeliveredToken: token.GetDeliveredToken()}
 }
 
 // tokenReporter is the owner's side of the reports.
@@ -129,7 +133,7 @@ func (t *handleTable) handleTokenReport(message *tokenReport) {
 	switch h := t.unverified.byKey[message.Key]; {
 	case h == nil:
 	case message.Token > h.token:
-		t.unverified.End(h.key, h.token, clientapi.TakenOver)
+		t.process.endReplacedHandle(h, clientapi.TakenOver, message.DeliveredToken)
 	case message.Token == h.token && message.EndReason != clientapi.NotLost:
 		t.unverified.End(h.key, h.token, message.EndReason)
 	case !h.isUrgent || h.recordLeftAt != 0:

@@ -36,8 +36,9 @@ type unverifiedHandles struct {
 	recordBytes int64
 	// changed has those whose waiting calls may be able to continue (H7).
 	changed []*unverifiedHandle
-	// endedCounts also has the handles that ended while they were current.
+	// endedCounts and unsent also have the handles that ended while they were current.
 	endedCounts EndedHandleCounts
+	unsent      unsentReplies
 }
 
 func (u *unverifiedHandles) add(h *unverifiedHandle) {
@@ -63,7 +64,7 @@ func (u *unverifiedHandles) End(key string, token uint64, reason clientapi.LossR
 	h := u.find(key, token)
 	if h != nil {
 		u.remove(h)
-		h.end(reason, &u.endedCounts)
+		h.end(reason, u)
 	}
 	return h != nil
 }

@@ -20,7 +20,7 @@ func (s *State) CodeTail(c *wire.Codec) {
 	if !c.Decoding() {
 		chain = encodeInherited(s.Token.Inherited)
 	}
-	needsFormat6 := s.Token.ArrivedAt != 0
+	needsFormat6 := s.Token.ArrivedAt != 0 || s.Token.Unproven.Token != 0
 	needsExpiryTokens := needsFormat6 || s.Token.ExpiryToken != 0 || len(chain) > 0 && chain[0].Token.ExpiryToken != 0
 	needsFormat5 := needsExpiryTokens || slices.ContainsFunc(s.Events.List, func(e PendingEvent) bool { return e.DueAt != 0 })
 	if hasSection(needsFormat5 || len(chain) > 0 || s.Token.isDiscarded() || s.Token.SuspendedIdleTimeout != 0) {
@@ -40,6 +40,10 @@ func (s *State) CodeTail(c *wire.Codec) {
 	}
 	if hasSection(needsFormat6) {
 		wire.Int(c, &s.Token.ArrivedAt)
+	}
+	if hasSection(s.Token.Unproven.Token != 0) {
+		s.Token.Unproven.Code(c)
+		wire.Uint(c, &s.Token.DeliveredToken)
 	}
 	if c.Decoding() {
 		s.Token.Inherited, s.IsRevocable = decodeInherited(chain)

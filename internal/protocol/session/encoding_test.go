@@ -21,6 +21,7 @@ func TestEveryCombinationOfOptionalFieldsIsDecoded(t *testing.T) {
 		func(s *State) { s.Token.ExpiryToken = 2 },
 		func(s *State) { s.Token.ArrivedAt = 1_800_000_000_000 },
 		func(s *State) { s.Token.Inherited.ExpiryToken = 1 },
+		func(s *State) { s.Token.Unproven, s.Token.DeliveredToken = Unproven{Token: 5, Process: 7}, 1 },
 		func(s *State) {
 			s.Token.Inherited.LossToken, s.Token.Inherited.LossData, s.Token.Inherited.GracePeriod = 4, "will", time.Second
 		},

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
@@ -44,14 +43,10 @@ func (t *Token) GetArmedEvents() RequestedEvents {
 	return t.getOwnEvents().withDefaults(t.Inherited)
 }
 
-// GetSuccessorEvents returns what the token of an acquire with condition inherits. A token whose reply
-// is still unsent passes on what it has inherited, so a chain of any length needs no more state.
-func (t *Token) GetSuccessorEvents(condition clientapi.Condition, isUndelivered bool) RequestedEvents {
-	switch {
-	case condition.Token == t.Token:
-		return t.getOwnEvents() // The condition proves the delivery.
-	case isUndelivered:
-		return t.Inherited.withDefaults(t.getOwnEvents())
+// GetSuccessorEvents returns what the next token inherits. isUndelivered is set if the token's reply was unsent when the record left its node.
+func (t *Token) GetSuccessorEvents(isUndelivered bool) RequestedEvents {
+	if isUndelivered && t.Unproven.Token == 0 {
+		return t.Inherited.withDefaults(t.getOwnEvents()) // Format 5 cannot correct the events later (H25).
 	}
 	return t.GetArmedEvents()
 }
@@ -81,14 +76,16 @@ func (t *Token) GetInheritance() Inheritance {
 	switch {
 	case t.GetArmedEvents() != t.getOwnEvents():
 		return ArmedInheritance
-	case t.Inherited != RequestedEvents{}:
+	case t.Inherited != RequestedEvents{} || t.Unproven.Token != 0:
 		return StoredInheritance
 	}
 	return NoInheritance
 }
 
 // ConfirmDelivery follows any proof that a client has received the token.
-func (t *Token) ConfirmDelivery() { t.Inherited = RequestedEvents{} }
+func (t *Token) ConfirmDelivery() {
+	t.Inherited, t.Unproven, t.DeliveredToken = RequestedEvents{}, Unproven{}, 0
+}
 
 func (t *Token) isDiscarded() bool { return t.LossToken != 0 }
 
@@ -97,6 +94,11 @@ func (t *Token) isDiscarded() bool { return t.LossToken != 0 }
 func (t *Token) discard() {
 	events := t.Inherited
 	events.ExpiryToken = cmp.Or(events.ExpiryToken, t.getOwnEvents().ExpiryToken)
+	t.takeOverEvents(events)
+}
+
+// takeOverEvents makes events those of the discarded token.
+func (t *Token) takeOverEvents(events RequestedEvents) {
 	if t.LossToken = t.Token; events.LossToken != 0 {
 		t.LossToken, t.Options.GracePeriod = events.LossToken, events.GracePeriod
 	}
@@ -112,19 +114,19 @@ func (t *Token) setExpiryToken(token uint64) {
 	}
 }
 
-// WithDetachment returns the token after a call of the detach queue (H18, H21). isNamed is false
+// WithDetachment returns the token after a call of the detach queue (H18, H21, H25). isNamed is false
 // if that call is for another token, or repeats a discard.
 func (t *Token) WithDetachment(d lookup.Detachment, c *Context) (next Token, isNamed bool) {
-	if next = *t; !t.IsLive() || t.Token != d.Token || t.isDiscarded() {
+	if next = *t; !t.IsLive() || d.Token > t.Token || d.Token == t.Token && t.isDiscarded() {
 		return next, false
 	}
-	if d.IsDiscarded {
+	if isNamed = d.Token == t.Token; isNamed && d.IsDiscarded {
 		next.discard()
-	} else if !d.IsUndelivered {
+	} else if isNamed && !d.IsUndelivered {
 		next.ConfirmDelivery()
 	}
-	if next.GraceDeadline != 0 {
+	if next.applyProof(d); next.GraceDeadline != 0 {
 		next.GraceDeadline += next.getGracePeriod(c) - t.getGracePeriod(c)
 	}
-	return next, true
+	return next, isNamed
 }

@@ -48,6 +48,9 @@ type Token struct {
 	ExpiryToken uint64
 	// Inherited has the events of earlier tokens until Token is known to be delivered or discarded (H22).
 	Inherited RequestedEvents
+	// Unproven is Token or an earlier one. While it is set, DeliveredToken is the newest that is known as delivered, or 0 (H25).
+	Unproven       Unproven
+	DeliveredToken uint64
 	// SuspendedIdleTimeout, in milliseconds, applies again once the token has a handle (Q1).
 	SuspendedIdleTimeout int64
 }

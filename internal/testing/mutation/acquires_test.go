@@ -1,6 +1,6 @@
 package mutation
 
-// acquireMutations remove rules H21, H22 and H24.
+// acquireMutations remove rules H21, H22 and H23 to H25.
 var acquireMutations = []mutation{
 	{
 		"H21 a discarded token keeps its own event", "owner.TestFailedAcquireFencesHolderAndCausesItsEvent resp.TestAcquireWithUnsentReplyIsDiscarded",
@@ -8,7 +8,7 @@ var acquireMutations = []mutation{
 	},
 	{
 		"H21 a record is handed over before the discard", "owner.TestFailedAcquireOfNewKeyCausesNoEvent",
-		skipStatement("protocol/owner", "e.pipeline.failedToken = token"),
+		skipStatement("protocol/owner", "e.pipeline.discard = &discard"),
 	},
 	{
 		"H21 a discard needs a membership", "core.TestDiscardOutsideMembershipReachesRecord",
@@ -24,19 +24,47 @@ var acquireMutations = []mutation{
 	},
 	{
 		"H22 an acquire inherits no event", "owner.TestFailedAcquireFencesHolderAndCausesItsEvent",
-		replaceText("protocol/owner", "p.latest.getToken().GetSuccessorEvents(acquire.Condition, p.isTokenUndelivered)", "session.RequestedEvents{}"),
+		replaceText("protocol/owner", "predecessor.GetSuccessorEvents(p.isTokenUndelivered)", "session.RequestedEvents{}"),
 	},
 	{
-		"H22 a token with an unsent reply passes on its own event", "owner.TestLongChainOfUndeliveredTokensKeepsEventOfHolder",
-		skipStatement("protocol/owner", "p.isTokenUndelivered = message.IsUndelivered"),
+		"H22 in format 5 a token with an unsent reply passes on its own event", "owner.TestFormat5PassesOnEventOfHolderPastUnsentReply",
+		forceFalse("protocol/session", "isUndelivered && t.Unproven.Token == 0"),
 	},
 	{
-		"H22 a token whose reply is next passes on an inherited event", "owner.TestRaceFailedAcquireOvertakesReplyThatIsNext",
-		forceTrue("protocol/owner", "!e.handle.isReplyNext"),
+		"H25 a token with an unsent reply counts as discarded", "owner.TestRaceFailedAcquireOvertakesUnsentReply",
+		replaceText("protocol/session", "isUndelivered && t.Unproven.Token == 0", "isUndelivered"),
 	},
 	{
-		"H22 a delivered token passes on an inherited event", "owner.TestDiscardedTokenCausesEventOfLatestDeliveredOne",
-		forceTrue("protocol/owner#executeAcquire", "p.isTokenUndelivered"),
+		"H25 a late discard changes no event", "owner.TestRaceSecondFailedAcquireOvertakesDiscardOfFirst",
+		skipStatement("protocol/session", "events = events.replaceDiscarded(d.Token, inherited.events)"),
+	},
+	{
+		"H25 a discard that is too early is not repeated", "owner.TestEventNamesLastDeliveredTokenForEveryOrderOfProofs",
+		forceFalse("protocol/owner", "p.latest.getToken().NeedsRepeat(d)"),
+	},
+	{
+		"H25 a token ends before the proof", "owner.TestEventNamesLastDeliveredTokenForEveryOrderOfProofs",
+		forceFalse("protocol/owner", "p.latest.getToken().AwaitsProof(s.buildSessionContext(p))"),
+	},
+	{
+		"H25 a token awaits the proof of an absent process", "owner.TestCrashBeforeDeliveryCausesOneEvent",
+		forceTrue("protocol/session", "!c.Timeline.IsAbsent(t.Unproven.Process)"),
+	},
+	{
+		"H25 a delivered token leaves an earlier event armed", "owner.TestEventNamesLastDeliveredTokenForEveryOrderOfProofs",
+		replaceText("protocol/session", "events.dropBefore(t.DeliveredToken)", "events.dropBefore(0)"),
+	},
+	{
+		"H25 a replaced handle sends no proof", "owner.TestDeliveredTokenIsProvenAfterLoad",
+		forceFalse("protocol/owner", "h.token > deliveredToken"),
+	},
+	{
+		"H25 a handover proves no delivery", "owner.TestHandoverProvesDeliveryWithoutCall",
+		forceFalse("protocol/owner#inheritEvents", "p.isTokenDelivered"),
+	},
+	{
+		"H25 an unsent reply delays an event for ever", "owner.TestReplyThatDelaysEventIsAborted",
+		skipStatement("protocol/owner", "reply.unproven.abortReply(reply.Handle)"),
 	},
 	{
 		"H22 a crash loses the inherited event", "owner.TestCrashBeforeDeliveryCausesOneEvent",
@@ -60,7 +88,7 @@ var acquireMutations = []mutation{
 	},
 	{
 		"H22 a continuation confirms no token", "owner.TestContinuationProvesDeliveryOfTokenWithoutEvent",
-		forceFalse("protocol/session#GetSuccessorEvents", "condition.Token == t.Token"),
+		forceFalse("protocol/owner#inheritEvents", "condition.Token == predecessor.Token"),
 	},
 	{
 		"H23 an acquire overtakes its cancellation", "owner.TestAcquireThatIsCancelledBeforeItRunsLeavesHolder resp.TestAcquireThatOvertakesItsCancellationLeavesRetry",

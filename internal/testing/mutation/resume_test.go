@@ -68,7 +68,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H18 the token of a current handle is not queued", "owner.TestRaceOwnerAbandonsUncommittedRelease",
-		skipStatement("protocol/owner", "t.process.queueDetachment(e.key, detached)"),
+		skipStatement("protocol/owner", "t.process.queueDetachment(e.key, makeDetachment(h))"),
 	},
 	{
 		"H18 a detachment ignores its token", "owner.TestRaceDetachmentOfFailedAcquireMeetsOlderToken",

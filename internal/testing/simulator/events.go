@@ -201,24 +201,12 @@ func (w *workload) checkMissingEvents() {
 	unreported := w.listUnreportedAcquires()
 	w.waitUntil(w.getTimeSetback()+maxDeliveryAttempts*w.settings.config.Ownership.EventRetryInterval, func() error {
 		for _, acquire := range unreported {
-			if _, isReported := w.history.reportedAt[keyToken{acquire.key, acquire.result.token}]; !isReported && !w.history.hasSubstituteEvent(acquire) {
+			if _, isReported := w.history.reportedAt[keyToken{acquire.key, acquire.result.token}]; !isReported {
 				return fmt.Errorf("H11: no event names %v", acquire)
 			}
 		}
 		return nil
 	})
-}
-
-// hasSubstituteEvent reports whether the one event of acquire has named a later token that no client has got (H22).
-// checkUnreturnedEvent accepts that only if a second failed acquire can have overtaken the discard of that token.
-func (h *history) hasSubstituteEvent(acquire *operation) bool {
-	for reported := range h.reportedAt {
-		isReturned := slices.ContainsFunc(h.operations[acquire.key], func(o *operation) bool { return o.result.token == reported.token })
-		if reported.key == acquire.key && reported.token > acquire.result.token && !isReturned {
-			return true
-		}
-	}
-	return false
 }
 
 // listUnreportedAcquires returns the acquires whose event is due and has not arrived.

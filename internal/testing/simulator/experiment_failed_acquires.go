@@ -10,7 +10,7 @@ import (
 )
 
 // This file has the experiments in which acquires fail after the voters have stored their
-// tokens (H21, H22). They run without logs, since a dirty record would not leave its acquirer.
+// tokens (H21, H22, H25). They run without logs, since a dirty record would not leave its acquirer.
 
 var failedAcquireExperiments = []experimentKind{
 	{"failed acquires", 4, 5, failAcquires},
@@ -75,14 +75,16 @@ func (e *experiment) listReportedTokens() (tokens []uint64) {
 	return tokens
 }
 
-// expectOneEvent returns the token of the one loss event.
-func (e *experiment) expectOneEvent() (token uint64) {
+// expectOneEvent expects one loss event, which names token.
+func (e *experiment) expectOneEvent(token uint64) {
 	e.expectWithin(verificationTimeout, "H21: the event of the ended session", func() bool { return len(e.listReportedTokens()) > 0 })
 	e.expectThroughout(4*e.lease, "H22: no second event", func() bool { return len(e.listReportedTokens()) == 1 })
-	return e.listReportedTokens()[0]
+	if reported := e.listReportedTokens()[0]; reported != token {
+		e.fail("H25: the event names %#x, expected the last delivered token %#x", reported, token)
+	}
 }
 
-// failAcquires expects any number of failed acquires to cause one event, unless none has committed.
+// failAcquires expects any number of failed acquires to cause the event of the holder, unless none has committed.
 func failAcquires(e *experiment) {
 	nodes := e.shuffleNodes(func(*node) bool { return false })
 	holder, acquirers := nodes[0], nodes[1:]
@@ -93,7 +95,7 @@ func failAcquires(e *experiment) {
 	}
 	endFailures()
 	if err := e.tryOperation(holder, &operation{key: contestedKey, action: actionIncrement, token: token}); errors.Is(err, clientapi.ErrFenced) {
-		e.expectOneEvent()
+		e.expectOneEvent(token)
 	}
 }
 
@@ -119,25 +121,36 @@ func refuseDuringPause(e *experiment) {
 	expectRefusal()
 }
 
-// discardUnsentTokens expects the event of the holder after a chain of acquires whose replies are never sent.
+// discardUnsentTokens replaces a chain of tokens while their replies are unsent. Each reply is then sent or
+// discarded, in any order and after any delay, and the event must be that of the last that is sent.
 func discardUnsentTokens(e *experiment) {
 	nodes := e.shuffleNodes(func(*node) bool { return false })
 	token := e.startContestedSession(nodes[0])
-	var discards []func()
-	for range drawOne(e.random, 1, 2, 3, 11) {
-		p, options := drawOne(e.random, nodes...).process, clientapi.TokenOptions{ReportsLoss: e.drawChance(0.5)}
-		held := keyToken{contestedKey, e.execute(p, &operation{key: contestedKey, action: actionAcquire, options: options, isUndelivered: true}).token}
-		discards = append(discards, func() {
+	var proofs []func()
+	for remainingCount := drawOne(e.random, 1, 2, 3, 11); remainingCount > 0; remainingCount-- {
+		p, isSent := drawOne(e.random, nodes...).process, remainingCount > 1 && e.drawChance(0.3)
+		acquire := &operation{key: contestedKey, action: actionAcquire, isUndelivered: true}
+		acquire.options = clientapi.TokenOptions{ReportsLoss: isSent || e.drawChance(0.5), GracePeriod: 2 * e.lease}
+		held := keyToken{contestedKey, e.execute(p, acquire).token}
+		handle := p.handles[len(p.handles)-1]
+		if isSent {
+			token = held.token
+			proofs = append(proofs, func() {
+				acquire.isUndelivered = false
+				handle.MarkDelivered()
+			})
+			continue
+		}
+		proofs = append(proofs, func() {
 			e.history.detached[held] = true
 			p.runStep(func() { p.core.DiscardHandle(held.key, held.token) })
 		})
 	}
-	for _, index := range e.random.Perm(len(discards)) {
-		discards[index]()
+	for _, index := range e.random.Perm(len(proofs)) {
+		e.runFor(drawOne(e.random, 0, 0, tickInterval, 3*e.lease))
+		proofs[index]()
 	}
-	if reported := e.expectOneEvent(); reported != token {
-		e.fail("H22: the event names %#x, expected the holder's token %#x", reported, token)
-	}
+	e.expectOneEvent(token)
 }
 
 // crashAfterTakeover expects no event if the successor of the holder has asked for none.

@@ -108,13 +108,12 @@ func (a *attempt) mayCauseInheritedEvent() bool {
 }
 
 // checkUnreturnedEvent asserts that an event of a token that no client has is that of an acquire
-// whose process could not discard it, or not before another such acquire had inherited it (H21).
+// whose process could not discard it (H21, H25).
 func (h *history) checkUnreturnedEvent(event clientapi.Event) {
 	if event.ID.Kind == clientapi.HolderLost && !slices.ContainsFunc(h.operations[event.Key], func(o *operation) bool {
 		return o.options.LossData == event.Data && slices.ContainsFunc(o.attempts, func(a *attempt) bool {
 			handle := a.request.GetHandle()
-			mayBeInherited := a.mayStoreToken() && h.mayHaveSuccessor(o, event.ID.Token, (*attempt).mayCauseInheritedEvent)
-			return (a.mayKeepToken() || mayBeInherited) && (handle == nil || handle.Token() == event.ID.Token)
+			return a.mayKeepToken() && (handle == nil || handle.Token() == event.ID.Token)
 		})
 	}) {
 		h.cluster.fail("H21: the event %+v is that of a failed acquire", event)

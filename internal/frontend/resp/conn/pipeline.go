@@ -106,7 +106,7 @@ func (c *Conn) SubmitCall(pending *Call) {
 	}
 	if acquire := pending.Request.AsAcquire(); acquire != nil {
 		c.protectRetries(acquire)
-		acquire.IsReplyNext = c.pipeline.count == 1 && c.socket.sentBytes.Load() >= c.socket.acceptedBytes.Load()
+		acquire.AbortReply = c.abortReply
 	}
 	c.server.node.Submit(&pending.Request)
 }

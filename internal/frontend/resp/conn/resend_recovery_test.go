@@ -45,8 +45,6 @@ type virtualStore struct {
 	timeout                             time.Duration
 	probeCount, limitedCount, callCount atomic.Int64
 	connection                          *Conn
-	// onSubmit, if not nil, sees each request first.
-	onSubmit func(*node.Request)
 }
 
 func (*virtualStore) PublishClientAddress(string)            {}
@@ -65,9 +63,6 @@ func (s *virtualStore) ReadMonotonicTime() time.Duration {
 }
 
 func (s *virtualStore) Submit(request *node.Request) {
-	if s.onSubmit != nil {
-		s.onSubmit(request)
-	}
 	if request.Timeout != 0 {
 		s.limitedCount.Add(1)
 	}

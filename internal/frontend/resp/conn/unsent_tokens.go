@@ -30,6 +30,18 @@ func (c *Conn) respondWithToken(done *Call) {
 	c.unsentTokens = append(c.unsentTokens, unsentToken{handle, c.socket.acceptedBytes.Load() + int64(len(c.Output.Buffer))})
 }
 
+// abortReply ends the connection, which discards handle, unless its reply has been sent (H25). It is called without the mutex.
+func (c *Conn) abortReply(handle *node.Handle) {
+	go func() {
+		c.mutex.Lock()
+		c.dropSentTokens()
+		c.mutex.Unlock()
+		if handle.IsUndelivered() {
+			c.abortCalls()
+		}
+	}()
+}
+
 func (c *Conn) discardHandle(handle *node.Handle) {
 	c.needsNodeFlush = true
 	c.server.node.DiscardHandle(handle.Key(), handle.Token())

@@ -1,0 +1,103 @@
+package owner
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+func makeUndeliveredAcquire(reportsLoss bool) Request {
+	return Request{Payload: &Acquire{AwaitsDelivery: true, Options: clientapi.TokenOptions{ReportsLoss: reportsLoss}}}
+}
+
+// Three tokens replace each other while their replies are unsent. The last is discarded, and each other one may be delivered.
+func TestEventNamesLastDeliveredTokenForEveryOrderOfProofs(t *testing.T) {
+	const shortGracePeriod = 500 * time.Millisecond
+	nodes := []clustermap.Incarnation{nodeB, nodeC, nodeA}
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		for _, delay := range []time.Duration{0, 2 * shortGracePeriod} {
+			for bits := range 1 << 5 {
+				reportsLoss, isSent := []bool{bits&1 != 0, bits&2 != 0, bits&4 != 0}, []bool{bits&8 != 0, bits&16 != 0, false}
+				t.Run(fmt.Sprint(order, delay, reportsLoss, isSent), func(t *testing.T) {
+					c := newEventCluster(t)
+					c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true, GracePeriod: shortGracePeriod})
+					var handles []*Handle
+					expected := []uint64{c.handle.Token()}
+					for index, id := range nodes {
+						request := makeUndeliveredAcquire(reportsLoss[index])
+						request.AsAcquire().Options.GracePeriod = shortGracePeriod
+						handles = append(handles, c.requireSuccess(c.call(id, request)).GetHandle())
+						if isSent[index] && reportsLoss[index] {
+							expected = []uint64{handles[index].Token()}
+						} else if isSent[index] {
+							expected = nil
+						}
+					}
+
+					for _, index := range order {
+						if c.runWithHints(delay); isSent[index] {
+							handles[index].MarkDelivered()
+						} else {
+							c.nodes[nodes[index]].DiscardHandle(testKey, handles[index].Token())
+						}
+						c.runUntilIdle()
+					}
+					c.runWithHints(3 * time.Second)
+
+					require.ElementsMatch(t, expected, c.takeDelivered())
+					require.Equal(t, clientapi.Expired, c.getStoredToken().EndReason)
+					for _, id := range nodes {
+						require.Zero(t, c.nodes[id].process.countDetachments())
+						require.Empty(t, c.nodes[id].process.unverified.unsent.all)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestDeliveredTokenIsProvenAfterLoad(t *testing.T) {
+	c := newEventCluster(t)
+	c.expel(nodeA)
+	second := c.requireSuccess(c.callWithTicks(nodeB, makeUndeliveredAcquire(true))).GetHandle()
+	c.rejoin(nodeA)
+
+	c.nodes[nodeB].DiscardHandle(testKey, second.Token())
+
+	c.requireLossAfter(gracePeriod)
+}
+
+func TestHandoverProvesDeliveryWithoutCall(t *testing.T) {
+	c := newEventCluster(t)
+	lookupCount := c.nodes[nodeA].stats.Lookups
+
+	c.requireSuccess(c.call(nodeB, makeUndeliveredAcquire(true)))
+	c.runFor(time.Second)
+
+	require.Equal(t, c.handle.Token(), c.getStoredToken().DeliveredToken)
+	require.Equal(t, lookupCount, c.nodes[nodeA].stats.Lookups)
+}
+
+func TestReplyThatDelaysEventIsAborted(t *testing.T) {
+	c := newEventCluster(t)
+	var aborted []*Handle
+	request := makeUndeliveredAcquire(true)
+	request.AsAcquire().AbortReply = func(h *Handle) { aborted = append(aborted, h) }
+	unsent := c.requireSuccess(c.call(nodeB, request)).GetHandle()
+	c.nodes[nodeB].Detach(testKey, unsent.Token())
+
+	c.runWithHints(maxReplyDelay - time.Second)
+	require.Empty(t, aborted)
+	c.runWithHints(gracePeriod)
+	require.Equal(t, []*Handle{unsent}, aborted)
+	require.Empty(t, c.takeDelivered())
+
+	c.nodes[nodeB].DiscardHandle(testKey, unsent.Token())
+	c.runWithHints(2 * time.Second)
+	require.Equal(t, []uint64{c.handle.Token()}, c.takeDelivered())
+}
