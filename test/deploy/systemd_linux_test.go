@@ -163,7 +163,7 @@ func TestUnitPermitsWhatEverySettingNeeds(t *testing.T) {
 	assert.Empty(t, findAll(`(PROT_WRITE\|PROT_EXEC|mprotect\(.*PROT_EXEC|CLONE_NEW\w+)`, trace), "MemoryDenyWriteExecute and RestrictNamespaces")
 
 	// The node writes only where its settings point, and to files of its own process.
-	for _, path := range findAll(`openat\(AT_FDCWD, "(/[^"]*)", [^)]*O_(?:WRONLY|RDWR|CREAT)`, trace) {
+	for _, path := range findAll(`openat\(AT_FDCWD, "(/[^"]*)", [\w|]*O_(?:WRONLY|RDWR|CREAT)`, trace) {
 		assert.Regexp(t, `^(`+regexp.QuoteMeta(directory)+`/|/proc/self/|/dev/null$)`, path)
 	}
 	// Those settings may name another disk, /tmp, or /run/roamkv, which the user could not create.
