@@ -97,6 +97,7 @@ The [write path](design/write-path.md) found that syncs and wake-ups dominate th
 - [Paced polling, and no datagrams](design/pacing.md)
 - [What a write costs with many processors](measurements/many-processors.md)
 - [Compact tables, and a `GOGC` that follows the load](design/memory.md)
+- [The default memory limit](design/default-memory-limit.md)
 - [Blocked logs, descriptor limits and slow name servers](design/process-environment.md)
 
 ## Interfaces and tools

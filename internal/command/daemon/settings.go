@@ -76,7 +76,8 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	flags.DurationVar(&s.DrainTimeout, "drain-timeout", 3*time.Minute, "time after which a draining node stops regardless")
 	flags.DurationVar(&node.IdleRelease, "idle-release", time.Minute, "how long an unused record without a handle stays in memory")
 	flags.DurationVar(&node.GracePeriod, "grace-period", 45*time.Second, "how long a session outlasts the absence of its node")
-	DefineSize(flags, &node.MaxMemoryBytes, "max-memory-bytes", 1<<30, "limit on the memory of the records that the node owns")
+	DefineSize(flags, &node.MaxMemoryBytes, "max-memory-bytes", 0,
+		"limit on the memory of the records that the node owns (default: about an eighth of the host's or the cgroup's memory)")
 	flags.IntVar(&listeners.MaxConnections, "max-connections", resp.DefaultMaxConnections, "limit on Redis connections")
 	DefineSize(flags, &listeners.MaxRequestBytes, "max-request-bytes", resp.DefaultMaxRequestBytes, "limit on one Redis command or transaction")
 	DefineSize(flags, &listeners.MaxOutputBytes, "max-output-bytes", resp.DefaultMaxOutputBytes, "limit on the replies that wait for one Redis client")

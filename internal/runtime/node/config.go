@@ -68,7 +68,7 @@ func (c Config) buildCoreConfig(clusterID, address string) (config core.Config, 
 	ownership.RequestTimeout = min(cmp.Or(c.Timeout, ownership.RequestTimeout), maxDuration)
 	ownership.IdleTimeout = min(cmp.Or(c.IdleRelease, ownership.IdleTimeout), maxDuration)
 	ownership.GracePeriod = min(cmp.Or(c.GracePeriod, ownership.GracePeriod), maxDuration)
-	ownership.MaxMemoryBytes = cmp.Or(c.MaxMemoryBytes, ownership.MaxMemoryBytes)
+	ownership.MaxMemoryBytes = cmp.Or(c.MaxMemoryBytes, computeDefaultMemoryLimit(readAvailableMemory()))
 	ownership.ConfirmReads = !c.LeaseReads
 	return config, nil
 }
