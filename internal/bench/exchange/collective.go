@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 )
@@ -22,6 +21,17 @@ func (e *Exchange) PublishValue(name string, value any) error {
 	}
 	e.Publish(name, func() (io.ReadCloser, error) { return openBytes(encoded) })
 	return nil
+}
+
+// PublishCurrentValue publishes, as JSON, what getValue returns at each download.
+func (e *Exchange) PublishCurrentValue(name string, getValue func() any) {
+	e.Publish(name, func() (io.ReadCloser, error) {
+		encoded, err := json.Marshal(getValue())
+		if err != nil {
+			return nil, err
+		}
+		return openBytes(encoded)
+	})
 }
 
 // ReadValue waits for a machine's PublishValue, and decodes it into value.
@@ -84,7 +94,7 @@ const clockItem = "clock"
 
 // PublishClock publishes the current reading of a clock.
 func (e *Exchange) PublishClock(now func() time.Duration) {
-	e.Publish(clockItem, func() (io.ReadCloser, error) { return openBytes(strconv.AppendInt(nil, int64(now()), 10)) })
+	e.PublishCurrentValue(clockItem, func() any { return now() })
 }
 
 // MeasureClockOffset returns how far the leader's clock is ahead of now, to

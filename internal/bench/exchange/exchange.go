@@ -16,6 +16,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -42,6 +43,7 @@ type Exchange struct {
 	index     int
 	server    *http.Server
 	client    *http.Client
+	isLost    []atomic.Bool
 
 	mutex sync.Mutex
 	items map[string]*item
@@ -50,7 +52,7 @@ type Exchange struct {
 // Listen returns the endpoint of the machine with the given index in addresses.
 // A single machine does not use the network.
 func Listen(addresses []string, index int, listenAddress string, tlsConfig *tls.Config) (*Exchange, error) {
-	e := &Exchange{addresses: addresses, index: index, items: make(map[string]*item)}
+	e := &Exchange{addresses: addresses, index: index, isLost: make([]atomic.Bool, len(addresses)), items: make(map[string]*item)}
 	if len(addresses) == 1 {
 		return e, nil
 	}
@@ -128,13 +130,19 @@ func (e *Exchange) serveItem(response http.ResponseWriter, request *http.Request
 	}
 }
 
+// ErrLost is the error of Open after MarkLost.
+var ErrLost = errors.New("the machine is lost")
+
+// MarkLost makes Open stop waiting for machine.
+func (e *Exchange) MarkLost(machine int) { e.isLost[machine].Store(true) }
+
 // Open waits until a machine has published an item, and returns its contents.
 func (e *Exchange) Open(ctx context.Context, machine int, name string) (io.ReadCloser, error) {
 	if machine == e.index {
 		return e.openLocal(ctx, name)
 	}
 	lastErr := errors.New("not published")
-	for {
+	for !e.isLost[machine].Load() {
 		contents, err := e.download(ctx, machine, name)
 		if err == nil {
 			return contents, nil
@@ -148,6 +156,7 @@ func (e *Exchange) Open(ctx context.Context, machine int, name string) (io.ReadC
 			return nil, fmt.Errorf("get %q from machine %d at %s: %w (%w)", name, machine, e.addresses[machine], context.Cause(ctx), lastErr)
 		}
 	}
+	return nil, fmt.Errorf("get %q from machine %d at %s: %w", name, machine, e.addresses[machine], ErrLost)
 }
 
 func (e *Exchange) download(ctx context.Context, machine int, name string) (io.ReadCloser, error) {

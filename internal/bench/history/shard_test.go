@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 func TestEntriesReachShardsWithoutClosingTheWriter(t *testing.T) {
@@ -48,6 +49,50 @@ func TestEntriesReachShardsWithoutClosingTheWriter(t *testing.T) {
 	}
 	require.Equal(t, keyCount, foundKeys)
 	require.Equal(t, entryCount, foundEntries)
+}
+
+func TestConcurrentAppendsKeepEveryEntry(t *testing.T) {
+	const writerCount, entryCount = 8, chunkEntryCount + 1
+	path := filepath.Join(t.TempDir(), "history")
+	writer, err := CreateWriter(path)
+	require.NoError(t, err)
+	var group errgroup.Group
+	for key := range uint32(writerCount) {
+		group.Go(func() error {
+			for index := range time.Duration(entryCount) {
+				if _, err := writer.Append(Entry{Key: key, Invoked: index, Outcome: OutcomeOK}); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	require.NoError(t, writer.Close())
+
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	entries, err := AppendEntries(nil, bytes.NewReader(contents))
+	require.NoError(t, err)
+	require.Len(t, entries, writerCount*entryCount)
+	for recordEntries := range GroupByKey(entries) {
+		for index, entry := range recordEntries {
+			require.EqualValues(t, index, entry.Invoked)
+		}
+	}
+}
+
+func BenchmarkParallelAppend(b *testing.B) {
+	writer, err := CreateWriter(filepath.Join(b.TempDir(), "history"))
+	require.NoError(b, err)
+	defer writer.Close()
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			if _, err := writer.Append(Entry{Outcome: OutcomeOK}); err != nil {
+				b.Error(err)
+			}
+		}
+	})
 }
 
 func TestTruncatedDownloadIsAnError(t *testing.T) {

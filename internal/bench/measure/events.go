@@ -93,7 +93,7 @@ func LosesOwner(event *workload.Event) bool {
 	return event.DisplacesDevices() && event.Action != workload.Drain
 }
 
-// addResumption finds a displaced device's first acknowledged write on a new connection.
+// addResumption finds a device's first acknowledged write that was scheduled after the event began.
 func (m *Meter) addResumption(entries []history.Entry, eventIndex int) {
 	event, totals := &m.run.Workload.Events[eventIndex], &m.totals.Events[eventIndex]
 	displacedAt := m.run.Start + event.At.Duration()

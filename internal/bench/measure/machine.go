@@ -6,6 +6,15 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/worker"
 )
 
+// Machine describes one machine that runs nodes.
+type Machine struct {
+	Index, CoreCount int
+	// HashedBytesPerSecond is the speed of SHA-256 on all cores together, before the cluster started.
+	HashedBytesPerSecond float64
+	// BusyCPU and StolenCPU cover SampledTime, during the traffic.
+	BusyCPU, StolenCPU, SampledTime time.Duration
+}
+
 // MachineMeter adds the CPU time of one whole machine to Totals. Unlike that of
 // its processes, it includes interrupts and the kernel's threads.
 type MachineMeter struct {
@@ -31,6 +40,12 @@ func (m *MachineMeter) AddSample(at, busy, stolen time.Duration) {
 	share := Interval{MachineCPU: (busy - m.busy) / intervalCount, StolenCPU: (stolen - m.stolen) / intervalCount, MachineCount: 1}
 	for index := m.nextIndex; index >= 0 && index < endIndex; index++ {
 		growTo(&m.totals.Timeline, index).AddResources(&share)
+	}
+	// Until the machines merge their totals, there is only this one.
+	if machines := m.totals.Machines; len(machines) > 0 && m.nextIndex >= 0 {
+		machines[0].BusyCPU += busy - m.busy
+		machines[0].StolenCPU += stolen - m.stolen
+		machines[0].SampledTime += intervalCount * worker.SampleInterval
 	}
 	m.nextIndex, m.busy, m.stolen = endIndex, busy, stolen
 }

@@ -36,6 +36,8 @@ type timedOperation struct {
 	scheduledAt, endedAt time.Duration
 	latency, serviceTime time.Duration
 	isCompleted          bool
+	// isConnected is set if the operation counts in Connected.
+	isConnected bool
 	// window is the index of an event, workload.Steady or workload.Restarting.
 	window int
 }
@@ -56,6 +58,7 @@ type Meter struct {
 	cutoffs [][]*workload.Event
 	// These buffers are reused between records.
 	operations                []timedOperation
+	connections               []connection
 	windows                   []int
 	writeSlices, lookupSlices []Slice
 }
@@ -78,6 +81,7 @@ func NewMeter(run *Run, totals *Totals) *Meter {
 func (m *Meter) AddRecord(entries []history.Entry) {
 	m.operations, m.windows = m.operations[:0], m.windows[:0]
 	m.totals.Service.addRecord(entries)
+	m.listConnections(entries)
 	for index := range entries {
 		entry := &entries[index]
 		if entry.Class == history.ClassStale && entry.Kind.IsWrite() {
@@ -102,7 +106,7 @@ func (m *Meter) AddRecord(entries []history.Entry) {
 		m.addEventStalls(entries[0].Key, eventIndex)
 	}
 	for eventIndex := range m.run.Workload.Events {
-		if m.run.Workload.Events[eventIndex].DisplacesDevices() && m.isHit(entries[0].Key, eventIndex) {
+		if m.run.Workload.Events[eventIndex].HasResumption() && m.isHit(entries[0].Key, eventIndex) {
 			m.addResumption(entries, eventIndex)
 		}
 	}
@@ -128,6 +132,12 @@ func (m *Meter) addOperation(entry *history.Entry) {
 	}
 	if entry.Kind == history.KindLock || (entry.Kind == history.KindNone && history.Kind(entry.Count) == history.KindLock) {
 		window[Locks].addTimedOperation(&op)
+	}
+	if op.isConnected = m.isConnected(entry); op.isConnected {
+		window[Connected].addTimedOperation(&op)
+	}
+	if m.isOfflineTakeover(entry) {
+		window[OfflineTakeovers].addTimedOperation(&op)
 	}
 	if op.window >= 0 && op.isTimed() {
 		m.operations = append(m.operations, op)
@@ -174,6 +184,9 @@ func (m *Meter) addToTimeline(op *timedOperation) {
 		if op.Class == history.ClassTakeover {
 			scheduled.TakeoverLatency.addLatency(op.latency, coarseDigits)
 		}
+		if op.isConnected {
+			scheduled.ConnectedLatency.addLatency(op.latency, coarseDigits)
+		}
 	}
 	switch op.Completion {
 	case history.Superseded:
@@ -183,6 +196,9 @@ func (m *Meter) addToTimeline(op *timedOperation) {
 		ended.Completed++
 		if op.Class == history.ClassTakeover {
 			ended.Takeovers++
+		}
+		if op.isConnected {
+			ended.Connected++
 		}
 	}
 }

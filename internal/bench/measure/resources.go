@@ -34,13 +34,19 @@ func NewProcessMeter(load *workload.Workload, totals *Totals, node int, at time.
 	return &ProcessMeter{load: load, totals: totals, node: node, startedAt: at, nextIndex: int(max(at, 0) / worker.SampleInterval)}
 }
 
-// AddSample adds the next sample, whose time must count from the start of the
+// AddSample adds the next sample, whose times must count from the start of the
 // traffic. Samples from before the start only set the baseline.
 func (m *ProcessMeter) AddSample(sample worker.Sample) {
 	if was := m.previous.Health.Incarnation; was != 0 && sample.Health.Incarnation != was {
-		m.addExpulsion(sample.At)
+		m.addExpulsion(was, sample.At)
 	}
-	m.previous.Health = sample.Health
+	for _, incarnation := range sample.Health.SlowOwners {
+		m.totals.Cluster.SlowOwners[incarnation] = true
+	}
+	if sample.ReadyAt != 0 && m.previous.ReadyAt == 0 {
+		m.addReadiness(sample.ReadyAt)
+	}
+	m.previous.Health, m.previous.ReadyAt = sample.Health, sample.ReadyAt
 	m.totals.Cluster.PeakResidentBytes = max(m.totals.Cluster.PeakResidentBytes, sample.ResidentBytes)
 	m.markEvents(sample.Health, sample.At)
 	if sample.Counters != nil {
@@ -98,18 +104,27 @@ func (m *ProcessMeter) addCounters(counters *target.Counters, at time.Duration) 
 	m.counters = counters
 }
 
-func (m *ProcessMeter) addExpulsion(at time.Duration) {
-	m.totals.Cluster.Expulsions++
-	if at < 0 {
-		m.totals.Cluster.SetupExpulsions++
+// addReadiness adds the time that this process took to become ready to the event that restarted its node, if any.
+func (m *ProcessMeter) addReadiness(at time.Duration) {
+	latest := -1
+	for index := range m.load.Events {
+		event := &m.load.Events[index]
+		if event.StopsProcess() && event.HasNode(m.node) && event.GetEnd() <= m.startedAt && (latest < 0 || event.At > m.load.Events[latest].At) {
+			latest = index
+		}
 	}
+	if latest >= 0 {
+		totals := &m.totals.Events[latest]
+		totals.ReadyCount, totals.MaxReadyTime = totals.ReadyCount+1, max(totals.MaxReadyTime, at-m.startedAt)
+	}
+}
+
+func (m *ProcessMeter) addExpulsion(incarnation uint64, at time.Duration) {
 	isJustified := slices.ContainsFunc(m.load.Events, func(event workload.Event) bool {
 		isDraining := event.Action == workload.Drain && m.startedAt <= event.At.Duration()
 		isDue := event.At.Duration() <= at && (isDraining || at-expulsionDelay < event.GetEnd())
 		// A killed process cannot report, and its successor has had no fault.
 		return isDue && event.HasNode(m.node) && event.JustifiesExpulsion() && event.Action != workload.Kill
 	})
-	if !isJustified {
-		m.totals.Cluster.FalseExpulsions++
-	}
+	m.totals.Cluster.Expulsions = append(m.totals.Cluster.Expulsions, Expulsion{Incarnation: incarnation, HasFault: isJustified, IsBeforeTraffic: at < 0})
 }

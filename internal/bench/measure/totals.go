@@ -3,6 +3,7 @@
 package measure
 
 import (
+	"maps"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/history"
@@ -33,6 +34,16 @@ type Totals struct {
 	LostHandleCounts []int64
 	Service          Service
 	Cluster          Cluster
+	// Failure is nil unless the run ended early.
+	Failure *Failure
+	// Machines is empty in a run on one machine.
+	Machines []Machine
+}
+
+// Failure is the cause of a run's early end.
+type Failure struct {
+	Reason string
+	At     time.Duration
 }
 
 // Counts holds the numbers of scheduled and completed operations.
@@ -61,11 +72,18 @@ type Class struct {
 	Superseded, Stalled int64
 }
 
-// Locks is the index in a Window of the locks, which also count in their history.Class.
-const Locks = history.TimedClassCount
+// These indexes in a Window are of operations that also count in their history.Class.
+const (
+	Locks = history.TimedClassCount + iota
+	// Connected has the reads and writes that were scheduled after their connection's takeover had ended.
+	Connected
+	// OfflineTakeovers has the first takeover of each of the workload's offline records.
+	OfflineTakeovers
+	windowLength
+)
 
 // Window holds the operations that were scheduled in one window, by history.Class.
-type Window [Locks + 1]Class
+type Window [windowLength]Class
 
 // SumClasses returns the operations that the workload schedules, which excludes unlocks.
 func (w *Window) SumClasses() (sum Class) {
@@ -109,6 +127,9 @@ type Event struct {
 	Unowned []UnownedSecond
 	// HitsLeader and HitsVoter are set if one of the event's nodes had that role.
 	HitsLeader, HitsVoter bool
+	// ReadyCount counts the nodes that became ready after their restart. The slowest took MaxReadyTime.
+	ReadyCount   int
+	MaxReadyTime time.Duration
 }
 
 // Resumption holds the number of devices that resumed on one node, and the longest time that one took.
@@ -146,6 +167,7 @@ func (e *Event) merge(other *Event) {
 	}
 	e.HitsLeader = e.HitsLeader || other.HitsLeader
 	e.HitsVoter = e.HitsVoter || other.HitsVoter
+	e.ReadyCount, e.MaxReadyTime = e.ReadyCount+other.ReadyCount, max(e.MaxReadyTime, other.MaxReadyTime)
 }
 
 func addSlices(sums *[]Slice, slices []Slice) {
@@ -159,10 +181,10 @@ func addSlices(sums *[]Slice, slices []Slice) {
 // Interval is one step of the timeline.
 type Interval struct {
 	// Offered and the latencies cover the operations that were scheduled in the interval.
-	Offered                  int64
-	Latency, TakeoverLatency Histogram
-	// Completed, its part Takeovers, and Superseded count those that ended in it.
-	Completed, Takeovers, Superseded int64
+	Offered                                    int64
+	Latency, TakeoverLatency, ConnectedLatency Histogram
+	// Completed, its parts Takeovers and Connected, and Superseded count those that ended in it.
+	Completed, Takeovers, Connected, Superseded int64
 
 	CPU time.Duration
 	// LeaderCPU is the part of CPU that the Raft leader's process used.
@@ -199,6 +221,8 @@ func (i *Interval) AddResources(other *Interval) {
 func (i *Interval) Merge(other *Interval) {
 	i.Latency.Merge(&other.Latency)
 	i.TakeoverLatency.Merge(&other.TakeoverLatency)
+	i.ConnectedLatency.Merge(&other.ConnectedLatency)
+	i.Connected += other.Connected
 	i.Offered += other.Offered
 	i.Superseded += other.Superseded
 	i.Completed += other.Completed
@@ -211,9 +235,10 @@ func (i *Interval) Merge(other *Interval) {
 
 // Cluster holds what the nodes say about the whole run.
 type Cluster struct {
-	Expulsions, FalseExpulsions int
-	// SetupExpulsions is the part of FalseExpulsions that preceded the traffic.
-	SetupExpulsions                       int
+	// Expulsions has those that the expelled processes noticed.
+	Expulsions []Expulsion
+	// SlowOwners has each incarnation that was in any node's target.Health.SlowOwners.
+	SlowOwners                            map[uint64]bool
 	MaxHops                               int
 	Lookups, LookupRetries, ImplicitMoves uint64
 	DiskBytes                             int64
@@ -221,9 +246,16 @@ type Cluster struct {
 	PeakResidentBytes int64
 }
 
+// Expulsion is the end of one incarnation of a running node.
+type Expulsion struct {
+	Incarnation uint64
+	// HasFault is set if an event justifies it.
+	HasFault, IsBeforeTraffic bool
+}
+
 // NewTotals returns empty totals for load.
 func NewTotals(load *workload.Workload) *Totals {
-	return &Totals{Events: make([]Event, len(load.Events)), HotNodes: make([]Counts, load.HotKeys.Nodes)}
+	return &Totals{Events: make([]Event, len(load.Events)), HotNodes: make([]Counts, load.HotKeys.Nodes), Cluster: Cluster{SlowOwners: map[uint64]bool{}}}
 }
 
 // Merge adds other, which covers other records or other processes.
@@ -249,9 +281,12 @@ func (t *Totals) Merge(other *Totals) {
 	}
 	t.Service.merge(&other.Service)
 
-	t.Cluster.Expulsions += other.Cluster.Expulsions
-	t.Cluster.FalseExpulsions += other.Cluster.FalseExpulsions
-	t.Cluster.SetupExpulsions += other.Cluster.SetupExpulsions
+	if t.Failure == nil || other.Failure != nil && other.Failure.At < t.Failure.At {
+		t.Failure = other.Failure
+	}
+	t.Machines = append(t.Machines, other.Machines...)
+	t.Cluster.Expulsions = append(t.Cluster.Expulsions, other.Cluster.Expulsions...)
+	maps.Copy(t.Cluster.SlowOwners, other.Cluster.SlowOwners)
 	t.Cluster.MaxHops = max(t.Cluster.MaxHops, other.Cluster.MaxHops)
 	t.Cluster.Lookups += other.Cluster.Lookups
 	t.Cluster.LookupRetries += other.Cluster.LookupRetries

@@ -22,11 +22,14 @@ type builder struct {
 
 // Build returns the report of a run.
 func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals) *Report {
-	load, verdict, cluster := plan.Workload, &totals.Verdict, &totals.Cluster
+	load, verdict, cluster := new(*plan.Workload), &totals.Verdict, &totals.Cluster
+	if totals.Failure != nil {
+		load.Duration = min(load.Duration, workload.Seconds(totals.Failure.At.Seconds()))
+	}
 	b := builder{load: load, schedule: summary, totals: totals}
 	report := &Report{
 		Name: load.Name, Target: plan.Target, TargetOptions: plan.Options, Interface: plan.Interface, Durability: plan.Durability,
-		Machines: plan.CountNodeMachines(), Workload: load,
+		Machines: plan.CountNodeMachines(), Workload: plan.Workload, MachineSpeeds: buildMachineSpeeds(plan, totals.Machines),
 
 		CheckedOps: verdict.CheckedCalls, Violations: verdict.CountViolations(),
 		ViolationsByClass: verdict.Violations, ViolationExamples: verdict.Examples,
@@ -35,12 +38,12 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 		StaleWrites: totals.StaleWrites.Offered, StaleWritesAccepted: totals.StaleWrites.Completed,
 		UnservedCalls: totals.Service.ListUnserved(), LostHandlesByNode: map[int]int64{},
 
-		Expulsions: cluster.Expulsions, FalseExpulsions: cluster.FalseExpulsions, SetupExpulsions: cluster.SetupExpulsions,
-		MaxHops: cluster.MaxHops, Lookups: cluster.Lookups, LookupRetries: cluster.LookupRetries,
+		Expulsions: len(cluster.Expulsions),
+		MaxHops:    cluster.MaxHops, Lookups: cluster.Lookups, LookupRetries: cluster.LookupRetries,
 		DiskMBPerNode: computeRatio(cluster.DiskBytes, load.CountAllNodes()) / bytesPerMB,
 		PeakRSSMB:     computeRatio(cluster.PeakResidentBytes, bytesPerMB),
 
-		Steady: b.buildSteady(), Hot: b.buildHot(), Events: make([]Event, len(load.Events)), Timeline: b.buildTimeline(),
+		Steady: b.buildSteady(), Hot: b.buildHot(), Events: []Event{}, Timeline: b.buildTimeline(),
 		Restarts: buildTraffic(&totals.Restarts, totals.Takeovers.GetSummary(workload.Restarting), b.measureWindow(workload.Restarting)),
 	}
 	for node, count := range totals.LostHandleCounts {
@@ -50,12 +53,43 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 	}
 	report.UnfinishedOps = report.Steady.FailedOps + report.Restarts.FailedOps
 	report.SupersededOps = report.Steady.SupersededOps + report.Restarts.SupersededOps
-	for index := range report.Events {
-		report.Events[index] = b.buildEvent(index)
-		report.UnfinishedOps += report.Events[index].FailedOps
-		report.SupersededOps += report.Events[index].SupersededOps
+	for index := range load.Events {
+		built := b.buildEvent(index)
+		report.UnfinishedOps += built.FailedOps
+		report.SupersededOps += built.SupersededOps
+		if load.Events[index].At <= load.Duration {
+			report.Events = append(report.Events, built)
+		}
 	}
+	if failure := totals.Failure; failure != nil {
+		report.Aborted, report.AbortedAtSeconds = failure.Reason, Figure(failure.At.Seconds())
+	}
+	report.classifyExpulsions(cluster)
 	return report
+}
+
+func (r *Report) classifyExpulsions(cluster *measure.Cluster) {
+	r.SlowOwnerExpulsions = len(cluster.SlowOwners)
+	for _, expulsion := range cluster.Expulsions {
+		if expulsion.HasFault || cluster.SlowOwners[expulsion.Incarnation] {
+			continue
+		}
+		if r.FalseExpulsions++; expulsion.IsBeforeTraffic {
+			r.SetupExpulsions++
+		}
+	}
+}
+
+func buildMachineSpeeds(plan *target.Plan, machines []measure.Machine) (speeds []MachineSpeed) {
+	for _, machine := range machines {
+		speeds = append(speeds, MachineSpeed{
+			Index: machine.Index, Nodes: plan.ListNodes(machine.Index), Cores: machine.CoreCount,
+			SHA256MBPerSecond: computeRatio(machine.HashedBytesPerSecond, bytesPerMB),
+			BusyCores:         computeRatio(machine.BusyCPU, machine.SampledTime), StolenCores: computeRatio(machine.StolenCPU, machine.SampledTime),
+		})
+	}
+	slices.SortFunc(speeds, func(a, b MachineSpeed) int { return a.Index - b.Index })
+	return speeds
 }
 
 type number interface {
@@ -88,7 +122,7 @@ func (b *builder) measureWindow(window int) (length time.Duration) {
 	boundaries := []time.Duration{0, end}
 	for _, event := range b.load.Events {
 		restartAt, restartEnd := event.GetRestartWindow()
-		boundaries = append(boundaries, event.At.Duration(), min(event.GetWindowEnd(), end), min(restartAt, end), min(restartEnd, end))
+		boundaries = append(boundaries, min(event.At.Duration(), end), min(event.GetWindowEnd(), end), min(restartAt, end), min(restartEnd, end))
 	}
 	slices.Sort(boundaries)
 	for index, boundary := range boundaries[1:] {
@@ -135,6 +169,7 @@ func buildTraffic(window *measure.Window, traces *worker.TakeoverSummary, length
 		OpsPerSecond:               computeRatio(all.Completed, length.Seconds()),
 		OfferedMovesPerSecond:      computeRatio(takeovers.Offered, length.Seconds()),
 		MovesPerSecond:             computeRatio(takeovers.Completed, length.Seconds()),
+		ConnectedOpsPerSecond:      computeRatio(window[measure.Connected].Completed, length.Seconds()),
 		LocalFraction:              computeRatio(localCount, all.Offered-window[history.ClassHot].Offered),
 		FailedOps:                  all.Latency.InfiniteCount + unlocks.Latency.InfiniteCount,
 		SupersededOps:              all.Superseded,
@@ -154,6 +189,7 @@ func buildByClass[Value any](window *measure.Window, all *measure.Class, build f
 		Takeover: build(&window[history.ClassTakeover]), Remote: build(&window[history.ClassRemote]),
 		Create: build(&window[history.ClassCreate]), Hot: build(&window[history.ClassHot]),
 		Lock: build(&window[measure.Locks]), Unlock: build(&window[history.ClassUnlock]),
+		Connected: build(&window[measure.Connected]), OfflineTakeover: build(&window[measure.OfflineTakeovers]),
 	}
 }
 
@@ -200,7 +236,9 @@ func (b *builder) buildTimeline() []Interval {
 			Nodes:        interval.WorkerCount,
 			IsDegraded:   interval.IsDegraded,
 
-			BusyCoresPerMachine: computeCores(interval.MachineCPU, interval.MachineCount),
+			ConnectedOpsPerSecond: computeRatio(interval.Connected, seconds),
+			ConnectedP99:          getP99(&interval.ConnectedLatency),
+			BusyCoresPerMachine:   computeCores(interval.MachineCPU, interval.MachineCount),
 		}
 	}
 	return timeline

@@ -34,7 +34,7 @@ func buildReport(t *testing.T, entries []history.Entry, addSamples func(*workloa
 // buildEventReport is buildReport with another event that hits device 1.
 func buildEventReport(t *testing.T, event string, entries []history.Entry, addSamples func(*workload.Workload, *measure.Totals)) *Report {
 	t.Helper()
-	load, err := workload.Parse(strings.NewReader(`{"name": "test", "nodes": 4, "records": 4, "duration_s": 10, "ops_per_s": 1,
+	load, err := workload.Parse(strings.NewReader(`{"name": "test", "nodes": 4, "records": 4, "offline_records": 1, "duration_s": 10, "ops_per_s": 1,
 		"events": [` + event + `]}`))
 	require.NoError(t, err)
 	summary, totals := &schedule.Summary{EventKeys: [][]uint32{{1}}}, measure.NewTotals(load)

@@ -16,6 +16,7 @@ const minSliceSize = 100
 func (b *builder) buildEvent(index int) Event {
 	event, totals := &b.load.Events[index], &b.totals.Events[index]
 	built := Event{
+		Index:                     index,
 		Action:                    event.Action,
 		Nodes:                     event.ListNodes(),
 		AtSeconds:                 Figure(event.At),
@@ -30,13 +31,23 @@ func (b *builder) buildEvent(index int) Event {
 		Unowned:                   b.buildUnowned(event, totals.Unowned),
 		Traffic:                   buildTraffic(&totals.Window, b.totals.Takeovers.GetSummary(index), b.measureWindow(index)),
 	}
-	built.GoodputPerSecond, built.TakeoversPerSecond = b.measureRates(event)
+	sum, seconds := b.sumEvent(event, 0)
+	built.GoodputPerSecond, built.TakeoversPerSecond = computeRatio(sum.Completed, seconds), computeRatio(sum.Takeovers, seconds)
+	if event.RestartAfter != nil {
+		if built.ReadySeconds = Figure(totals.MaxReadyTime.Seconds()); totals.ReadyCount < len(built.Nodes) {
+			built.ReadySeconds = Never
+		}
+	}
 	built.MaxStallSeconds = max(built.Latency.All.Max, built.Latency.Unlock.Max) / 1e6
 	if event.DisplacesDevices() {
 		built.DisplacedDevices = len(b.schedule.EventKeys[index])
 	}
 	resumeTimes := totals.ResumeTimes
-	resumeTimes.InfiniteCount = int64(built.DisplacedDevices) - resumeTimes.CountAll()
+	if event.HasResumption() {
+		resumeTimes.InfiniteCount = int64(len(b.schedule.EventKeys[index])) - resumeTimes.CountAll()
+	}
+	sum, seconds = b.sumEvent(event, min(resumeTimes.GetQuantile(1), (b.load.Duration-event.At).Duration()))
+	built.ConnectedGoodputPerSecond, built.ConnectedP99 = computeRatio(sum.Connected, seconds), getP99(&sum.ConnectedLatency)
 	getResumeTime := func(quantile float64) Figure { return convertDuration(resumeTimes.GetQuantile(quantile), time.Second) }
 	built.ResumeP50Seconds, built.ResumeP99Seconds, built.ResumeSeconds = getResumeTime(0.5), getResumeTime(0.99), getResumeTime(1)
 	otherCount := b.load.Records
@@ -116,15 +127,17 @@ func (b *builder) findNextFault(event *workload.Event) time.Duration {
 	return next
 }
 
-// measureRates returns the operations and the takeovers that succeeded per second
-// of the event's duration, or of its whole window if it has none.
-func (b *builder) measureRates(event *workload.Event) (goodput, takeoverRate Figure) {
+// sumEvent merges the timeline for the event's duration, or for its whole window if it has none,
+// but for at least minLength. It also returns the length of that time.
+func (b *builder) sumEvent(event *workload.Event, minLength time.Duration) (sum *measure.Interval, seconds float64) {
 	end := event.GetWindowEnd()
 	if event.Duration > 0 {
 		end = event.GetEnd()
 	}
+	if b.totals.Failure != nil {
+		end = min(end, b.totals.Failure.At)
+	}
 	firstIndex := findIntervalIndex(event.At.Duration())
-	endIndex := max(firstIndex+1, findIntervalIndex(end))
-	sum, seconds := b.sumIntervals(firstIndex, endIndex), float64(endIndex-firstIndex)*worker.SampleInterval.Seconds()
-	return computeRatio(sum.Completed, seconds), computeRatio(sum.Takeovers, seconds)
+	endIndex := max(firstIndex+1, findIntervalIndex(max(end, event.At.Duration()+minLength)))
+	return b.sumIntervals(firstIndex, endIndex), float64(endIndex-firstIndex) * worker.SampleInterval.Seconds()
 }

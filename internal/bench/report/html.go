@@ -59,8 +59,8 @@ func (r *Report) buildPage() htmlPage {
 	for index, event := range r.Events {
 		page.EventSpans = append(page.EventSpans, axis.newSpan(float64(event.AtSeconds), float64(event.WindowEndSeconds), fmt.Sprint(index+1)))
 	}
-	for index, planned := range r.Workload.Events {
-		if start, end := planned.GetRestartWindow(); start < end && start.Seconds() < axis.endSeconds {
+	for index, event := range r.Events {
+		if start, end := r.Workload.Events[event.Index].GetRestartWindow(); start < end && start.Seconds() < axis.endSeconds {
 			page.RestartSpans = append(page.RestartSpans, axis.newSpan(start.Seconds(), end.Seconds(), fmt.Sprintf("%d. restart", index+1)))
 		}
 	}

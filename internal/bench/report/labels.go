@@ -34,6 +34,7 @@ func describeEvent(planned workload.Event, result Event) string {
 	addPhrase(planned.SyncDelay > 0, ", syncs delayed by %g s", float64(planned.SyncDelay))
 	addPhrase(planned.FullDisk, ", disk full")
 	addPhrase(planned.DevicesWait, ", devices wait")
+	addPhrase(planned.DevicesWrite, " and then write")
 	if planned.RestartAfter != nil {
 		fmt.Fprintf(&text, ", restart after %g s", float64(*planned.RestartAfter))
 	}

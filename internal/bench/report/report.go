@@ -53,6 +53,14 @@ type Report struct {
 	Machines      int                `json:"machines"`
 	Workload      *workload.Workload `json:"workload"`
 
+	// MachineSpeeds is set in a run on several machines.
+	MachineSpeeds []MachineSpeed `json:"machine_speeds,omitempty"`
+
+	// Aborted says why the run ended early. If that was during the traffic, the figures cover the
+	// time before AbortedAtSeconds, and Events omits the later events.
+	Aborted          string `json:"aborted,omitempty"`
+	AbortedAtSeconds Figure `json:"aborted_at_s,omitempty"`
+
 	// CheckedOps includes retries, the initial load and the final reads.
 	CheckedOps        int64                       `json:"checked_ops"`
 	Violations        int64                       `json:"violations"`
@@ -87,9 +95,11 @@ type Report struct {
 
 	Expulsions int `json:"expulsions"`
 	// FalseExpulsions are of nodes without a fault, or with a pause of at most 250 ms.
-	// They include SetupExpulsions.
+	// They include SetupExpulsions, but not SlowOwnerExpulsions.
 	FalseExpulsions int `json:"false_expulsions"`
 	SetupExpulsions int `json:"false_expulsions_before_traffic"`
+	// SlowOwnerExpulsions are of nodes, with or without a fault, that were too slow to hand their records over.
+	SlowOwnerExpulsions int `json:"slow_owner_expulsions"`
 	// MaxHops, Lookups and LookupRetries come from the nodes' counters.
 	MaxHops       int    `json:"max_hops"`
 	Lookups       uint64 `json:"lookups"`
@@ -115,6 +125,18 @@ func (r *Report) WriteFile(path string) error {
 	return os.WriteFile(path, append(encoded, '\n'), 0o600)
 }
 
+// MachineSpeed describes one machine that runs nodes.
+type MachineSpeed struct {
+	Index int   `json:"machine_index"`
+	Nodes []int `json:"nodes"`
+	Cores int   `json:"cores"`
+	// SHA256MBPerSecond is measured on all cores together, before the cluster starts.
+	SHA256MBPerSecond Figure `json:"sha256_mb_per_s"`
+	// BusyCores and StolenCores are means over the traffic, as in Steady.
+	BusyCores   Figure `json:"busy_cores"`
+	StolenCores Figure `json:"stolen_cores"`
+}
+
 // Latency is a distribution in microseconds.
 type Latency struct {
 	Count int64  `json:"count"`
@@ -136,6 +158,10 @@ type ByClass[Value any] struct {
 	Hot      Value `json:"hot"`
 	Lock     Value `json:"lock"`
 	Unlock   Value `json:"unlock"`
+	// Connected is the part of Read and Write that was scheduled after its connection's takeover had ended.
+	Connected Value `json:"connected"`
+	// OfflineTakeover is the part of Takeover that is the first of one of the workload's offline records.
+	OfflineTakeover Value `json:"offline_takeover"`
 }
 
 // Latencies has one distribution for each class of operation.
@@ -149,6 +175,8 @@ type Traffic struct {
 	OpsPerSecond          Figure `json:"ops_per_s"`
 	OfferedMovesPerSecond Figure `json:"offered_moves_per_s"`
 	MovesPerSecond        Figure `json:"moves_per_s"`
+	// ConnectedOpsPerSecond is the part of OpsPerSecond in ByClass.Connected.
+	ConnectedOpsPerSecond Figure `json:"connected_ops_per_s"`
 	// LocalFraction is the share that an existing handle served at the first attempt, without hot keys.
 	LocalFraction Figure `json:"local_fraction"`
 	FailedOps     int64  `json:"failed_ops"`
@@ -200,6 +228,8 @@ type Hot struct {
 
 // Event describes the effects of one event.
 type Event struct {
+	// Index is that in the workload's events.
+	Index            int             `json:"index"`
 	Action           workload.Action `json:"action"`
 	Nodes            []int           `json:"nodes,omitempty"`
 	AtSeconds        Figure          `json:"at_s"`
@@ -212,7 +242,8 @@ type Event struct {
 	// over a second. They schedule nothing until they reconnect elsewhere.
 	DisplacedDevices int `json:"displaced_devices"`
 	// ResumeSeconds ends when the last of them has a write acknowledged. After a fault
-	// of every node, it includes the workload's rejoin delay.
+	// of every node, it includes the workload's rejoin delay. With devices_write, it and its
+	// quantiles cover the devices that waited, and include the event's duration.
 	ResumeSeconds Figure `json:"resume_s"`
 	// MaxStallSeconds is the latency of the slowest operation in the window.
 	MaxStallSeconds Figure `json:"max_stall_s"`
@@ -237,6 +268,12 @@ type Event struct {
 	TakeoversPerSecond Figure `json:"takeovers_per_s"`
 	// GoodputPerSecond does the same for all operations that succeeded.
 	GoodputPerSecond Figure `json:"goodput_ops_per_s"`
+	// ConnectedGoodputPerSecond and ConnectedP99 cover the operations in ByClass.Connected during the same time,
+	// or until ResumeSeconds if that is longer, whatever their window.
+	ConnectedGoodputPerSecond Figure `json:"connected_goodput_ops_per_s"`
+	ConnectedP99              Figure `json:"connected_p99_us"`
+	// ReadySeconds is the longest time from the restart of one of Nodes until it was ready, or 0 without a restart.
+	ReadySeconds Figure `json:"ready_s"`
 	// BacklogDrainedSeconds counts from the end of the event's duration until at most 100 ms
 	// of the load is outstanding. It is Never if part of the backlog never succeeded.
 	BacklogDrainedSeconds Figure `json:"backlog_drained_s"`
@@ -268,19 +305,21 @@ type Unowned struct {
 // Interval is 100 ms of the run. Offered operations, failures and latencies
 // belong to it by their scheduled time, and the other rates by their end.
 type Interval struct {
-	AtSeconds           Figure `json:"at_s"`
-	OfferedOpsPerSecond Figure `json:"offered_ops_per_s"`
-	OpsPerSecond        Figure `json:"ops_per_s"`
-	MovesPerSecond      Figure `json:"moves_per_s"`
-	FailedOps           int64  `json:"failed_ops"`
-	P50                 Figure `json:"p50_us"`
-	P99                 Figure `json:"p99_us"`
-	Max                 Figure `json:"max_us"`
-	TakeoverP99         Figure `json:"takeover_p99_us"`
-	BacklogOps          int64  `json:"backlog_ops"`
-	Cores               Figure `json:"cores"`
-	BusyCoresPerMachine Figure `json:"busy_cores_per_machine"`
-	RSSMBPerNode        Figure `json:"rss_mb_per_node"`
-	Nodes               int    `json:"nodes"`
-	IsDegraded          bool   `json:"degraded"`
+	AtSeconds             Figure `json:"at_s"`
+	OfferedOpsPerSecond   Figure `json:"offered_ops_per_s"`
+	OpsPerSecond          Figure `json:"ops_per_s"`
+	MovesPerSecond        Figure `json:"moves_per_s"`
+	FailedOps             int64  `json:"failed_ops"`
+	P50                   Figure `json:"p50_us"`
+	P99                   Figure `json:"p99_us"`
+	Max                   Figure `json:"max_us"`
+	TakeoverP99           Figure `json:"takeover_p99_us"`
+	ConnectedOpsPerSecond Figure `json:"connected_ops_per_s"`
+	ConnectedP99          Figure `json:"connected_p99_us"`
+	BacklogOps            int64  `json:"backlog_ops"`
+	Cores                 Figure `json:"cores"`
+	BusyCoresPerMachine   Figure `json:"busy_cores_per_machine"`
+	RSSMBPerNode          Figure `json:"rss_mb_per_node"`
+	Nodes                 int    `json:"nodes"`
+	IsDegraded            bool   `json:"degraded"`
 }

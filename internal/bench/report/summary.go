@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,9 +13,12 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/workload"
 )
 
-// CheckCorrectness returns an error if the run broke a promise or left records unchecked.
+// CheckCorrectness returns an error if the run was aborted, broke a promise or left records unchecked.
 func (r *Report) CheckCorrectness() error {
 	var problems []error
+	if r.Aborted != "" {
+		problems = append(problems, fmt.Errorf("the run was aborted at %.1f s: %s", r.AbortedAtSeconds, r.Aborted))
+	}
 	if r.Violations > 0 {
 		problems = append(problems, fmt.Errorf("the history has %d violations", r.Violations))
 	}
@@ -72,6 +76,7 @@ func listClasses(l *Latencies) []namedLatency {
 	return []namedLatency{
 		{"all", l.All}, {"read", l.Read}, {"write", l.Write}, {"takeover", l.Takeover},
 		{"remote", l.Remote}, {"create", l.Create}, {"hot", l.Hot}, {"lock", l.Lock}, {"unlock", l.Unlock},
+		{"connected", l.Connected}, {"offline takeover", l.OfflineTakeover},
 	}
 }
 
@@ -106,6 +111,11 @@ func (e *Event) writeRecovery(text *strings.Builder) {
 		fmt.Fprintf(text, "%s at %v s: half of the devices resumed after %s s and 99%% after %s s; the last one on node %d\n",
 			e.Action, e.AtSeconds, formatFigure(e.ResumeP50Seconds, 2), formatFigure(e.ResumeP99Seconds, 2), e.SlowestNodes[0].Node)
 	}
+	fmt.Fprintf(text, "%s at %v s: connected devices completed %.0f ops/s with a p99 of %s ms\n",
+		e.Action, e.AtSeconds, e.ConnectedGoodputPerSecond, formatMicroseconds(e.ConnectedP99))
+	if e.ReadySeconds > 0 {
+		fmt.Fprintf(text, "%s at %v s: seconds from the restart until ready: %s\n", e.Action, e.AtSeconds, formatFigure(e.ReadySeconds, 1))
+	}
 	switch e.Action {
 	case workload.Rate, workload.ReconnectStorm:
 		fmt.Fprintf(text, "%s at %v s: goodput %.0f ops/s; seconds from its end until the backlog drained: %s, until latency was normal: %s\n",
@@ -121,6 +131,14 @@ func (r *Report) writeChecks(text *strings.Builder) {
 		r.CheckedOps, r.Violations, r.FalseExpulsions, r.CallErrors, r.MaxHops)
 	fmt.Fprintf(text, "Whole run: %d unfinished and %d superseded operations, %d lost handles, at most %.0f MB in one process\n",
 		r.UnfinishedOps, r.SupersededOps, r.LostHandles, r.PeakRSSMB)
+	if r.SlowOwnerExpulsions > 0 {
+		fmt.Fprintf(text, "Expulsions of owners that were too slow to hand their records over: %d\n", r.SlowOwnerExpulsions)
+	}
+	if len(r.MachineSpeeds) > 0 {
+		compareSpeeds := func(a, b MachineSpeed) int { return cmp.Compare(a.SHA256MBPerSecond, b.SHA256MBPerSecond) }
+		slowest, fastest := slices.MinFunc(r.MachineSpeeds, compareSpeeds), slices.MaxFunc(r.MachineSpeeds, compareSpeeds)
+		fmt.Fprintf(text, "The machines hash from %.0f MB/s (machine %d) to %.0f MB/s\n", slowest.SHA256MBPerSecond, slowest.Index, fastest.SHA256MBPerSecond)
+	}
 	if r.LostHandles > 0 {
 		fmt.Fprintf(text, "The handles were lost on %s\n", formatNodeNumbers(slices.Sorted(maps.Keys(r.LostHandlesByNode))))
 	}

@@ -20,10 +20,10 @@ const shardEntryCount = 500_000
 
 // countShards returns the same number on every machine.
 func (r *runner) countShards() int {
-	const entriesPerRecord, entriesPerMove = 3, 2
+	const entriesPerRecord, entriesPerOfflineRecord, entriesPerMove = 4, 2, 2
 	load := r.load
-	rate := load.OpsPerSecond + entriesPerMove*load.MovesPerSecond + load.HotKeys.OpsPerSecond
-	entryCount := float64(entriesPerRecord*load.Records) + rate*float64(load.Duration)
+	rate := load.OpsPerSecond + entriesPerMove*(load.MovesPerSecond+load.DisconnectsPerSecond) + load.HotKeys.OpsPerSecond
+	entryCount := float64(entriesPerRecord*load.Records+entriesPerOfflineRecord*load.OfflineRecords) + rate*float64(load.Duration)
 	for _, event := range load.Events {
 		entryCount += rate*event.Factor*float64(event.Duration) + entriesPerRecord*event.DeviceFraction*float64(load.Records)
 	}

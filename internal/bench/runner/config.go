@@ -49,6 +49,8 @@ type Config struct {
 	// ClockUncertainty bounds the difference between the machines' clocks after
 	// they have measured their offsets.
 	ClockUncertainty time.Duration
+	// SilenceTimeout is how long a machine may give no answer before it counts as lost. If 0, it is 30 s.
+	SilenceTimeout time.Duration
 	// StartAt, if set, is when the traffic begins.
 	StartAt time.Time
 	// IsResumed makes a machine that an external event killed rejoin the run.

@@ -30,6 +30,8 @@ type finalState struct {
 	Homes        []target.Homes
 	// LastDepartures is history.Options.LastDepartures.
 	LastDepartures map[int]time.Duration
+	// KeyCount is the highest of the machines' schedules, which differ only after a failure.
+	KeyCount uint32
 }
 
 // runBarrier has every machine contribute a value, the leader combines
@@ -142,7 +144,7 @@ func (r *runner) withAbsenceTimeout(ctx context.Context, timeout, from, until ti
 }
 
 func (r *runner) agreeOnFinalState(ctx context.Context) (err error) {
-	own := finalState{Homes: r.homes, LastDepartures: make(map[int]time.Duration)}
+	own := finalState{Homes: r.homes, KeyCount: r.schedule.KeyCount, LastDepartures: make(map[int]time.Duration)}
 	for _, s := range r.supervisors {
 		own.LastDepartures[s.node] = r.clock.Now()
 		if s.getRunningProcess() != nil {
@@ -158,6 +160,7 @@ func (r *runner) agreeOnFinalState(ctx context.Context) (err error) {
 	gatherCtx, cancel := r.withAbsenceTimeout(ctx, min(absenceTimeout, r.config.Timeout/2), 0, workload.Forever)
 	defer cancel()
 	r.finalState, err = runBarrier(ctx, gatherCtx, r, "finished", own, r.combineFinalStates)
+	r.schedule.KeyCount = r.finalState.KeyCount
 	return err
 }
 
@@ -167,7 +170,7 @@ func (r *runner) combineFinalStates(parts []exchange.Contribution[finalState]) (
 		if part.Err != nil {
 			nodes := r.plan.ListNodes(part.Machine)
 			isExpected := slices.ContainsFunc(r.load.Events, func(event workload.Event) bool { return event.External && event.HasNode(nodes[0]) })
-			if !isExpected {
+			if !isExpected && !errors.Is(part.Err, exchange.ErrLost) {
 				return combined, part.Err
 			}
 			combined.MissingNodes = append(combined.MissingNodes, nodes...)
@@ -176,6 +179,7 @@ func (r *runner) combineFinalStates(parts []exchange.Contribution[finalState]) (
 		combined.Machines = append(combined.Machines, part.Machine)
 		combined.RunningNodes = append(combined.RunningNodes, part.Value.RunningNodes...)
 		combined.MissingNodes = append(combined.MissingNodes, part.Value.MissingNodes...)
+		combined.KeyCount = max(combined.KeyCount, part.Value.KeyCount)
 		maps.Copy(combined.LastDepartures, part.Value.LastDepartures)
 		for index, homes := range part.Value.Homes {
 			if combined.Homes[index] == nil {
@@ -189,6 +193,7 @@ func (r *runner) combineFinalStates(parts []exchange.Contribution[finalState]) (
 func (r *runner) shareReport(ctx context.Context) (err error) {
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
+	r.totals.Failure = r.failure.Load()
 	if err := exchange.Reduce(ctx, r.exchange, r.finalState.Machines, "totals", r.totals); err != nil {
 		return err
 	}

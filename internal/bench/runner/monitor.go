@@ -66,7 +66,9 @@ func (m *monitor) addProcess(node int) func(worker.Sample) {
 		}
 		previous, m.healthByNode[node] = sample, sample.Health
 		if !m.isClosed {
-			sample.At = m.convertTime(sample.At)
+			if sample.At = m.convertTime(sample.At); sample.ReadyAt != 0 {
+				sample.ReadyAt = m.convertTime(sample.ReadyAt)
+			}
 			meter.AddSample(sample)
 		}
 	}

@@ -7,8 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/roamkv/roamkv/internal/bench/measure"
 	"github.com/roamkv/roamkv/internal/bench/schedule"
 	"github.com/roamkv/roamkv/internal/bench/worker"
 	"github.com/roamkv/roamkv/internal/bench/workload"
@@ -46,6 +45,9 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
 	r.monitor = newMonitor(r.load, r.clock)
+	if len(r.plan.Machines) > 1 && len(r.supervisors) > 0 {
+		r.monitor.totals.Machines = []measure.Machine{measureMachineSpeed(r.plan.MachineIndex)}
+	}
 	var readyCount atomic.Int64
 	return r.showProgress("starting the cluster", int64(len(r.supervisors)), readyCount.Load, func() error {
 		deployment, err := r.config.Target.Deploy(ctx, r.plan)
@@ -69,7 +71,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 func (r *runner) loadRecords(ctx context.Context) error {
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
-	total := int64(r.load.Records / r.plan.CountNodeMachines())
+	total := int64((r.load.Records + r.load.OfflineRecords) / r.plan.CountNodeMachines())
 	return r.showProgress("loading the records", total, func() int64 { return r.monitor.getState().loadedKeys }, func() error {
 		err := r.forEachNode(ctx, func(ctx context.Context, s *supervisor) error {
 			if !s.isInitial() {
@@ -87,6 +89,26 @@ func (r *runner) loadRecords(ctx context.Context) error {
 	})
 }
 
+// waitForRelease waits until the offline records have left the memory of this machine's nodes.
+func (r *runner) waitForRelease(ctx context.Context) error {
+	if r.load.OfflineRecords == 0 {
+		return nil
+	}
+	ctx, cancel := r.withTimeout(ctx)
+	defer cancel()
+	r.config.Progress.BeginPhase("waiting until the offline records have left the memory", 0)
+	// Another machine's writes may still add to this one's memory.
+	if err := r.waitForMachines(ctx, "written"); err != nil {
+		return err
+	}
+	return r.forEachNode(ctx, func(ctx context.Context, s *supervisor) error {
+		if !s.isInitial() {
+			return nil
+		}
+		return s.current.Load().runCommand(ctx, worker.Command{Action: worker.WaitForRelease})
+	})
+}
+
 // waitUntilRedundant gives up without an error, since the report shows the result.
 func (r *runner) waitUntilRedundant(ctx context.Context) error {
 	for deadline := r.clock.Now() + redundancyTimeout; r.monitor.getState().health.IsDegraded && r.clock.Now() < deadline; {
@@ -99,13 +121,14 @@ func (r *runner) waitUntilRedundant(ctx context.Context) error {
 
 func (r *runner) runTraffic(ctx context.Context) error {
 	r.monitor.setStart(r.start)
+	r.hasTrafficBegun.Store(true)
 	end := r.start + r.load.Duration.Duration()
 	for index := range r.load.Events {
 		if eventEnd := r.load.Events[index].GetEnd(); eventEnd != workload.Forever {
 			end = max(end, r.start+eventEnd)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, end+worker.GracePeriod+r.config.Timeout-r.clock.Now())
+	ctx, cancel := context.WithCancel(ctx)
 	var observers sync.WaitGroup
 	defer observers.Wait()
 	defer cancel()
@@ -120,17 +143,40 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	description := "running the traffic, from " + r.formatStart()
 	getElapsed := func() int64 { return (r.clock.Now() - r.start).Milliseconds() }
 	return r.showProgress(description, r.load.Duration.Duration().Milliseconds(), getElapsed, func() error {
-		group, groupCtx := errgroup.WithContext(ctx)
-		group.Go(func() error { return r.extendSchedule(groupCtx) })
-		for _, s := range r.supervisors {
-			group.Go(func() error { return s.runTraffic(groupCtx) })
+		trafficCtx, cancel := r.withFailure(ctx)
+		defer cancel()
+		trafficCtx, cancel = context.WithTimeout(trafficCtx, end+worker.GracePeriod+r.config.Timeout-r.clock.Now())
+		defer cancel()
+		var group sync.WaitGroup
+		startTask := func(run func(context.Context) error) {
+			group.Go(func() {
+				if err := run(trafficCtx); err != nil && ctx.Err() == nil {
+					r.reportFailure(err)
+				}
+			})
 		}
-		if err := group.Wait(); err != nil {
+		startTask(r.extendSchedule)
+		for _, s := range r.supervisors {
+			startTask(s.runTraffic)
+		}
+		group.Wait()
+		// The workers' last samples complete the timeline.
+		_ = r.clock.SleepUntil(trafficCtx, end+worker.SampleInterval)
+		if r.failure.Load() == nil {
+			return nil
+		}
+		return r.stopTraffic(ctx)
+	})
+}
+
+// stopTraffic follows a failure.
+func (r *runner) stopTraffic(ctx context.Context) (err error) {
+	if r.schedule == nil {
+		if r.schedule, err = r.scheduleWriter.WriteEnd(); err != nil {
 			return err
 		}
-		// The workers' last samples complete the timeline.
-		return r.clock.SleepUntil(ctx, end+worker.SampleInterval)
-	})
+	}
+	return r.forEachNode(ctx, func(ctx context.Context, s *supervisor) error { return s.stopTraffic(ctx) })
 }
 
 // formatStart returns the start of the traffic by the wall clock.
@@ -175,19 +221,23 @@ func (r *runner) waitForRedundancy(ctx context.Context) error {
 			survivorCount -= len(event.ListNodes())
 		}
 	}
-	if lastWindowEnd == 0 || survivorCount < fullCopyCount {
+	if lastWindowEnd == 0 || survivorCount < fullCopyCount || r.failure.Load() != nil {
 		return nil
 	}
 	r.config.Progress.BeginPhase("waiting for redundancy", 0)
-	if err := r.clock.SleepUntil(ctx, r.start+lastWindowEnd); err != nil {
-		return err
+	waitCtx, cancel := r.withFailure(ctx)
+	defer cancel()
+	if r.clock.SleepUntil(waitCtx, r.start+lastWindowEnd) == nil {
+		_ = r.waitUntilRedundant(waitCtx) // The run continues after a failure.
 	}
-	return r.waitUntilRedundant(ctx)
+	return context.Cause(ctx)
 }
 
 // readFinalValues reads every key once. The running nodes each take a range.
 func (r *runner) readFinalValues(ctx context.Context) error {
-	ctx, cancel := r.withTimeout(ctx)
+	readCtx, cancel := r.withTimeout(ctx)
+	defer cancel()
+	ctx, cancel = context.WithTimeout(ctx, 2*r.config.Timeout)
 	defer cancel()
 	readers := r.finalState.RunningNodes
 	getBoundary := func(index int) uint32 {
@@ -195,16 +245,18 @@ func (r *runner) readFinalValues(ctx context.Context) error {
 	}
 	total := int64(r.schedule.KeyCount) / int64(len(r.finalState.Machines))
 	return r.showProgress("reading every record", total, func() int64 { return r.monitor.getState().readKeys }, func() error {
-		err := r.forEachNode(ctx, func(ctx context.Context, s *supervisor) error {
-			index := slices.Index(readers, s.node)
-			if index < 0 {
-				return nil
+		var group sync.WaitGroup
+		for _, s := range r.supervisors {
+			if index := slices.Index(readers, s.node); index >= 0 {
+				group.Go(func() {
+					command := worker.Command{Action: worker.ReadKeys, FirstKey: getBoundary(index), EndKey: getBoundary(index + 1)}
+					if err := s.current.Load().runCommand(readCtx, command); err != nil && ctx.Err() == nil {
+						r.reportFailure(err)
+					}
+				})
 			}
-			return s.current.Load().runCommand(ctx, worker.Command{Action: worker.ReadKeys, FirstKey: getBoundary(index), EndKey: getBoundary(index + 1)})
-		})
-		if err != nil {
-			return err
 		}
+		group.Wait()
 		// The other machines need this one's nodes until they have finished too.
 		if err := r.waitForMachines(ctx, "read"); err != nil {
 			return err

@@ -106,6 +106,9 @@ func (p *process) sendCommand(command worker.Command) func(context.Context) (wor
 	return func(ctx context.Context) (worker.Message, error) {
 		select {
 		case message := <-answer:
+			if message.Error != "" {
+				return message, fmt.Errorf("worker %s failed to %s: %s", p.name, command.Action, message.Error)
+			}
 			return message, nil
 		case <-p.exited:
 			return worker.Message{}, errExited

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +37,12 @@ type runner struct {
 	workspace workspace
 	// abort ends the run with an error.
 	abort context.CancelCauseFunc
+	// failed ends once failure is set.
+	failure    atomic.Pointer[measure.Failure]
+	failed     context.Context
+	markFailed context.CancelFunc
+	// hasTrafficBegun is set after start.
+	hasTrafficBegun atomic.Bool
 
 	plan           *target.Plan
 	exchange       *exchange.Exchange
@@ -61,7 +68,7 @@ type runner struct {
 
 // Run runs this machine's part of a benchmark, and returns the report of all
 // machines. Even if ctx ends, it leaves no process behind, and no file but the
-// evidence of a failed check.
+// evidence of a failed check. A failure during or after the traffic is no error, but Report.Aborted.
 func Run(ctx context.Context, config *Config) (result *report.Report, err error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
@@ -69,6 +76,8 @@ func Run(ctx context.Context, config *Config) (result *report.Report, err error)
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	r := &runner{config: config, load: config.Workload, abort: abort, homes: make([]target.Homes, len(config.Workload.Events))}
+	r.failed, r.markFailed = context.WithCancel(ctx)
+	defer r.markFailed()
 	if r.workspace, err = createWorkspace(config); err != nil {
 		return nil, err
 	}
@@ -76,12 +85,14 @@ func Run(ctx context.Context, config *Config) (result *report.Report, err error)
 	r.evidence.parentDirectory = filepath.Dir(r.workspace.history)
 
 	for _, runPhase := range []func(context.Context) error{
-		r.connectMachines, r.writeSchedules, r.startCluster, r.loadRecords, r.agreeOnStart,
+		r.connectMachines, r.writeSchedules, r.startCluster, r.loadRecords, r.waitForRelease, r.agreeOnStart,
 		r.runTraffic, r.waitForRedundancy, r.agreeOnFinalState, r.readFinalValues, r.checkHistories, r.shareReport,
 	} {
 		if err := runPhase(ctx); err != nil || ctx.Err() != nil {
 			// The failure of a worker explains the errors that follow from it.
-			return nil, cmp.Or(context.Cause(ctx), err)
+			err = cmp.Or(context.Cause(ctx), err)
+			r.announceError(err)
+			return nil, err
 		}
 	}
 	return r.report, nil
@@ -164,12 +175,17 @@ func (r *runner) connectMachines(ctx context.Context) error {
 	if len(addresses) > 1 {
 		r.config.Progress.BeginPhase("contacting the first machine", 0)
 	}
-	ctx, cancel := r.withTimeout(ctx)
+	r.exchange.PublishCurrentValue(failureItem, func() any { return r.failure.Load() })
+	phaseCtx, cancel := r.withTimeout(ctx)
 	defer cancel()
-	if err := r.compareSettings(ctx); err != nil {
+	if err := r.compareSettings(phaseCtx); err != nil {
 		return err
 	}
-	return r.synchronizeClock(ctx)
+	if err := r.synchronizeClock(phaseCtx); err != nil {
+		return err
+	}
+	r.watchMachines(ctx)
+	return nil
 }
 
 // forEachNode calls run concurrently for the nodes of this machine.

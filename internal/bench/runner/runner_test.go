@@ -28,6 +28,7 @@ const workerArgument = "worker"
 
 var testTargets = map[string]target.Target{
 	"roamkv": roamkvtarget.Target{}, "unfenced": unfencedTarget{}, "slow-drain": slowDrainTarget{}, "valkey": valkeytarget.Target{},
+	"failing-drain": failingTarget{drain: failDrain}, "exiting": failingTarget{drain: exitProcess},
 }
 
 func TestMain(m *testing.M) {
@@ -113,6 +114,28 @@ func TestRunSurvivesKill(t *testing.T) {
 			require.NoError(t, err)
 			requireCorrect(t, result)
 			requireCleanedUp(t, config)
+		})
+	}
+}
+
+// addOfflineDevices makes devices go offline, and others connect.
+func addOfflineDevices(config *Config) {
+	config.Workload.OfflineRecords, config.Workload.DisconnectsPerSecond, config.Workload.IdleRelease = 101, 60, 0.2
+}
+
+func TestOfflineDevicesReconnectDuringStatusPoll(t *testing.T) {
+	for _, name := range []string{"embedded", "resp"} {
+		t.Run(name, func(t *testing.T) {
+			config := newConfig(t, `{"at_s": 1.2, "action": "poll_status", "duration_s": 0.2}`)
+			config.Interface = name
+			addOfflineDevices(config)
+			result, err := Run(t.Context(), config)
+			require.NoError(t, err)
+			require.NoError(t, result.CheckCorrectness(), result.ViolationExamples)
+			latencies := &result.Steady.Latency
+			require.Positive(t, latencies.OfflineTakeover.Count)
+			require.Less(t, latencies.OfflineTakeover.Count, latencies.Takeover.Count)
+			require.Positive(t, latencies.Connected.Count)
 		})
 	}
 }
@@ -224,10 +247,25 @@ func TestRoleAvoidsTheNodesOfOtherEvents(t *testing.T) {
 	require.Contains(t, chooseCandidate(load, 0, nil).Problem, `no working node has the role "voter"`)
 }
 
-// requireSharedReport runs a benchmark as two machines on this host.
 func requireSharedReport(t *testing.T, buildConfig func() *Config) *report.Report {
 	t.Helper()
-	const machineCount, portsPerMachine = 2, 1 + 4*target.PortsPerNode
+	results, errs := runOnTwoMachines(t, func(int) (context.Context, *Config) { return t.Context(), buildConfig() })
+	for index, result := range results {
+		require.NoError(t, errs[index])
+		requireCorrect(t, result)
+		require.Equal(t, results[0].CheckedOps, result.CheckedOps)
+		require.Len(t, result.MachineSpeeds, result.Machines)
+		require.Positive(t, result.MachineSpeeds[0].SHA256MBPerSecond)
+	}
+	return results[0]
+}
+
+const machineCount = 2
+
+// runOnTwoMachines runs a benchmark as two machines on this host.
+func runOnTwoMachines(t *testing.T, prepare func(index int) (context.Context, *Config)) (results [machineCount]*report.Report, errs [machineCount]error) {
+	t.Helper()
+	const portsPerMachine = 1 + 4*target.PortsPerNode
 	firstPort, err := freeport.Default.Reserve(machineCount * portsPerMachine)
 	require.NoError(t, err)
 	var machines []string
@@ -238,20 +276,13 @@ func requireSharedReport(t *testing.T, buildConfig func() *Config) *report.Repor
 	_, err = credentials.Create(credentialsDirectory)
 	require.NoError(t, err)
 
-	var results [machineCount]*report.Report
-	var errs [machineCount]error
 	var group sync.WaitGroup
 	for index := range machineCount {
-		config := buildConfig()
+		ctx, config := prepare(index)
 		config.Machines, config.MachineIndex, config.CredentialsDirectory = machines, index, credentialsDirectory
 		config.ClockUncertainty = 100 * time.Millisecond
-		group.Go(func() { results[index], errs[index] = Run(t.Context(), config) })
+		group.Go(func() { results[index], errs[index] = Run(ctx, config) })
 	}
 	group.Wait()
-	for index, result := range results {
-		require.NoError(t, errs[index])
-		requireCorrect(t, result)
-		require.Equal(t, results[0].CheckedOps, result.CheckedOps)
-	}
-	return results[0]
+	return results, errs
 }

@@ -23,9 +23,9 @@ type supervisor struct {
 	node int
 	// current is nil until the node's first start.
 	current atomic.Pointer[process]
-	// waitForTraffic waits for the end of the current process's traffic.
-	waitForTraffic func(context.Context) (worker.Message, error)
-	pauseCount     int
+	// waitForRun waits for the end of the current process's traffic. It is nil once that has been seen.
+	waitForRun func(context.Context) (worker.Message, error)
+	pauseCount int
 	// hasFullHistory is false on a resumed machine that has lost its history files.
 	hasFullHistory bool
 }
@@ -102,7 +102,7 @@ func (s *supervisor) startWorker(from time.Duration) error {
 	}
 	environment := []string{"GOMAXPROCS=" + strconv.Itoa(s.config.getWorkerThreads(len(s.supervisors)))}
 	started, err := startProcess(s.config.WorkerCommand, environment, config,
-		s.workspace.getLogPath(s.node, startNumber), s.monitor.addProcess(s.node), s.abort)
+		s.workspace.getLogPath(s.node, startNumber), s.monitor.addProcess(s.node), s.reportFailure)
 	if err != nil {
 		return err
 	}
@@ -115,7 +115,7 @@ func (s *supervisor) startWorker(from time.Duration) error {
 }
 
 func (s *supervisor) beginTraffic() {
-	s.waitForTraffic = s.current.Load().sendCommand(worker.Command{Action: worker.Run, Start: s.start})
+	s.waitForRun = s.current.Load().sendCommand(worker.Command{Action: worker.Run, Start: s.start})
 }
 
 // runTraffic applies the node's transitions, and waits for its traffic to end.
@@ -144,11 +144,40 @@ func (s *supervisor) runTraffic(ctx context.Context) error {
 			return err
 		}
 	}
-	if s.waitForTraffic == nil {
+	// A generator that is behind needs some time to record its remaining operations as failed.
+	const backlogTimeout = 2 * time.Minute
+	return s.waitForTraffic(ctx, max(0, s.start+s.load.Duration.Duration()+worker.GracePeriod-s.clock.Now())+backlogTimeout)
+}
+
+// waitForTraffic waits until the current process has ended its traffic, or has exited.
+func (s *supervisor) waitForTraffic(ctx context.Context, timeout time.Duration) error {
+	if s.waitForRun == nil {
 		return nil
 	}
-	if _, err := s.waitForTraffic(ctx); !errors.Is(err, errExited) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if _, err := s.waitForRun(ctx); err != nil && !errors.Is(err, errExited) {
 		return err
+	}
+	s.waitForRun = nil
+	return nil
+}
+
+// stopTraffic ends the node's traffic and faults early, and kills a worker that does not comply.
+func (s *supervisor) stopTraffic(ctx context.Context) error {
+	const stopTimeout = 20 * time.Second
+	current := s.getRunningProcess()
+	if current == nil {
+		return nil
+	}
+	for range s.pauseCount {
+		if err := s.endFault(ctx, &workload.Event{Action: workload.Pause}); err != nil {
+			return err
+		}
+	}
+	current.sendCommand(worker.Command{Action: worker.Stop})
+	if s.waitForTraffic(ctx, stopTimeout) != nil {
+		current.kill()
 	}
 	return nil
 }
@@ -180,10 +209,12 @@ func (s *supervisor) beginFault(ctx context.Context, event *workload.Event) erro
 		s.pauseCount++
 		current.sendSignal(syscall.SIGSTOP)
 	case workload.Drain:
-		if err := current.runCommand(ctx, worker.Command{Action: worker.Drain}); err != nil {
-			return err
+		err := current.runCommand(ctx, worker.Command{Action: worker.Drain})
+		if err == nil {
+			err = s.waitForTraffic(ctx, s.config.Timeout)
 		}
-		if _, err := s.waitForTraffic(ctx); err != nil {
+		if err != nil {
+			current.kill()
 			return err
 		}
 		current.stop()

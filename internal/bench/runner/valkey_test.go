@@ -33,11 +33,13 @@ func TestValkeyPassesTheChecker(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			config := newValkeyConfig(t, test.events)
 			config.Durability, config.TargetOptions = test.durability, test.options
+			addOfflineDevices(config)
 			result, err := Run(t.Context(), config)
 			require.NoError(t, err)
 			require.NoError(t, result.CheckCorrectness(), result.ViolationExamples)
 			require.Zero(t, result.Steady.FailedOps)
 			require.Positive(t, result.Hot.CompletedOps)
+			require.Positive(t, result.Steady.Latency.OfflineTakeover.Count)
 			require.Less(t, result.StaleWritesAccepted, result.StaleWrites)
 			if test.events != "" {
 				requireCorrect(t, result)

@@ -93,6 +93,17 @@ func (g *generator) beginFault(due timer) {
 		if hit.isDisplaced && canReconnect {
 			g.planReconnect(uint32(rank), reconnectStart)
 		}
+		if event.DevicesWrite {
+			hit.awaitsWrite = true
+			g.addTimer(timer{at: g.drawTime(event.GetEnd(), g.load.ReconnectSpread), rank: uint32(rank), run: (*generator).issueWrite})
+		}
+	}
+}
+
+func (g *generator) issueWrite(due timer) {
+	writer := &g.devices[due.rank]
+	if writer.awaitsWrite = false; !writer.isDisplaced {
+		g.emit(int(writer.node), Step{At: g.now, Key: writer.key, Action: Write, Kind: g.drawFirstWrite()})
 	}
 }
 

@@ -60,7 +60,13 @@ func (w *Writer) WriteUntil(end time.Duration) error {
 
 // WriteRest completes the schedule. Every event must have its nodes.
 func (w *Writer) WriteRest() (*Summary, error) {
-	summary := new(*w.generator.finish())
+	w.generator.runUntil(workload.Forever)
+	return w.WriteEnd()
+}
+
+// WriteEnd ends the schedule after the steps that have been written.
+func (w *Writer) WriteEnd() (*Summary, error) {
+	summary := new(*w.generator.buildSummary())
 	w.generator = nil // it has the state of every device
 	return summary, w.flushWith(Step{Action: endSchedule})
 }

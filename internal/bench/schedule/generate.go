@@ -27,6 +27,8 @@ type device struct {
 	node, previousNode uint16
 	// isDisplaced is set while the device waits to reconnect.
 	isDisplaced bool
+	// awaitsWrite keeps the device connected until the write that an event's devices_write requires.
+	awaitsWrite bool
 	// churnCount is the number of deletions that remain scheduled for the rank.
 	churnCount uint16
 }
@@ -37,7 +39,9 @@ type timer struct {
 	rank uint32
 	// eventIndex is the event that requires the timer.
 	eventIndex int32
-	run        func(*generator, timer)
+	// sequence orders the timers of one time.
+	sequence int
+	run      func(*generator, timer)
 }
 
 type generator struct {
@@ -53,12 +57,15 @@ type generator struct {
 	now        time.Duration
 	devices    []device
 	generation uint32
+	// offlineKeys has the offline devices by index, where that is no longer workload.GetOfflineKey.
+	offlineKeys map[uint32]uint32
 	// availableNodes lists the nodes that have no outage now, in order.
 	availableNodes []uint16
 	isAvailable    []bool
 	// timers is sorted by time unless needsSort is set.
-	timers    []timer
-	needsSort bool
+	timers     []timer
+	needsSort  bool
+	timerCount int
 }
 
 // newGenerator returns a generator that calls emit with every step of the schedule of load, in
@@ -70,8 +77,9 @@ func newGenerator(load *workload.Workload, emit func(node int, step Step)) *gene
 		zipf:        workload.NewZipf(load.Records, load.ZipfExponent),
 		outages:     load.ListOutages(),
 		devices:     make([]device, load.Records),
+		offlineKeys: make(map[uint32]uint32),
 		isAvailable: make([]bool, load.CountAllNodes()),
-		summary:     Summary{KeyCount: load.GetHotKey(load.HotKeys.Count), EventKeys: make([][]uint32, len(load.Events))},
+		summary:     Summary{KeyCount: load.GetOfflineKey(load.OfflineRecords), EventKeys: make([][]uint32, len(load.Events))},
 	}
 	for rank := range g.devices {
 		node := uint16(rank % load.Nodes)
@@ -87,9 +95,8 @@ func newGenerator(load *workload.Workload, emit func(node int, step Step)) *gene
 	return g
 }
 
-// finish generates the rest of the schedule.
-func (g *generator) finish() *Summary {
-	g.runUntil(workload.Forever)
+// buildSummary describes the steps so far.
+func (g *generator) buildSummary() *Summary {
 	for _, keys := range g.summary.EventKeys {
 		slices.Sort(keys)
 	}
@@ -97,13 +104,13 @@ func (g *generator) finish() *Summary {
 	return &g.summary
 }
 
-// runUntil merges the timers with the Poisson process of moves and remote
-// operations, up to but excluding the time end.
+// runUntil merges the timers with the Poisson process of moves, remote operations
+// and disconnects, up to but excluding the time end.
 func (g *generator) runUntil(end time.Duration) {
-	totalRate := g.load.MovesPerSecond + g.load.GetRemoteRate()
+	totalRate := g.load.MovesPerSecond + g.load.GetRemoteRate() + g.load.DisconnectsPerSecond
 	for {
 		if g.needsSort {
-			slices.SortStableFunc(g.timers, func(a, b timer) int { return cmp.Compare(a.at, b.at) })
+			slices.SortFunc(g.timers, func(a, b timer) int { return cmp.Or(cmp.Compare(a.at, b.at), a.sequence-b.sequence) })
 			g.needsSort = false
 		}
 		limit := min(end, g.load.Duration.Duration())
@@ -113,9 +120,12 @@ func (g *generator) runUntil(end time.Duration) {
 		// Every change of rate has a timer, so the rate holds until limit.
 		rate := totalRate * g.load.GetRateFactor(g.now)
 		for g.now = DrawArrival(g.random, g.now, rate); g.now < limit; g.now = DrawArrival(g.random, g.now, rate) {
-			if rank := g.zipf.DrawRank(g.random); g.random.Float64()*totalRate < g.load.MovesPerSecond {
+			switch rank, point := g.zipf.DrawRank(g.random), g.random.Float64()*totalRate; {
+			case point < g.load.MovesPerSecond:
 				g.moveDevice(rank)
-			} else {
+			case point < g.load.MovesPerSecond+g.load.DisconnectsPerSecond:
+				g.swapOfflineDevice(g.random.Uint32N(uint32(len(g.devices))))
+			default:
 				g.issueRemoteOperation(rank)
 			}
 		}
@@ -140,6 +150,8 @@ func DrawArrival(random *rand.Rand, now time.Duration, rate float64) time.Durati
 }
 
 func (g *generator) addTimer(added timer) {
+	added.sequence = g.timerCount
+	g.timerCount++
 	g.timers, g.needsSort = append(g.timers, added), true
 }
 
@@ -180,6 +192,28 @@ func (g *generator) connectDevice(rank uint32, destination uint16) {
 		departure.Action = DisconnectAndWrite
 	}
 	g.emit(int(moved.node), departure)
+	g.emitConnect(rank, destination)
+}
+
+// swapOfflineDevice disconnects the device with rank, and gives the rank to a random offline device.
+func (g *generator) swapOfflineDevice(rank uint32) {
+	swapped := &g.devices[rank]
+	if swapped.isDisplaced || swapped.awaitsWrite {
+		return
+	}
+	g.emit(int(swapped.node), Step{At: g.now, Key: swapped.key, Action: Release})
+	index := g.random.Uint32N(uint32(g.load.OfflineRecords))
+	key, wasSwapped := g.offlineKeys[index]
+	if !wasSwapped {
+		key = g.load.GetOfflineKey(int(index))
+	}
+	g.offlineKeys[index], swapped.key = swapped.key, key
+	g.emitConnect(rank, g.selectDestination(swapped.node))
+	swapped.previousNode = swapped.node
+}
+
+func (g *generator) emitConnect(rank uint32, destination uint16) {
+	moved := &g.devices[rank]
 	g.generation++
 	g.emit(int(destination), Step{
 		At: g.now, Key: moved.key, Rank: rank, Generation: g.generation, Action: Connect, Kind: g.drawFirstWrite(),

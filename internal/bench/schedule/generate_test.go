@@ -14,7 +14,9 @@ import (
 )
 
 func generateSchedule(load *workload.Workload, emit func(node int, step Step)) *Summary {
-	return newGenerator(load, emit).finish()
+	g := newGenerator(load, emit)
+	g.runUntil(workload.Forever)
+	return g.buildSummary()
 }
 
 func parseWorkload(t *testing.T, events string) *workload.Workload {
@@ -51,9 +53,11 @@ func replaySchedule(t *testing.T, load *workload.Workload, visit func(node int, 
 			require.Greater(t, step.Generation, generations[step.Key])
 			require.False(t, slices.ContainsFunc(outages[node], func(outage workload.Outage) bool { return outage.Start < now && now < outage.End }))
 			locations[step.Key], generations[step.Key] = node, step.Generation
-		case Disconnect, DisconnectAndWrite, Delete:
+		case Disconnect, DisconnectAndWrite, Release, Delete:
 			require.Equal(t, locations[step.Key], node)
 			delete(locations, step.Key)
+		case Write:
+			require.Equal(t, locations[step.Key], node)
 		case Remote:
 			require.NotEqual(t, locations[step.Key], node)
 		}
@@ -82,6 +86,49 @@ func TestScheduleFollowsRatesAndEvents(t *testing.T) {
 		require.True(t, slices.ContainsFunc(connectedAt[key], func(at time.Duration) bool { return 2*time.Second <= at && at < 3*time.Second }))
 	}
 	require.EqualValues(t, 2000+len(summary.DeletedKeys), summary.KeyCount)
+}
+
+func TestDevicesGoOfflineAndReturn(t *testing.T) {
+	load := parseWorkload(t, mixedEvents)
+	load.OfflineRecords, load.DisconnectsPerSecond = 5000, 400
+	isReleased, releaseCounts, offlineKeys, returnCount := map[uint32]bool{}, map[time.Duration]int{}, map[uint32]bool{}, 0
+	summary := replaySchedule(t, load, func(_ int, step Step) {
+		switch {
+		case step.Action == Release:
+			isReleased[step.Key] = true
+			releaseCounts[step.At/time.Second]++
+		case step.Action == Connect && isReleased[step.Key]:
+			delete(isReleased, step.Key)
+			returnCount++
+		case step.Action == Connect && load.IsOfflineKey(step.Key):
+			offlineKeys[step.Key] = true
+		case step.Action == Remote:
+			require.False(t, isReleased[step.Key])
+		}
+	})
+	require.InEpsilon(t, 400, releaseCounts[1], 0.2)
+	require.InEpsilon(t, 1200, releaseCounts[15], 0.2)
+	require.Len(t, isReleased, len(offlineKeys))
+	require.Positive(t, returnCount)
+	require.EqualValues(t, 7000+len(summary.DeletedKeys), summary.KeyCount)
+}
+
+func TestEveryWaitingDeviceWritesAfterPause(t *testing.T) {
+	load := parseWorkload(t, `{"at_s": 2, "action": "pause", "nodes": [1], "duration_s": 3, "devices_wait": true, "devices_write": true}`)
+	load.OfflineRecords, load.DisconnectsPerSecond = 5000, 400
+	hasWritten := map[uint32]bool{}
+	summary := replaySchedule(t, load, func(_ int, step Step) {
+		if step.Action == Write || step.Action == Delete {
+			hasWritten[step.Key] = true
+		}
+		if step.Action == Write {
+			require.InDelta(t, 5.5, step.At.Seconds(), 0.5)
+		}
+	})
+	require.NotEmpty(t, summary.EventKeys[0])
+	for _, key := range summary.EventKeys[0] {
+		require.True(t, hasWritten[key], key)
+	}
 }
 
 func TestLeastConnectionsFillsEmptyNodeAndAvoidsSlowOne(t *testing.T) {
@@ -153,7 +200,8 @@ func TestRoleIsSelectedAfterTheEarlierSteps(t *testing.T) {
 	g.runUntil(2 * time.Second)
 	require.Len(t, connectCounts, 2)
 	load.Events[0].SelectNode(3)
-	require.InEpsilon(t, 500, len(g.finish().EventKeys[0]), 0.2)
+	g.runUntil(workload.Forever)
+	require.InEpsilon(t, 500, len(g.buildSummary().EventKeys[0]), 0.2)
 	for second := range time.Duration(20) {
 		require.Equal(t, second < 2 || second >= 6, connectCounts[second] > 0, second)
 	}

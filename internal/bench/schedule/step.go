@@ -32,6 +32,10 @@ const (
 	Disconnect
 	// DisconnectAndWrite also tries one more write through the old handle.
 	DisconnectAndWrite
+	// Release gives up the handle of a device that goes offline.
+	Release
+	// Write makes a connected device write.
+	Write
 	// Delete removes the record of a connected device.
 	Delete
 	// Remote operates by key on a device that is connected elsewhere.
@@ -59,7 +63,7 @@ type Step struct {
 	// Generation orders the connections of a device.
 	Generation uint32
 	Action     Action
-	// Kind is the remote operation, or the first write after a takeover.
+	// Kind is that of a Remote or a Write, or the first write after a takeover.
 	Kind history.Kind
 }
 

@@ -70,6 +70,10 @@ type Client interface {
 	SetLimits(Limits)
 	// Drain leaves the cluster gracefully.
 	Drain(ctx context.Context) error
+	// PollStatus makes the requests that a monitoring system and an operator make of this node.
+	PollStatus(ctx context.Context) error
+	// CountUnheldRecords returns the number of records without a handle in this node's memory.
+	CountUnheldRecords() int
 	// GetHealth is called ten times a second, from one goroutine.
 	GetHealth() Health
 	// GetCounters is called every few seconds.
@@ -128,6 +132,8 @@ type Handle interface {
 	// Delete removes payload and counter, and ends the handle. The store must
 	// keep the token and the generation.
 	Delete(ctx context.Context) error
+	// Release ends the handle of a device that goes offline.
+	Release(ctx context.Context) error
 }
 
 // ContentsCarrier is a Handle whose acquire may return the record in the same
@@ -152,6 +158,8 @@ type Health struct {
 	IsVoter bool
 	// WatcherPID is the process id of the node's exit watcher, or 0.
 	WatcherPID int
+	// SlowOwners has the incarnations that were recently expelled for being too slow to hand their records over.
+	SlowOwners []uint64 `json:",omitempty"`
 }
 
 // GetRole returns the node's role, or "" for a non-member.

@@ -88,11 +88,12 @@ func (w *worker) tryLocalRead(op *operation) bool {
 	if handle == nil {
 		return false
 	}
-	op.startedAt = w.clock.Now()
+	startedAt := w.clock.Now()
 	contents, ok := (*handle).TryRead()
 	if !ok {
 		return false
 	}
+	op.startedAt = startedAt
 	entry := history.Entry{
 		Kind: history.KindRead, Token: (*handle).Token(), Invoked: op.startedAt, Returned: w.clock.Now(),
 		Outcome: history.OutcomeOK, Completion: history.Succeeded,

@@ -18,7 +18,7 @@ func (g *generator) startClosedLoopCallers(ctx context.Context) {
 	sessions := slices.Collect(maps.Values(g.connected.sessions))
 	for caller := g.config.Node; caller < g.load.ClosedLoopCallers; caller += g.load.Nodes {
 		random := rand.New(rand.NewPCG(uint64(g.load.Seed), uint64(caller)))
-		g.pool.goroutines.Go(func() { g.runClosedLoop(ctx, sessions, random) })
+		g.callers.goroutines.Go(func() { g.runClosedLoop(ctx, sessions, random) })
 	}
 }
 
@@ -28,7 +28,7 @@ func (g *generator) runClosedLoop(ctx context.Context, sessions []*session, rand
 		return
 	}
 	op, end := new(operation), g.start+g.load.Duration.Duration()
-	for now := g.clock.Now(); now < end && ctx.Err() == nil; now = g.clock.Now() {
+	for now := g.clock.Now(); now < end && ctx.Err() == nil && g.stopped.Err() == nil; now = g.clock.Now() {
 		s := sessions[random.IntN(len(sessions))]
 		*op = operation{class: history.ClassWrite, kind: g.load.DrawKind(random), key: s.key, session: s, scheduledAt: now}
 		if op.kind == history.KindRead {

@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -18,12 +19,14 @@ func (w *worker) selectNode(event *workload.Event) {
 	event.SelectNode(w.config.Node)
 }
 
-// injectFaults applies the faults that happen inside this node's process. The
-// nodes on the other side of a partition need no filter.
+// injectFaults applies the faults that happen inside this node's process, until ctx ends.
+// The nodes on the other side of a partition need no filter.
 func (w *worker) injectFaults(ctx context.Context, start time.Duration) {
 	for index := range w.load.Events {
 		if event := &w.load.Events[index]; event.Action == workload.Partition || event.Action == workload.Slow {
 			go w.injectFault(ctx, event, start)
+		} else if event.Action == workload.PollStatus {
+			go w.pollStatus(ctx, start+event.At.Duration(), start+event.GetEnd())
 		}
 	}
 }
@@ -33,14 +36,26 @@ func (w *worker) injectFault(ctx context.Context, event *workload.Event, start t
 		return
 	}
 	for _, at := range []time.Duration{event.At.Duration(), event.GetEnd()} {
-		if w.clock.SleepUntil(ctx, start+at) != nil {
-			return
-		}
+		_ = w.clock.SleepUntil(ctx, start+at)
 		w.faultMutex.Lock()
 		now := w.clock.Now() - start
+		if ctx.Err() != nil {
+			now = workload.Forever // No event is active then.
+		}
 		w.client.SetPartition(w.buildFilter(now))
 		w.client.SetLimits(w.getLimits(now))
 		w.faultMutex.Unlock()
+	}
+}
+
+// pollStatus polls once a second between the cluster times from and until.
+func (w *worker) pollStatus(ctx context.Context, from, until time.Duration) {
+	const pollInterval = time.Second
+	for at := max(from, w.clock.Now()); at < until && w.clock.SleepUntil(ctx, at) == nil; at = max(at+pollInterval, w.clock.Now()) {
+		if err := w.client.PollStatus(ctx); err != nil && ctx.Err() == nil && w.drained.Err() == nil {
+			w.abort(fmt.Errorf("poll the status: %w", err))
+			return
+		}
 	}
 }
 

@@ -21,11 +21,12 @@ func (g *generator) startHostLoad(ctx context.Context) {
 	if g.load.HostMessagesPerSecond == 0 {
 		return
 	}
-	g.pool.goroutines.Go(func() {
+	g.callers.goroutines.Go(func() {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		// With a deadline, a dial could fail before ctx reports its end.
 		defer time.AfterFunc(g.start+g.load.Duration.Duration()-g.clock.Now(), cancel).Stop()
+		defer context.AfterFunc(g.stopped, cancel)()
 		if err := runHostLoad(ctx, g.load.HostMessagesPerSecond); err != nil {
 			g.abort(err)
 		}

@@ -21,7 +21,7 @@ const (
 // operation is one scheduled unit of work: its calls and their retries.
 type operation struct {
 	class history.Class
-	// kind is the operation's last call.
+	// kind is the operation's last call, or KindNone for a release.
 	kind history.Kind
 	key  uint32
 	// session is nil for an operation by key.
@@ -54,7 +54,9 @@ func (op *operation) countRetries() int {
 
 // runOperation runs op until it ends or ctx does, and records how it ended.
 func (w *worker) runOperation(ctx context.Context, op *operation) {
-	op.startedAt = w.clock.Now()
+	if op.startedAt == 0 {
+		op.startedAt = w.clock.Now()
+	}
 	completion := history.Succeeded
 	if op.class == history.ClassTakeover {
 		completion = w.retryCall(ctx, op, history.KindRead)
@@ -85,6 +87,7 @@ func (w *worker) releaseLock(ctx context.Context, lock *operation) {
 	}
 	// Reusing the operation saves an allocation.
 	lock.class, lock.kind, lock.scheduledAt, lock.retryCount, lock.trace = history.ClassUnlock, history.KindUnlock, w.clock.Now(), 0, nil
+	lock.startedAt = lock.scheduledAt
 	w.runOperation(ctx, lock)
 }
 

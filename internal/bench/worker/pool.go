@@ -3,11 +3,12 @@ package worker
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 )
 
 const (
-	// maxGoroutineCount limits the operations in flight. Beyond it the generator
-	// waits, and that wait counts as latency.
+	// maxGoroutineCount limits the operations in flight in one pool. Further ones
+	// wait in its backlog, and that wait counts as latency.
 	maxGoroutineCount = 1 << 17
 	maxIdleCount      = 1024
 	// yieldInterval keeps a generator that is behind from filling the run queue
@@ -15,35 +16,83 @@ const (
 	yieldInterval = 128
 )
 
+// callers runs the operations of one node. Those that may wait for another node's recovery
+// have pools of their own, so that they cannot take the goroutines of the connected devices.
+type callers struct {
+	// connected is for sessions with a handle, acquiring for the other sessions, and byKey for the rest.
+	connected, acquiring, byKey pool
+	goroutines                  sync.WaitGroup
+}
+
+// newCallers returns callers whose pools each run up to goroutineLimit operations at once.
+func newCallers(goroutineLimit int, run func(*operation)) *callers {
+	c := new(callers)
+	for _, p := range c.listPools() {
+		p.run, p.goroutineLimit, p.goroutines, p.hasNoBacklog.L = run, goroutineLimit, &c.goroutines, &p.mutex
+	}
+	return c
+}
+
+func (c *callers) listPools() []*pool { return []*pool{&c.connected, &c.acquiring, &c.byKey} }
+
+// submit does not wait for a goroutine.
+func (c *callers) submit(op *operation) {
+	switch {
+	case op.session == nil:
+		c.byKey.submit(op)
+	case op.session.handle.Load() == nil:
+		c.acquiring.submit(op)
+	default:
+		c.connected.submit(op)
+	}
+}
+
+// close waits for the submitted operations, which may submit more.
+func (c *callers) close() {
+	for _, p := range c.listPools() {
+		p.close()
+	}
+	c.goroutines.Wait()
+}
+
 // pool runs operations on reused goroutines, whose stacks have already grown.
 // It reuses the one that became idle last, because that one is in the cache and
 // has credit with the garbage collector.
 type pool struct {
-	run        func(*operation)
-	goroutines sync.WaitGroup
+	run            func(*operation)
+	goroutineLimit int
+	goroutines     *sync.WaitGroup
+	// hasBacklog lets waitForBacklog skip the mutex.
+	hasBacklog atomic.Bool
 
 	mutex          sync.Mutex
-	hasCapacity    sync.Cond
-	idle           []chan operation
+	hasNoBacklog   sync.Cond
+	idle           []*caller
+	backlog        []operation
 	goroutineCount int
 	isClosed       bool
 }
 
-func newPool(run func(*operation)) *pool {
-	p := &pool{run: run}
-	p.hasCapacity.L = &p.mutex
-	return p
+// caller is one goroutine of a pool.
+type caller struct {
+	op operation
+	// wake gets a value once op is set, and is closed to end the goroutine.
+	wake chan struct{}
 }
 
-// submit waits while maxGoroutineCount operations run.
-func (p *pool) submit(op operation) {
+func (p *pool) submit(op *operation) {
 	p.mutex.Lock()
-	for len(p.idle) == 0 && p.goroutineCount == maxGoroutineCount {
-		p.hasCapacity.Wait()
-	}
 	if last := len(p.idle) - 1; last >= 0 {
-		p.idle[last] <- op
+		idle := p.idle[last]
 		p.idle = p.idle[:last]
+		p.mutex.Unlock()
+		idle.op = *op
+		idle.wake <- struct{}{}
+		return
+	}
+	if p.goroutineCount == p.goroutineLimit {
+		p.backlog = append(p.backlog, *op)
+		p.hasBacklog.Store(true)
 		p.mutex.Unlock()
 		return
 	}
@@ -51,44 +100,62 @@ func (p *pool) submit(op operation) {
 	count := p.goroutineCount
 	p.mutex.Unlock()
 	p.goroutines.Add(1)
-	go p.serve(op)
+	go p.serve(&caller{op: *op, wake: make(chan struct{}, 1)})
 	if count%yieldInterval == 0 {
 		runtime.Gosched()
 	}
 }
 
-func (p *pool) serve(op operation) {
+func (p *pool) serve(c *caller) {
 	defer p.goroutines.Done()
-	next := make(chan operation, 1)
-	for isOpen := true; isOpen; op, isOpen = <-next {
-		p.run(&op)
-		if !p.addIdle(next) {
-			return
-		}
+	for hasNext := true; hasNext; hasNext = p.waitForOperation(c) {
+		p.run(&c.op)
 	}
 }
 
-// addIdle returns false if the goroutine that receives from next must exit.
-func (p *pool) addIdle(next chan operation) bool {
+// waitForOperation sets c.op, or returns false if the goroutine must exit.
+func (p *pool) waitForOperation(c *caller) bool {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.hasCapacity.Signal()
+	if len(p.backlog) > 0 {
+		if c.op, p.backlog = p.backlog[0], p.backlog[1:]; len(p.backlog) == 0 {
+			p.backlog = nil
+			p.hasBacklog.Store(false)
+			p.hasNoBacklog.Broadcast()
+		}
+		p.mutex.Unlock()
+		return true
+	}
 	if p.isClosed || len(p.idle) == maxIdleCount {
 		p.goroutineCount--
+		p.mutex.Unlock()
 		return false
 	}
-	p.idle = append(p.idle, next)
-	return true
+	p.idle = append(p.idle, c)
+	p.mutex.Unlock()
+	_, isOpen := <-c.wake
+	return isOpen
 }
 
-// close waits for the submitted operations.
+// waitForBacklog waits until every submitted operation has a goroutine.
+func (p *pool) waitForBacklog() {
+	if !p.hasBacklog.Load() {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for len(p.backlog) > 0 {
+		p.hasNoBacklog.Wait()
+	}
+}
+
+// close ends the idle goroutines, and the others once they are idle.
 func (p *pool) close() {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.isClosed = true
-	for _, next := range p.idle {
-		close(next)
+	for _, idle := range p.idle {
+		close(idle.wake)
 	}
-	p.idle = nil // A paced accept loop may still submit.
-	p.mutex.Unlock()
-	p.goroutines.Wait()
+	p.goroutineCount -= len(p.idle)
+	p.idle = nil
 }

@@ -33,12 +33,16 @@ type Action string
 const (
 	// Join waits until the store is ready.
 	Join Action = "join"
-	// Load connects and writes the node's initial devices.
+	// Load writes the node's share of the offline records, and then connects and writes its initial devices.
 	Load Action = "load"
+	// WaitForRelease waits until the offline records have left the node's memory.
+	WaitForRelease Action = "wait_for_release"
 	// Run generates the traffic, which begins at Start on the cluster clock.
 	Run Action = "run"
 	// Drain leaves the cluster and stops the traffic.
 	Drain Action = "drain"
+	// Stop ends the traffic and the injected faults early. Run then ends within seconds.
+	Stop Action = "stop"
 	// ReadKeys makes the final read of the keys from FirstKey to before EndKey.
 	ReadKeys Action = "read_keys"
 	// GetHomes returns Message.Homes.
@@ -57,7 +61,9 @@ type Command struct {
 
 // Message is either the answer to a command or a sample.
 type Message struct {
-	Done   Action       `json:",omitempty"`
+	Done Action `json:",omitempty"`
+	// Error says why a Drain has failed. Any other failure ends the process.
+	Error  string       `json:",omitempty"`
 	Homes  target.Homes `json:",omitempty"`
 	Sample *Sample      `json:",omitempty"`
 }
@@ -74,7 +80,9 @@ type Sample struct {
 	// LoadedKeys and ReadKeys are the progress of Load and ReadKeys.
 	LoadedKeys, ReadKeys int64
 	Health               target.Health
-	Counters             *target.Counters `json:",omitempty"`
+	// ReadyAt is when the store first became ready, or 0.
+	ReadyAt  time.Duration    `json:",omitempty"`
+	Counters *target.Counters `json:",omitempty"`
 	// Takeovers has those that ended since it was last sent.
 	Takeovers TakeoverSummaries `json:",omitempty"`
 }

@@ -40,3 +40,27 @@ func (q *deviceQueue) takeNext(op *operation) bool {
 	*op, q.waiting = q.waiting[0], q.waiting[1:]
 	return true
 }
+
+// parkedOperations wait for the first acquire of a session.
+type parkedOperations struct {
+	mutex    sync.Mutex
+	isClosed bool
+	waiting  []operation
+}
+
+func (p *parkedOperations) addIfOpen(op *operation) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isClosed {
+		p.waiting = append(p.waiting, *op)
+	}
+	return !p.isClosed
+}
+
+// close returns the waiting operations.
+func (p *parkedOperations) close() []operation {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isClosed = true
+	return p.waiting
+}

@@ -39,10 +39,17 @@ func (w *worker) sendSamples(ctx context.Context) {
 	}
 }
 
+func (w *worker) recordReadiness(ctx context.Context) {
+	if w.client.WaitUntilReady(ctx) == nil {
+		w.readyAt.Store(int64(w.clock.Now()))
+	}
+}
+
 func (w *worker) sendSample(needsCounters bool) {
 	w.sampler.mutex.Lock()
 	defer w.sampler.mutex.Unlock()
 	sample := Sample{At: w.clock.Now(), LoadedKeys: w.loadedKeys.Load(), ReadKeys: w.readKeys.Load(), Health: w.client.GetHealth()}
+	sample.ReadyAt = time.Duration(w.readyAt.Load())
 	sample.CPU, sample.ResidentBytes = measureProcess()
 	if was := w.sampler.incarnation; was != 0 && was != sample.Health.Incarnation {
 		w.sampler.wasExpelled.Store(true)

@@ -25,6 +25,8 @@ type session struct {
 	borrowedTrace atomic.Pointer[clientapi.Trace]
 	// queue is nil unless the workload has goroutine_per_device.
 	queue *deviceQueue
+	// parked is set in other workloads, from a connection during the traffic until its first acquire has returned.
+	parked atomic.Pointer[parkedOperations]
 
 	key, generation uint32
 	// outageCount is that of the worker when the device connected.
@@ -56,6 +58,7 @@ func (w *worker) acquireHandle(ctx context.Context, op *operation) (*target.Hand
 	if handle := s.handle.Load(); handle != nil {
 		return handle, nil
 	}
+	defer w.submitParked(s)
 	s.acquireMutex.Lock()
 	defer s.acquireMutex.Unlock()
 	if handle := s.handle.Load(); handle != nil {
@@ -66,10 +69,12 @@ func (w *worker) acquireHandle(ctx context.Context, op *operation) (*target.Hand
 	}
 	ctx, cancel := w.withCallDeadline(ctx, op)
 	defer cancel()
-	if op.trace == nil {
-		op.trace = new(clientapi.Trace)
+	if op.class != history.ClassLoad {
+		if op.trace == nil {
+			op.trace = new(clientapi.Trace)
+		}
+		ctx = clientapi.WithTrace(ctx, op.trace)
 	}
-	ctx = clientapi.WithTrace(ctx, op.trace)
 	var handle target.Handle
 	var err error
 	if combiner := w.findCombiner(op); combiner != nil {
@@ -86,4 +91,13 @@ func (w *worker) acquireHandle(ctx context.Context, op *operation) (*target.Hand
 	}
 	s.handle.Store(&handle)
 	return &handle, nil
+}
+
+// releaseSession gives up the handle of a device that has gone offline. That is not an operation
+// of the traffic, and has no entry, because no later call uses the handle.
+func (w *worker) releaseSession(ctx context.Context, s *session) {
+	s.inFlight.Wait()
+	if handle := s.handle.Swap(nil); handle != nil {
+		_ = (*handle).Release(ctx) // After an error, the token ends with its grace period.
+	}
 }

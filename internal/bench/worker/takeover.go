@@ -10,7 +10,7 @@ import (
 // findCombiner returns the client if it should acquire, read and write for op in
 // one call, and otherwise nil. A lock always takes calls of its own.
 func (w *worker) findCombiner(op *operation) target.Combiner {
-	isFirstWrite := op.class == history.ClassTakeover || op.class == history.ClassCreate
+	isFirstWrite := op.class == history.ClassTakeover || op.class == history.ClassCreate || op.class == history.ClassLoad
 	if !isFirstWrite || w.load.SeparateTakeoverCalls || op.kind != history.KindUpdate && op.kind != history.KindIncrement {
 		return nil
 	}

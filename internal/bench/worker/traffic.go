@@ -20,9 +20,11 @@ const (
 	// GracePeriod is how long after the end of the traffic an operation may
 	// still succeed.
 	GracePeriod = 15 * time.Second
+	// stopGracePeriod is that time after the action Stop.
+	stopGracePeriod = 2 * time.Second
 )
 
-// errStopped ends the traffic of a drained or aborted worker.
+// errStopped ends the traffic of a drained, stopped or aborted worker.
 var errStopped = errors.New("traffic stopped")
 
 // generator issues the traffic of one node, from one goroutine. It works in
@@ -30,7 +32,6 @@ var errStopped = errors.New("traffic stopped")
 type generator struct {
 	*worker
 	random *rand.Rand
-	pool   *pool
 	start  time.Duration
 	// cursor is the scheduled time that has been issued, and elapsed is the
 	// latest reading of the real time. Both count from start.
@@ -53,19 +54,20 @@ func (w *worker) runTraffic(ctx context.Context, start time.Duration) error {
 	defer cancel(nil)
 	defer time.AfterFunc(start+w.load.Duration.Duration()+GracePeriod-w.clock.Now(), func() { cancel(context.DeadlineExceeded) }).Stop()
 	defer context.AfterFunc(w.drained, func() { cancel(errStopped) })()
-	w.injectFaults(ctx, start)
+	defer context.AfterFunc(w.stopped, func() { time.AfterFunc(stopGracePeriod, func() { cancel(errStopped) }) })()
+	w.injectFaults(w.stopped, start)
+	w.callers = newCallers(maxGoroutineCount, func(op *operation) { w.dispatchOperation(trafficCtx, op) })
 
 	g := &generator{
 		worker: w, start: start, cursor: w.config.From, elapsed: w.clock.Now() - start,
 		random:     rand.New(rand.NewPCG(uint64(w.load.Seed), history.MakeFirstWriteID(w.config.Node, w.config.StartNumber))),
-		pool:       newPool(func(op *operation) { w.dispatchOperation(trafficCtx, op) }),
 		isInOutage: w.config.From > 0,
 	}
 	w.sendSample(true)
 	g.startClosedLoopCallers(trafficCtx)
 	g.startHostLoad(trafficCtx)
 	err = g.issueSchedule(ctx, steps)
-	g.pool.close()
+	g.callers.close()
 	if w.sampler.wasExpelled.Load() {
 		w.probeHandles(trafficCtx)
 	}
@@ -80,6 +82,8 @@ func (w *worker) dispatchOperation(ctx context.Context, op *operation) {
 	switch {
 	case op.class == history.ClassStale:
 		w.useStaleHandle(ctx, op)
+	case op.kind == history.KindNone:
+		w.releaseSession(ctx, op.session)
 	case op.kind == history.KindDelete:
 		// A write that followed the deletion would recreate the record.
 		op.session.inFlight.Wait()
@@ -89,6 +93,7 @@ func (w *worker) dispatchOperation(ctx context.Context, op *operation) {
 	default:
 		for hasNext := true; hasNext; hasNext = op.session.queue.takeNext(op) {
 			w.runOperation(ctx, op)
+			w.submitParked(op.session) // If ctx has ended, op may have made no acquire.
 			op.session.inFlight.Done()
 		}
 	}
@@ -151,9 +156,11 @@ func (g *generator) issueArrivals(ctx context.Context, limit time.Duration) erro
 	}
 }
 
+// waitUntil also waits while the connected devices have all their goroutines, which bounds the memory of an overload.
 func (g *generator) waitUntil(ctx context.Context, at time.Duration) error {
+	g.callers.connected.waitForBacklog()
 	for g.elapsed < at {
-		if ctx.Err() != nil || g.drained.Err() != nil {
+		if ctx.Err() != nil || g.drained.Err() != nil || g.stopped.Err() != nil {
 			return errStopped
 		}
 		time.Sleep(min(max(at-g.elapsed, tickInterval), maxSleep))
@@ -176,8 +183,8 @@ func (g *generator) issueLocalOperation(s *session) {
 
 func (g *generator) submitToSession(op *operation) {
 	op.session.inFlight.Add(1)
-	if !op.session.queue.addIfBusy(op) {
-		g.pool.submit(*op)
+	if !op.session.queue.addIfBusy(op) && !g.parkOperation(op) {
+		g.callers.submit(op)
 	}
 }
 
@@ -186,7 +193,7 @@ func (g *generator) issueHotOperation(hot *workload.HotKeys) {
 	if g.random.Float64() < hot.WriteFraction {
 		op.kind = history.KindIncrement
 	}
-	g.pool.submit(op)
+	g.callers.submit(&op)
 }
 
 func (g *generator) issueStep(ctx context.Context, step schedule.Step) {
@@ -205,16 +212,26 @@ func (g *generator) issueStep(ctx context.Context, step schedule.Step) {
 		op.session.isDisconnected.Store(true)
 		if step.Action == schedule.DisconnectAndWrite {
 			op.class = history.ClassStale
-			g.pool.submit(op)
+			g.callers.submit(&op)
+		}
+	case schedule.Release:
+		if op.session = g.connected.remove(step.Key); op.session != nil {
+			op.kind = history.KindNone
+			op.session.isDisconnected.Store(true)
+			g.callers.submit(&op)
+		}
+	case schedule.Write:
+		if op.class, op.session = history.ClassWrite, g.connected.sessions[step.Key]; op.session != nil {
+			g.submitToSession(&op)
 		}
 	case schedule.Delete:
 		if op.session = g.connected.remove(step.Key); op.session != nil {
 			op.class, op.kind = history.ClassWrite, history.KindDelete
-			g.pool.submit(op)
+			g.callers.submit(&op)
 		}
 	case schedule.Remote:
 		op.class, op.isProbed = history.ClassRemote, g.selectForProbe(op.kind)
-		g.pool.submit(op)
+		g.callers.submit(&op)
 	case schedule.BeginOutage:
 		g.isInOutage = true
 		g.outageCount.Add(1)

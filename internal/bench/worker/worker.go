@@ -38,6 +38,13 @@ type worker struct {
 	// drained ends once the node has left.
 	drained     context.Context
 	markDrained context.CancelFunc
+	// stopped ends with the action Stop.
+	stopped     context.Context
+	markStopped context.CancelFunc
+	// callers is nil before Run.
+	callers *callers
+	// readyAt is Sample.ReadyAt.
+	readyAt atomic.Int64
 	// start is the cluster time at which the traffic begins, or 0.
 	start                atomic.Int64
 	loadedKeys, readKeys atomic.Int64
@@ -68,6 +75,7 @@ func Serve(input io.Reader, output io.Writer, targets map[string]target.Target) 
 	}
 	w.abort, w.output = abort, json.NewEncoder(output)
 	go w.sendSamples(ctx)
+	go w.recordReadiness(ctx)
 	go w.readCommands(ctx, decoder)
 
 	<-ctx.Done()
@@ -81,6 +89,7 @@ func newWorker(config Config, store target.Target) (w *worker, err error) {
 	load := config.Plan.Workload
 	w = &worker{config: config, load: load, payloads: payloadCodec{load.ValueBytes}, connected: newPopulation(load)}
 	w.drained, w.markDrained = context.WithCancel(context.Background())
+	w.stopped, w.markStopped = context.WithCancel(context.Background())
 	load.PrepareSelections()
 	w.until.Store(int64(config.Until))
 	w.nextWriteID.Store(history.MakeFirstWriteID(config.Node, config.StartNumber))
@@ -123,12 +132,20 @@ func (w *worker) runCommand(ctx context.Context, command Command, answer *Messag
 		return w.client.WaitUntilReady(ctx)
 	case Load:
 		return w.loadDevices(ctx)
+	case WaitForRelease:
+		return w.waitForRelease(ctx)
+	case Stop:
+		w.markStopped()
+		return nil
 	case Run:
 		w.start.Store(int64(command.Start))
 		return w.runProfiled(func() error { return w.runTraffic(ctx, command.Start) })
 	case Drain:
 		defer w.markDrained()
-		return w.client.Drain(ctx)
+		if err := w.client.Drain(ctx); err != nil {
+			answer.Error = err.Error()
+		}
+		return nil
 	case ReadKeys:
 		w.readFinalValues(ctx, command.FirstKey, command.EndKey)
 		return nil

@@ -126,13 +126,60 @@ func (c pacingClient) WaitForCapacity(context.Context) error {
 	return nil
 }
 
+func newTestGenerator(load *workload.Workload, client target.Client, goroutineLimit int, run func(*operation)) *generator {
+	return &generator{worker: &worker{load: load, client: client, connected: newPopulation(load), callers: newCallers(goroutineLimit, run)}}
+}
+
+func TestWaitingAcquiresDoNotHoldBackConnectedDevices(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const goroutineLimit, acquireCount, connectedKey = 2, 5, 9
+		canAcquire, started := make(chan struct{}), make(chan operation, 3*acquireCount)
+		var g *generator
+		g = newTestGenerator(&workload.Workload{Records: 10}, nil, goroutineLimit, func(op *operation) {
+			if started <- *op; op.class == history.ClassTakeover {
+				<-canAcquire
+				g.submitParked(op.session)
+			}
+		})
+		defer g.callers.close()
+		for key := range uint32(acquireCount) {
+			g.issueStep(t.Context(), schedule.Step{Action: schedule.Connect, Key: key, Rank: key})
+			g.issueStep(t.Context(), schedule.Step{Action: schedule.Write, Key: key, Kind: history.KindUpdate})
+		}
+		synctest.Wait()
+		require.Len(t, started, goroutineLimit)
+		for range goroutineLimit {
+			require.Equal(t, history.ClassTakeover, (<-started).class)
+		}
+
+		g.connectDevice(connectedKey, connectedKey, 1).handle.Store(new(target.Handle))
+		require.NoError(t, g.waitUntil(t.Context(), 0))
+		g.issueStep(t.Context(), schedule.Step{Action: schedule.Write, Key: connectedKey, Kind: history.KindUpdate})
+		require.EqualValues(t, connectedKey, (<-started).key)
+
+		close(canAcquire)
+		synctest.Wait()
+		require.Len(t, started, 2*acquireCount-goroutineLimit, "the other acquires and every parked write")
+	})
+}
+
+func TestBulkConcurrencyFollowsThroughput(t *testing.T) {
+	load := &workload.Workload{Nodes: 48, ValueBytes: workload.ByteRange{Max: 1024}}
+	require.EqualValues(t, 128, computeBulkConcurrency(load, 0, 0))
+	require.EqualValues(t, 256, computeBulkConcurrency(load, 128, 5000))
+	require.EqualValues(t, 300, computeBulkConcurrency(load, 1024, 300))
+	require.EqualValues(t, 2048, computeBulkConcurrency(load, 2048, 5000))
+	load.ValueBytes.Max = 1 << 20
+	require.EqualValues(t, 4, computeBulkConcurrency(load, 4, 5000))
+}
+
 func TestPacedConnectionAndItsOperationsWaitForCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const deviceCount = 3
 		load, client := &workload.Workload{Records: deviceCount, GoroutinePerDevice: true, PacedAccepts: true}, pacingClient{capacity: make(chan struct{})}
 		startedKeys := make(chan uint32, 2*deviceCount)
-		g := &generator{worker: &worker{load: load, client: client, connected: newPopulation(load)}, pool: newPool(func(op *operation) { startedKeys <- op.key })}
-		defer g.pool.close()
+		g := newTestGenerator(load, client, maxGoroutineCount, func(op *operation) { startedKeys <- op.key })
+		defer g.callers.close()
 		for key := range uint32(deviceCount) {
 			g.issueStep(t.Context(), schedule.Step{Action: schedule.Connect, Key: key, Rank: key})
 			g.submitToSession(&operation{key: key, session: g.connected.sessions[key]})

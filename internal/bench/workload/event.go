@@ -19,6 +19,7 @@ const (
 	Rate           Action = "rate"
 	AddNodes       Action = "add_nodes"
 	Slow           Action = "slow"
+	PollStatus     Action = "poll_status"
 )
 
 // Disk is the state of a killed node's disk at its restart.
@@ -76,6 +77,8 @@ type Event struct {
 	PeerZones []int `json:"peer_zones,omitempty"`
 	// DevicesWait keeps the devices of a paused or partitioned node from reconnecting elsewhere.
 	DevicesWait bool `json:"devices_wait,omitempty"`
+	// DevicesWrite makes each of those devices write within reconnect_spread_s of the event's end.
+	DevicesWrite bool `json:"devices_write,omitempty"`
 	// DeviceFraction of the devices move once in a reconnect storm.
 	DeviceFraction float64 `json:"device_fraction,omitempty"`
 	// Factor scales the workload's rates, including that of the hot keys.
@@ -112,6 +115,9 @@ func (e *Event) StopsProcess() bool { return e.Action == Kill || e.Action == Dra
 func (e *Event) DisplacesDevices() bool {
 	return e.StopsProcess() || ((e.Action == Pause || e.IsolatesNodes()) && !e.DevicesWait && e.Duration.Duration() > reconnectTimeout)
 }
+
+// HasResumption reports whether each device of the event's nodes writes after it, so that its time to resume is known.
+func (e *Event) HasResumption() bool { return e.DisplacesDevices() || e.DevicesWrite }
 
 // JustifiesExpulsion reports whether the store may expel the event's nodes.
 func (e *Event) JustifiesExpulsion() bool {

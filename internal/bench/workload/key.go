@@ -3,7 +3,7 @@ package workload
 import "strconv"
 
 // Keys are numbered: first the initial devices, then the hot keys, then the
-// devices that churn creates.
+// initially offline devices, and then the devices that churn creates.
 
 // GetHotKey returns the number of the hot key with the given index.
 func (w *Workload) GetHotKey(index int) uint32 { return uint32(w.Records + index) }
@@ -11,6 +11,14 @@ func (w *Workload) GetHotKey(index int) uint32 { return uint32(w.Records + index
 // IsHotKey reports whether key is the number of a hot key.
 func (w *Workload) IsHotKey(key uint32) bool {
 	return key >= w.GetHotKey(0) && key < w.GetHotKey(w.HotKeys.Count)
+}
+
+// GetOfflineKey returns the number of the initially offline device with the given index.
+func (w *Workload) GetOfflineKey(index int) uint32 { return w.GetHotKey(w.HotKeys.Count + index) }
+
+// IsOfflineKey reports whether key is the number of an initially offline device.
+func (w *Workload) IsOfflineKey(key uint32) bool {
+	return key >= w.GetOfflineKey(0) && key < w.GetOfflineKey(w.OfflineRecords)
 }
 
 // FormatKey returns the name in the store of the key with the given number.

@@ -30,6 +30,7 @@ func (w *Workload) validate() error {
 		checkRange("nodes", w.Nodes, 1, maxNodeCount),
 		checkRange("nodes_per_zone", w.NodesPerZone, 1, maxNodeCount),
 		checkRange("records", w.Records, 1, maxRecordCount),
+		checkRange("offline_records", w.OfflineRecords, 0, maxRecordCount),
 		checkRange("value_bytes.min", w.ValueBytes.Min, 1, maxValueBytes),
 		checkRange("value_bytes.max", w.ValueBytes.Max, w.ValueBytes.Min, maxValueBytes),
 		checkRange("duration_s", w.Duration, 0.001, maxSeconds),
@@ -40,6 +41,8 @@ func (w *Workload) validate() error {
 		checkRange("write_mix.lock", w.WriteMix.Lock, 0, maxRate),
 		checkRange("zipf_exponent", w.ZipfExponent, 0, 10),
 		checkRange("moves_per_s (part of ops_per_s)", w.MovesPerSecond, 0, max(0, w.OpsPerSecond)),
+		checkRange("disconnects_per_s (part of ops_per_s, as is moves_per_s)", w.DisconnectsPerSecond, 0, max(0, w.OpsPerSecond-w.MovesPerSecond)),
+		checkRange("idle_release_s", w.IdleRelease, 0, maxSeconds),
 		checkRange("move_back_fraction", w.MoveBackFraction, 0, 1),
 		checkRange("stale_writer_fraction", w.StaleWriterFraction, 0, 1),
 		checkRange("remote_op_fraction", w.RemoteOpFraction, 0, 1),
@@ -62,8 +65,11 @@ func (w *Workload) validate() error {
 	if *w.WriteMix == (WriteMix{}) {
 		problems = append(problems, errors.New("write_mix has no positive weight"))
 	}
-	if w.ClosedLoopCallers > 0 && (w.MovesPerSecond > 0 || w.ChurnPerSecond > 0 || len(w.Events) > 0) {
-		problems = append(problems, errors.New("closed_loop_callers cannot be combined with moves_per_s, churn_per_s or events"))
+	if w.ClosedLoopCallers > 0 && (w.MovesPerSecond > 0 || w.ChurnPerSecond > 0 || w.DisconnectsPerSecond > 0 || len(w.Events) > 0) {
+		problems = append(problems, errors.New("closed_loop_callers cannot be combined with moves_per_s, churn_per_s, disconnects_per_s or events"))
+	}
+	if w.DisconnectsPerSecond > 0 && w.OfflineRecords == 0 {
+		problems = append(problems, errors.New("disconnects_per_s requires offline_records"))
 	}
 	if w.PacedAccepts && !w.GoroutinePerDevice {
 		problems = append(problems, errors.New("paced_accepts requires goroutine_per_device"))
@@ -105,11 +111,12 @@ const (
 // actionFields lists the fields that each action requires and allows.
 var actionFields = map[Action]struct{ required, optional []string }{
 	Kill:           {[]string{targetFields}, []string{"restart_after_s", "disk", "watcher", "external"}},
-	Pause:          {[]string{targetFields, "duration_s"}, []string{"devices_wait", "external"}},
-	Partition:      {[]string{targetFields, "duration_s"}, []string{"one_way", "inbound_only", peerFields, "loss_fraction", "devices_wait", "external"}},
+	Pause:          {[]string{targetFields, "duration_s"}, []string{"devices_wait", "devices_write", "external"}},
+	Partition:      {[]string{targetFields, "duration_s"}, []string{"one_way", "inbound_only", peerFields, "loss_fraction", "devices_wait", "devices_write", "external"}},
 	Drain:          {[]string{targetFields}, []string{"restart_after_s", "disk"}},
 	ReconnectStorm: {[]string{"device_fraction"}, []string{"duration_s"}},
 	Rate:           {[]string{"duration_s", "factor"}, nil},
+	PollStatus:     {[]string{"duration_s"}, nil},
 	AddNodes:       {[]string{"count"}, nil},
 	Slow:           {[]string{targetFields, "duration_s", limitFields}, nil},
 }
@@ -118,7 +125,7 @@ func (w *Workload) validateEventFields(index int) error {
 	event := &w.Events[index]
 	fields, found := actionFields[event.Action]
 	if !found {
-		return fmt.Errorf("action is %q, expected kill, pause, partition, drain, slow, reconnect_storm, rate or add_nodes", event.Action)
+		return fmt.Errorf("action is %q, expected kill, pause, partition, drain, slow, reconnect_storm, rate, poll_status or add_nodes", event.Action)
 	}
 	for _, field := range []struct {
 		name  string
@@ -129,6 +136,7 @@ func (w *Workload) validateEventFields(index int) error {
 		{"duration_s", event.Duration != 0}, {"one_way", event.OneWay}, {"device_fraction", event.DeviceFraction != 0},
 		{"factor", event.Factor != 0}, {"count", event.Count != 0}, {"external", event.External}, {"watcher", event.Watcher != ""},
 		{"inbound_only", event.InboundOnly}, {peerFields, len(event.Peers) > 0}, {"loss_fraction", event.LossFraction != 0},
+		{"devices_write", event.DevicesWrite},
 	} {
 		isRequired := slices.Contains(fields.required, field.name)
 		if isRequired && !field.isSet {
@@ -140,6 +148,9 @@ func (w *Workload) validateEventFields(index int) error {
 	}
 	if event.Watcher != "" && (event.External || event.Watcher != WatcherKill && event.Watcher != WatcherFreeze) {
 		return fmt.Errorf("watcher is %q, expected kill or freeze in an event that is not external", event.Watcher)
+	}
+	if event.DevicesWrite && !event.DevicesWait {
+		return errors.New("devices_write requires devices_wait")
 	}
 	if !slices.Contains([]Disk{"", DiskKeep, DiskWipe, DiskStale}, event.Disk) {
 		return fmt.Errorf("disk is %q, expected keep, wipe or stale", event.Disk)

@@ -44,6 +44,12 @@ type Workload struct {
 	RejoinDelay         Seconds   `json:"rejoin_delay_s"`
 	HotKeys             HotKeys   `json:"hot_keys"`
 	Events              []Event   `json:"events"`
+	// OfflineRecords are written before the traffic, and belong to no connected device.
+	OfflineRecords int `json:"offline_records,omitempty"`
+	// DisconnectsPerSecond is the rate at which a device goes offline and a random offline one connects.
+	DisconnectsPerSecond float64 `json:"disconnects_per_s,omitempty"`
+	// IdleRelease is that setting of every roamkv node, or 0 for its default. Other stores ignore it.
+	IdleRelease Seconds `json:"idle_release_s,omitempty"`
 	// Balancer selects the node of each connection. LeastConnections ignores MoveBackFraction.
 	Balancer Balancer `json:"balancer,omitempty"`
 	// SeparateTakeoverCalls makes a takeover's acquire, read and write three calls.
@@ -183,13 +189,13 @@ func (w *Workload) GetZone(node int) string { return "zone-" + strconv.Itoa(node
 // GetRemoteRate returns the operations per second that are issued where their
 // device is not connected.
 func (w *Workload) GetRemoteRate() float64 {
-	return min(w.OpsPerSecond*w.RemoteOpFraction, w.OpsPerSecond-w.MovesPerSecond)
+	return min(w.OpsPerSecond*w.RemoteOpFraction, w.OpsPerSecond-w.MovesPerSecond-w.DisconnectsPerSecond)
 }
 
 // GetLocalRate returns the operations per second that use an existing handle:
-// the part of ops_per_s that is not a move, remote, a deletion or a creation.
+// the part of ops_per_s that is not a takeover, remote, a deletion or a creation.
 func (w *Workload) GetLocalRate() float64 {
-	return max(0, w.OpsPerSecond-w.MovesPerSecond-w.GetRemoteRate()-2*w.ChurnPerSecond)
+	return max(0, w.OpsPerSecond-w.MovesPerSecond-w.DisconnectsPerSecond-w.GetRemoteRate()-2*w.ChurnPerSecond)
 }
 
 // GetPeakStormRate returns the takeovers per second of the fastest reconnect storm.

@@ -87,6 +87,11 @@ func TestParseNamesTheProblem(t *testing.T) {
 		`"events": [{"action": "slow", "role": "voter", "duration_s": 1}]`:           "requires cpu_fraction, link_mbit_s, sync_delay_s or full_disk",
 		`"events": [{"action":"slow","nodes":[1],"duration_s":1,"cpu_fraction":10}]`: "cpu_fraction is 10",
 
+		`"disconnects_per_s": 1`: "disconnects_per_s requires offline_records",
+		`"offline_records": 9, "moves_per_s": 30, "disconnects_per_s": 21`:     "is 21, expected 0 to 20",
+		`"events": [{"action": "poll_status", "nodes": [1], "duration_s": 1}]`: "does not take nodes",
+		partitionFields + `"devices_write":true}]`:                             "devices_write requires devices_wait",
+
 		`"paced_accepts": true`:                                      "requires goroutine_per_device",
 		`"balancer": "roundrobin"`:                                   `balancer is "roundrobin"`,
 		`"events": [{"action":"kill","zones":[4]}]`:                  "zones[0] is 4, expected 0 to 3",

@@ -23,7 +23,8 @@ func CheckPlan(plan *target.Plan) error {
 		switch {
 		case event.Role != "":
 			unsupported = "role"
-		case event.Action == workload.Drain, event.Action == workload.Slow, event.Action == workload.AddNodes, event.Action == workload.Partition && !event.External:
+		case event.Action == workload.Drain, event.Action == workload.Slow, event.Action == workload.AddNodes, event.Action == workload.PollStatus,
+			event.Action == workload.Partition && !event.External:
 			unsupported = fmt.Sprintf("action %q", event.Action)
 		case event.Disk == workload.DiskWipe, event.Disk == workload.DiskStale:
 			unsupported = fmt.Sprintf("disk %q", event.Disk)
@@ -81,7 +82,7 @@ func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
 }
 
 // NonMember implements the methods of target.Client that concern a member of the
-// cluster. CheckPlan refuses the events that call SetPartition, SetLimits and Drain.
+// cluster. CheckPlan refuses the events that call SetPartition, SetLimits, Drain and PollStatus.
 type NonMember struct{}
 
 // SetPartition does nothing.
@@ -92,6 +93,12 @@ func (NonMember) SetLimits(target.Limits) {}
 
 // Drain returns errors.ErrUnsupported.
 func (NonMember) Drain(context.Context) error { return errors.ErrUnsupported }
+
+// PollStatus returns errors.ErrUnsupported.
+func (NonMember) PollStatus(context.Context) error { return errors.ErrUnsupported }
+
+// CountUnheldRecords returns 0, since a client stores no records.
+func (NonMember) CountUnheldRecords() int { return 0 }
 
 // WaitForCapacity does not wait.
 func (NonMember) WaitForCapacity(context.Context) error { return nil }
@@ -117,6 +124,9 @@ func (h *RemoteHandle) Token() uint64 { return h.FencingToken }
 
 // TryRead always fails: without a lease, only a server knows whether the token is current.
 func (h *RemoteHandle) TryRead() (target.Contents, bool) { return target.Contents{}, false }
+
+// Release does nothing, since a server keeps no state for a handle but its token.
+func (h *RemoteHandle) Release(context.Context) error { return nil }
 
 // TakeAcquiredContents returns Acquired once. Only the caller of Acquire may call it.
 func (h *RemoteHandle) TakeAcquiredContents() (target.Contents, bool) {

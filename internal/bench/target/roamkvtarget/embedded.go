@@ -15,11 +15,12 @@ import (
 // embeddedClient calls the node through the public API.
 type embeddedClient struct {
 	*observer
+	*statusPoller
 	public *roamkv.Node
 }
 
-func newEmbeddedClient(plan *target.Plan, public *roamkv.Node) *embeddedClient {
-	return &embeddedClient{observer: newObserver(plan, node.From(public)), public: public}
+func newEmbeddedClient(plan *target.Plan, public *roamkv.Node, poller *statusPoller) *embeddedClient {
+	return &embeddedClient{observer: newObserver(plan, node.From(public)), statusPoller: poller, public: public}
 }
 
 func (c *embeddedClient) WaitUntilReady(ctx context.Context) error {
@@ -32,7 +33,12 @@ func (c *embeddedClient) WaitForCapacity(ctx context.Context) error {
 
 func (c *embeddedClient) Drain(ctx context.Context) error { return c.public.Drain(ctx) }
 
-func (c *embeddedClient) Close() error { return c.public.Close() }
+func (c *embeddedClient) CountUnheldRecords() int {
+	status := c.public.Status()
+	return status.OwnedRecords - status.Handles
+}
+
+func (c *embeddedClient) Close() error { return errors.Join(c.closeServer(), c.public.Close()) }
 
 func (c *embeddedClient) SelectKey(key string) target.Record { return &embeddedKey{c.public, key} }
 
@@ -111,9 +117,11 @@ func (h *embeddedHandle) Delete(ctx context.Context) error {
 		return err
 	}
 	// The deletion stands even if the release fails.
-	_ = h.handle.Release(ctx)
+	_ = h.Release(ctx)
 	return nil
 }
+
+func (h *embeddedHandle) Release(ctx context.Context) error { return h.handle.Release(ctx) }
 
 type embeddedKey struct {
 	public *roamkv.Node

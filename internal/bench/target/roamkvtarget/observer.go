@@ -11,7 +11,11 @@ import (
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
-const fullCopyCount = 3
+const (
+	fullCopyCount = 3
+	// slowOwnerReason is the reason for the expulsion of an owner that is too slow to hand its records over.
+	slowOwnerReason = "slow"
+)
 
 // observer provides the measurements and the fault injection that the public
 // API does not offer.
@@ -63,7 +67,13 @@ func (o *observer) GetHealth() target.Health {
 			return clustermap.HasReplica(partition.Voters, self)
 		})
 	}
-	o.health.Incarnation, o.health.IsLeader = uint64(o.internal.Self()), o.internal.Status().IsLeader
+	status := o.internal.Status()
+	o.health.Incarnation, o.health.IsLeader, o.health.SlowOwners = uint64(o.internal.Self()), status.IsLeader, nil
+	for _, expulsion := range status.Expulsions {
+		if expulsion.Reason.String() == slowOwnerReason {
+			o.health.SlowOwners = append(o.health.SlowOwners, uint64(expulsion.Incarnation))
+		}
+	}
 	o.health.WatcherPID = o.internal.GetExitWatcherPID()
 	return o.health
 }

@@ -169,9 +169,13 @@ func (r *respRecord) Delete(ctx context.Context) error {
 		return classifyError(err)
 	}
 	// The deletion stands even if the release fails.
-	connection := r.client.lanes[writeLane]
-	connection.Do(ctx, connection.B().Arbitrary("ROAM.RELEASE", r.key, r.tokenText).Build())
+	_ = r.Release(ctx)
 	return nil
+}
+
+func (r *respRecord) Release(ctx context.Context) error {
+	connection := r.client.lanes[writeLane]
+	return classifyError(connection.Do(ctx, connection.B().Arbitrary("ROAM.RELEASE", r.key, r.tokenText).Build()).Error())
 }
 
 // classifyError maps the prefix of an error reply to its class. A command

@@ -21,6 +21,7 @@ import (
 const (
 	peerPortOffset = iota
 	respPortOffset
+	adminPortOffset
 )
 
 // The names of the parts of a record.
@@ -70,13 +71,17 @@ func (Target) Connect(plan *target.Plan, node int) (target.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	embedded := newEmbeddedClient(plan, public)
+	poller, err := startStatusPoller(plan, node, public)
+	if err != nil {
+		return nil, errors.Join(err, public.Close())
+	}
+	embedded := newEmbeddedClient(plan, public, poller)
 	if plan.Interface != "resp" {
 		return combiningClient{embedded}, nil
 	}
 	client, err := newRESPClient(embedded, plan.GetPort(node, respPortOffset))
 	if err != nil {
-		return nil, errors.Join(err, public.Close())
+		return nil, errors.Join(err, embedded.Close())
 	}
 	return client, nil
 }
@@ -99,6 +104,7 @@ func buildConfig(plan *target.Plan, node int) roamkv.Config {
 		Logger:           slog.New(slog.NewTextHandler(os.Stderr, nil)),
 		DrainPeriod:      max(load.ReconnectSpread.Duration(), time.Millisecond),
 		LeaseReads:       load.LeaseReads,
+		IdleRelease:      load.IdleRelease.Duration(),
 		// The cap must admit every device, since all but one node may fail.
 		MaxMemoryBytes: 1<<30 + 2*int64(load.Records)*int64(load.ValueBytes.Max),
 	}
