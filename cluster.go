@@ -51,7 +51,7 @@ const (
 
 // ClusterOptions describe a new cluster. Only Settings can be changed later.
 type ClusterOptions struct {
-	// Nodes is how many nodes must join before the cluster starts to serve.
+	// Nodes is how many stable nodes must join before the cluster starts to serve.
 	// If zero, it is 3. More can join at any time, unless it is 1: a cluster of
 	// one node is meant for development. It keeps one copy of each record, has
 	// no [Config.Join], and cannot grow.
@@ -98,6 +98,9 @@ type ClusterOptions struct {
 //
 // If DataDir already belongs to a cluster, it returns [ErrClusterExists].
 func CreateCluster(config Config, options ClusterOptions) error {
+	if config.Ephemeral {
+		return node.NewOptionError(errors.New("config: Ephemeral is set, but only a stable node can create a cluster"))
+	}
 	resolved, err := config.resolve()
 	if err != nil {
 		return err

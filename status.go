@@ -50,6 +50,8 @@ type Member struct {
 	// Demoted is set while other members have some of its roles, because it is slow,
 	// flaps or has a bad disk. It still serves its handles. Warnings has the reason.
 	Demoted bool
+	// Ephemeral is its [Config.Ephemeral].
+	Ephemeral bool
 }
 
 // Status returns the node's view, without contacting any other node.
@@ -75,7 +77,7 @@ func (n *Node) Status() Status {
 		isCoordinator := slices.ContainsFunc(internal.Coordinators, func(coordinator clustermap.Coordinator) bool {
 			return coordinator.IsRaftVoter && coordinator.Name == member.Name
 		})
-		status.Members = append(status.Members, Member{member.Name, member.Zone, member.Address, isCoordinator, member.Draining, member.Demotion != 0})
+		status.Members = append(status.Members, Member{member.Name, member.Zone, member.Address, isCoordinator, member.Draining, member.Demotion != 0, !member.IsStable()})
 	}
 	status.Settled, status.ToleratedFailures = health.IsSettled, health.ToleratedFailures
 	status.DegradedPartitions, status.UnavailablePartitions = health.DegradedPartitions, health.UnavailablePartitions

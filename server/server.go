@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"path/filepath"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,8 +24,6 @@ import (
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/support/asynclog"
 )
-
-const passwordFileName = "password"
 
 // Config selects the listeners. The zero value opens none. An address other
 // than loopback requires a certificate, and passwords of at least 16 bytes. An
@@ -160,8 +157,10 @@ type Server struct {
 	http         *admin.Server
 	collector    prometheus.Collector
 	passwordFile string
-	logger       *slog.Logger
-	stopReloads  context.CancelFunc
+	// temporaryDirectory has passwordFile if the node has no data directory.
+	temporaryDirectory string
+	logger             *slog.Logger
+	stopReloads        context.CancelFunc
 }
 
 // Listen starts to serve embedded. To see why a node is not yet ready, call it
@@ -176,14 +175,14 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 	defer func() {
 		if err != nil {
 			stopReloads()
+			s.removeTemporaryDirectory()
 		}
 	}()
 	if config.needsGeneratedPassword() {
-		s.passwordFile = filepath.Join(node.From(embedded).DataDir(), passwordFileName)
-		config.PasswordFile = s.passwordFile
-		if _, err := access.LoadOrGeneratePassword(s.passwordFile); err != nil {
+		if err := s.generatePassword(node.From(embedded).DataDir()); err != nil {
 			return nil, err
 		}
+		config.PasswordFile = s.passwordFile
 		config.Logger.Info("clients need the generated password", "file", s.passwordFile)
 	}
 	policy, err := config.loadPolicy()
@@ -239,7 +238,8 @@ func (s *Server) HTTPAddress() string {
 
 // PasswordFile returns the path of the generated password, or "" if the
 // configuration needs none. The file is in the node's data directory, has mode
-// 0600, and is kept across restarts.
+// 0600, and is kept across restarts. An ephemeral node without one keeps it in a
+// temporary directory until Close.
 func (s *Server) PasswordFile() string { return s.passwordFile }
 
 // Close stops the listeners. It closes each Redis connection between two pipelines, once its
@@ -247,6 +247,7 @@ func (s *Server) PasswordFile() string { return s.passwordFile }
 // [roamkv.Node.Drain] and before [roamkv.Node.Close].
 func (s *Server) Close() (err error) {
 	defer asynclog.FlushLogger(s.logger)
+	defer s.removeTemporaryDirectory()
 	s.stopReloads()
 	if s.client != nil {
 		s.client.Shutdown()

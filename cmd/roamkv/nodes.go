@@ -21,7 +21,7 @@ func newSafeToStopCommand() *cobra.Command {
 and a quorum of the coordinators. New writes must not need a slow or flapping node.
 The default is the node at --address. The exit code is 3 if not.`,
 	}
-	zones := command.Flags().StringArray("zone", nil, "check every member of this `zone`, as well as each NODE; may be repeated")
+	zones := command.Flags().StringArray("zone", nil, "check every stable member of this `zone`, as well as each NODE; may be repeated")
 	flags := addClientFlags(command, defaultClientTimeout, func(ctx context.Context, client *admin.Client, names []string) error {
 		safety, err := checkSafeToStop(ctx, client, names, *zones)
 		if err != nil {
@@ -76,7 +76,8 @@ func newDrainCommand() *cobra.Command {
 		Short: "Hand a node's records and roles to the others, and stop it",
 		Long: `Drain the node at --address, and wait until it has left the cluster and every record has three
 copies on other nodes. Its process then exits. With NODE, refuse unless that is the node's name.
-Interrupting this command does not stop the drain. For a restart, SIGTERM copies less.`,
+Interrupting this command does not stop the drain. For a restart, SIGTERM copies less.
+An ephemeral node stores no copy, so its drain is never refused, and equals SIGTERM.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	isForced := command.Flags().Bool("force", false, "drain even if only two copies remain")
@@ -87,6 +88,9 @@ Interrupting this command does not stop the drain. For a restart, SIGTERM copies
 		action, err := client.DrainNode(ctx, strings.Join(arguments, ""), *isForced)
 		if err != nil {
 			return err
+		}
+		if action.IsEphemeral {
+			return printMessage(command, action, "Drained %s, which stored no copy. Its process is exiting.", action.Node)
 		}
 		return printMessage(command, action, "Drained %s. Every record has at least %d copies on other nodes. Its process is exiting.", action.Node, action.Copies)
 	})

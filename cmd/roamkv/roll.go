@@ -24,13 +24,14 @@ const batchTimeout = 15 * time.Minute
 func newRollCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "roll [flags] -- COMMAND [ARGUMENT...]",
-		Short: "Restart every node, one zone at a time",
+		Short: "Restart every stable node, one zone at a time",
 		Long: `Run COMMAND for all nodes of a zone at once, with {node}, {zone} and {host} replaced by the node's
 name, zone and advertised host. It must stop the node with SIGTERM, and start it again.
 
 A zone restarts only while the cluster is healthy and safe-to-stop allows it. The next follows
 once every node is ready in a new process. The roll stops if COMMAND fails.
-It includes the nodes that join meanwhile, and fails at its end if a node has stayed absent.`,
+It includes the nodes that join meanwhile, and fails at its end if a node has stayed absent.
+It omits ephemeral nodes, which can be replaced in any number at any time.`,
 		Example: "  roamkv roll -- ssh {host} sudo systemctl restart roamkv",
 		Args:    cobra.MinimumNArgs(1),
 	}

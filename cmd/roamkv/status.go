@@ -89,6 +89,9 @@ func addSummary(rows table, overview *admin.Overview) {
 		rows.addRow("Cluster:", fmt.Sprintf("%s, epoch %d, format %d, %s durability", status.ClusterID, status.Epoch, status.FormatVersion, status.Durability))
 		rows.addRow("Settings:", formatSettings(status.Settings))
 		rows.addRow("Nodes:", fmt.Sprintf("%d answer, %d down", totals.ReportingNodes, len(status.Absent)))
+		if ephemeralCount := status.CountEphemeralMembers(); ephemeralCount > 0 {
+			rows.addRow("Members:", fmt.Sprintf("%d stable, %d ephemeral", len(status.Nodes)-ephemeralCount, ephemeralCount))
+		}
 		rows.addRow("Partitions:", fmt.Sprintf("%d (%d unavailable, %d degraded, %d moving)",
 			status.Partitions, max(status.FailingPartitions, health.UnavailablePartitions), health.DegradedPartitions, health.ReconfiguringPartitions))
 		rows.addRow("Redundancy:", describeRedundancy(health.ToleratedFailures))
@@ -157,6 +160,8 @@ func describeRole(member admin.Member, leader string) string {
 		role = "leader"
 	} else if member.IsCoordinator {
 		role = "coordinator"
+	} else if member.IsEphemeral {
+		role = "ephemeral"
 	}
 	if len(member.Demotion) > 0 {
 		role += ", demoted"

@@ -34,7 +34,7 @@ groups:
         annotations:
           summary: "The cluster has been degraded for 15 minutes. 'roamkv status' says why."
       - alert: RoamkvTooFewNodes
-        expr: max by (job) (roamkv_members and roamkv_lease_valid == 1) < 3
+        expr: max by (job) ((roamkv_members - roamkv_members_ephemeral or roamkv_members) and roamkv_lease_valid == 1) < 3
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -130,7 +130,7 @@ groups:
         annotations:
           summary: "The median round trip of {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
       - alert: RoamkvOwnerLogBypassed
-        expr: avg_over_time(roamkv_owner_log_active[5m]) < 0.5 and roamkv_owner_logs > 0
+        expr: avg_over_time(roamkv_owner_log_active[5m]) < 0.5 and roamkv_owner_logs > 0 unless roamkv_owner_log_open == 0
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -48,9 +48,10 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	definePath := func(target *string, name, usage string) { flags.Var((*pathValue)(target), name, usage) }
 	node, listeners := &s.Node, &s.Server
 
-	flags.StringVar(&node.Name, "name", "", "unique name of the node (default: the host name)")
+	flags.StringVar(&node.Name, "name", "", "unique name of the node (default: the host name, with a random suffix if ephemeral)")
+	flags.BoolVar(&node.Ephemeral, "ephemeral", false, "only own records, without a disk or another role, so that the node can vanish at any time")
 	flags.StringVar(&node.Zone, "zone", "", "rack or availability zone of the node; required beyond three hosts (default: the host name)")
-	definePath(&node.DataDir, "data-dir", "directory for the node's data (required)")
+	definePath(&node.DataDir, "data-dir", "directory for the node's data (required unless ephemeral)")
 	definePath(&node.CredentialsDir, "credentials-dir", "directory from 'roamkv credentials create' (required)")
 	flags.StringVar(&node.ListenAddress, "listen-address", roamkv.DefaultListenAddress, "`host:port` on which to accept other nodes")
 	flags.StringVar(&node.AdvertiseAddress, "advertise-address", "", "`host:port` that other nodes dial (default: the listen address)")

@@ -42,7 +42,7 @@ type Roll struct {
 
 	// CompletedBatches has the batches that RunBatches has restarted.
 	CompletedBatches []Batch
-	// zoneByName has every node of Zones that the latest status lists, as a member or as absent. It lacks a removed node.
+	// zoneByName has every stable node of Zones that the latest status lists, as a member or as absent. It lacks a removed node.
 	zoneByName map[string]string
 }
 
@@ -52,7 +52,7 @@ type Batch struct {
 	Nodes []string `json:"nodes"`
 }
 
-// PlanBatches covers the present members.
+// PlanBatches covers the present stable members.
 func (r *Roll) PlanBatches(ctx context.Context) (batches []Batch, err error) {
 	overview, err := r.Cluster.GetOverview(ctx)
 	if err != nil {
@@ -65,6 +65,9 @@ func (r *Roll) PlanBatches(ctx context.Context) (batches []Batch, err error) {
 		if _, err := overview.Status.ListZoneMembers(zone); err != nil {
 			return nil, err
 		}
+	}
+	if ephemeralCount := overview.Status.CountEphemeralMembers(); ephemeralCount > 0 {
+		r.ShowProgress(fmt.Sprintf("omitting %d ephemeral nodes; replace them separately, in any number at once", ephemeralCount))
 	}
 	return r.planFurtherBatches(overview.Status, nil), nil
 }
@@ -97,7 +100,9 @@ func (r *Roll) recordNodes(status admin.Status) {
 		recordNode(absence.Name, absence.Zone)
 	}
 	for _, member := range status.Nodes {
-		recordNode(member.Name, member.Zone)
+		if !member.IsEphemeral {
+			recordNode(member.Name, member.Zone)
+		}
 	}
 }
 

@@ -16,6 +16,8 @@ type DrainResult struct {
 	Node string `json:"node"`
 	// Copies is the fewest that any partition had then.
 	Copies int `json:"copies"`
+	// IsEphemeral is set if the node stored none of them.
+	IsEphemeral bool `json:"ephemeral,omitempty"`
 }
 
 // DrainNode drains the node that answers, unless expectedName is set and is not its
@@ -37,21 +39,21 @@ func (s *Server) drainNode(request *http.Request) (any, error) {
 		return nil, err
 	}
 	s.config.Logger.Info("an operator requested a drain", "force", isForced, "remote_address", request.RemoteAddr)
-	wasDraining := s.monitor.IsDraining()
+	wasDraining, awaitsCopies := s.monitor.IsDraining(), !isForced && !s.node.IsEphemeral()
 	s.controller.Decommission()
-	s.controller.SetAwaitsThirdCopies(!isForced)
+	s.controller.SetAwaitsThirdCopies(awaitsCopies)
 	if err := s.config.Drain(request.Context()); err != nil {
 		return nil, newError(CodeOutcomeUnknown, "%v", err)
 	}
-	result := DrainResult{Node: s.node.Name()}
-	if wasDraining && s.isExpectedToReturn() {
+	result := DrainResult{Node: s.node.Name(), IsEphemeral: s.node.IsEphemeral()}
+	if wasDraining && !result.IsEphemeral && s.isExpectedToReturn() {
 		return nil, newError(CodeOutcomeUnknown, "node %q has left by an earlier drain, as for a restart, so the cluster may expect it back; run 'roamkv status' at another node, and remove it if the status says so",
 			result.Node)
 	}
 	if last := s.node.Map(); last != nil {
 		result.Copies = node.CountCopiesWithout(last, result.Node)
 	}
-	if result.Copies < faultTolerantNodeCount && !isForced {
+	if result.Copies < faultTolerantNodeCount && awaitsCopies {
 		return nil, newError(CodeOutcomeUnknown, "node %q has left, but some partitions have %d copies until the cluster has restored the others; stop no node until 'roamkv status --check' succeeds",
 			result.Node, result.Copies)
 	}
@@ -81,6 +83,8 @@ func (s *Server) checkDrain(expectedName string, isForced bool) error {
 		return newError(CodeRefused, "the application that embeds node %q does not accept drains; stop the application instead", name)
 	case expectedName != "" && expectedName != name:
 		return newError(CodeRefused, "this address belongs to node %q, not %q; a drain goes to the node's own HTTP address", name, expectedName)
+	case s.node.IsEphemeral():
+		return nil
 	}
 	survey, err := s.surveyMembers([]string{name})
 	if err != nil && isForced {

@@ -11,21 +11,25 @@ import (
 // in it belong to that outage.
 const restartPeriod = 2 * time.Second
 
-// findFullOutage returns the period in which most of the nodes were down, and none had a lease.
+// findFullOutage returns the period in which most of the stable nodes were down, and none had a lease.
 func findFullOutage(reports map[string]*monitor.Report) (outage Recovery, found bool) {
 	for _, report := range reports {
 		if report.Downtime != nil && (outage.EndedAt.IsZero() || report.Downtime.EndedAt.Before(outage.EndedAt)) {
 			outage.EndedAt = report.Downtime.EndedAt
 		}
 	}
+	stableCount := 0
 	for name, report := range reports {
+		if !report.IsEphemeral {
+			stableCount++
+		}
 		if downtime := report.Downtime; downtime != nil && downtime.StartedAt.Before(outage.EndedAt) {
 			if outage.Nodes = append(outage.Nodes, name); downtime.StartedAt.After(outage.StartedAt) {
 				outage.StartedAt = downtime.StartedAt
 			}
 		}
 	}
-	return outage, 2*len(outage.Nodes) > len(reports)
+	return outage, 2*len(outage.Nodes) > stableCount
 }
 
 // addFullOutage adds the outage that ended the previous processes, and their histories.

@@ -108,11 +108,12 @@ func (s *Server) inheritHistory() bool {
 	return true
 }
 
-// adoptHistory refuses past if the members have changed since it was requested, under requestMap.
+// adoptHistory refuses past if the stable members have changed since it was requested, under requestMap.
 func (l *historyLog) adoptHistory(past history, requestMap *clustermap.Map) (isAccepted bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.previous == nil || !slices.EqualFunc(l.previous.Members, requestMap.Members, func(a, b clustermap.Member) bool { return a.Incarnation == b.Incarnation }) {
+	isSame := func(a, b *clustermap.Member) bool { return a.Incarnation == b.Incarnation }
+	if l.previous == nil || !slices.EqualFunc(slices.Collect(l.previous.ListStableMembers()), slices.Collect(requestMap.ListStableMembers()), isSame) {
 		return false
 	}
 	if past.StartedAt.Before(l.startedAt) {
@@ -184,19 +185,20 @@ func (l *historyLog) observeNode(source observedNode) {
 	}
 }
 
-// recordDepartures returns the members that current lacks, and that did not leave by a drain.
+// recordDepartures returns the stable members that current lacks, and that did not leave by a drain.
+// Nothing awaits an ephemeral one (M28).
 func (l *historyLog) recordDepartures(current *clustermap.Map, expulsions []clustermap.Expulsion, now time.Time) (failed []clustermap.Member) {
-	for _, member := range l.previous.Members {
+	for member := range l.previous.ListStableMembers() {
 		if current.IsMember(member.Incarnation) {
 			continue
 		}
-		reason, isDecommissioned := findReason(member, expulsions)
+		reason, isDecommissioned := findReason(*member, expulsions)
 		if isDecommissioned && reason == clustermap.ReasonLeft && !slices.Contains(l.removed, member.Name) {
 			l.removed = append(l.removed, member.Name)
 		}
 		departure := Departure{member.Name, reason.String(), cmp.Or(l.silentSince[member.Incarnation], now)}
 		if l.departures = append(l.departures, departure); reason != clustermap.ReasonLeft {
-			failed, l.absences = append(failed, member), append(l.absences, Absence{Departure: departure, Zone: member.Zone, Address: member.Address})
+			failed, l.absences = append(failed, *member), append(l.absences, Absence{Departure: departure, Zone: member.Zone, Address: member.Address})
 		}
 	}
 	l.absences = slices.DeleteFunc(l.absences, func(absence Absence) bool { return current.FindMemberByName(absence.Name) != nil })

@@ -16,6 +16,7 @@ import (
 type observedNode interface {
 	Name() string
 	Address() string
+	IsEphemeral() bool
 	Self() clustermap.Incarnation
 	Map() *clustermap.Map
 	HasLease() bool

@@ -126,7 +126,7 @@ func (s *Server) surveyNodes() (view *monitor.ClusterView, before Status, report
 // does not track which members are silent.
 func excludeUnreportedMembers(view *monitor.ClusterView, reports map[string]*monitor.Report) *monitor.ClusterView {
 	silentSince := map[clustermap.Incarnation]time.Time{}
-	for _, member := range view.Map.Members {
+	for member := range view.Map.ListStableMembers() {
 		if report := reports[member.Name]; report == nil || report.Incarnation != member.Incarnation {
 			silentSince[member.Incarnation] = time.Time{}
 		}
@@ -226,7 +226,7 @@ func (o *Overview) addReports(reports map[string]*monitor.Report, firstEpoch uin
 			continue
 		}
 		member.IsDraining = member.IsDraining || report.IsDraining
-		if o.Status.State == StateHealthy && !report.IsReady || o.Status.State.IsSettled() && report.IsDraining {
+		if !member.IsEphemeral && (o.Status.State == StateHealthy && !report.IsReady || o.Status.State.IsSettled() && report.IsDraining) {
 			o.Status.State = StateDegraded
 		}
 		totals.ReportingNodes++

@@ -15,6 +15,8 @@ const (
 	expiryWarningPeriod = 30 * 24 * time.Hour
 	// maxFailureRatio is the share of a node's requests that may fail in a healthy cluster.
 	maxFailureRatio = 0.01
+	// ephemeralStartPeriod is for how long a new ephemeral node may be not ready in a healthy cluster.
+	ephemeralStartPeriod = 10 * time.Second
 )
 
 // listNodeProblems returns what the reports show, and who sent none. The reports
@@ -25,13 +27,17 @@ func listNodeProblems(before Status, status *Status, reports map[string]*monitor
 		wasAsked := slices.ContainsFunc(before.Nodes, func(asked Member) bool { return asked.Incarnation == member.Incarnation })
 		if wasAsked && reports[member.Name] == nil && !status.isAbsent(member.Name) {
 			problems.Add(member.Name, monitor.Problem{
-				IsCritical: true, Cause: "no answer to " + status.Self.Name,
+				IsCritical: !member.IsEphemeral, Cause: "no answer to " + status.Self.Name,
 				Repair: "run 'roamkv status' at that node, and check its load and the network",
 			})
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
 		report := reports[name]
+		// Some ephemeral nodes of a fleet are always starting or stopping, and get no clients meanwhile.
+		if report.IsEphemeral && !report.HasFailed && (report.IsDraining || status.FindMember(name) == nil || time.Since(report.StartedAt) < ephemeralStartPeriod && !report.IsReady) {
+			continue
+		}
 		problems.Add(name, report.Problems...)
 		problems.Add(name, listConfigurationProblems(report, len(status.Nodes))...)
 		if report.FailuresPerSecond > maxFailureRatio*report.OperationsPerSecond {
@@ -70,7 +76,7 @@ func listConfigurationProblems(report *monitor.Report, memberCount int) (problem
 			Repair: "look for leaked connections with 'ss -tn', or restart it with a higher --max-connections and limit on file descriptors",
 		})
 	}
-	if report.IsZoneUnset && memberCount > 1 {
+	if report.IsZoneUnset && !report.IsEphemeral && memberCount > 1 {
 		problems = append(problems, monitor.Problem{
 			Cause:  "no zone is set, so all copies of a record can be in one rack or availability zone",
 			Repair: "restart with --zone, which may be the host name if the hosts fail independently",

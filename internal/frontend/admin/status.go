@@ -18,7 +18,7 @@ type State string
 // The states.
 const (
 	// StateHealthy means that no copy or coordinator is missing or moving, that no zone's loss would stop
-	// a cluster of three zones, nor any member's a cluster of three members (R19), that no member drains, that no problem is critical, and that most coordinators' clocks are within maxHealthyClockOffset.
+	// a cluster of three zones, nor any member's a cluster of three members (R19), that no stable member drains, that no problem is critical, and that most coordinators' clocks are within maxHealthyClockOffset.
 	StateHealthy State = "healthy"
 	// StateAwaitingRestore is StateHealthy, except that no client is served until a backup is restored.
 	StateAwaitingRestore State = "awaiting_restore"
@@ -74,6 +74,7 @@ type Status struct {
 type Self struct {
 	Name              string `json:"name"`
 	Version           string `json:"version"`
+	IsEphemeral       bool   `json:"ephemeral,omitempty"`
 	IsReady           bool   `json:"ready"`
 	IsReadyForRestore bool   `json:"ready_for_restore,omitempty"`
 	monitor.Usage
@@ -87,6 +88,8 @@ type Member struct {
 	Incarnation   uint64 `json:"incarnation"`
 	IsCoordinator bool   `json:"coordinator"`
 	IsDraining    bool   `json:"draining"`
+	// IsEphemeral is set if it only owns records. Its start, drain and exit do not affect State.
+	IsEphemeral bool `json:"ephemeral,omitempty"`
 	// Demotion lists, with commas, the reasons for which other members have its roles.
 	Demotion string `json:"demotion,omitempty"`
 	// Homes and Replicas count the partitions of which it is the home and a voter.
@@ -123,7 +126,7 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 	local := s.node.Status()
 	status := Status{
 		State: StateUnknown, Leader: local.Leader, Health: view.Health,
-		Self:  Self{Name: s.node.Name(), Version: s.config.Version, IsReady: s.monitor.IsReadyForClients(), IsReadyForRestore: s.monitor.IsReadyForRestore()},
+		Self:  Self{Name: s.node.Name(), Version: s.config.Version, IsEphemeral: s.node.IsEphemeral(), IsReady: s.monitor.IsReadyForClients(), IsReadyForRestore: s.monitor.IsReadyForRestore()},
 		Nodes: []Member{}, Problems: []monitor.Problem{}, Absent: []Absence{}, Departures: past.Departures, Removed: past.Removed,
 	}
 	if view.Map != nil {
@@ -145,7 +148,7 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 	if self := status.FindMember(s.node.Name()); self != nil && s.monitor.IsDraining() {
 		self.IsDraining = true
 	}
-	if status.State.IsSettled() && (!status.hasCorrectClockMajority() || slices.ContainsFunc(status.Nodes, func(member Member) bool { return member.IsDraining })) {
+	if status.State.IsSettled() && (!status.hasCorrectClockMajority() || slices.ContainsFunc(status.Nodes, func(member Member) bool { return member.IsDraining && !member.IsEphemeral })) {
 		status.State = StateDegraded
 	}
 	status.addProblems(s.monitor.ListClusterProblems(view)...)
@@ -210,7 +213,7 @@ func listDegradations(view *monitor.ClusterView, coordinators []clustermap.Coord
 			problems = append(problems, monitor.Problem{Cause: fmt.Sprintf(format, arguments...), Repair: repair})
 		}
 	}
-	health, memberCount := &view.Health, len(view.Map.Members)
+	health, memberCount := &view.Health, view.Map.CountStableMembers()
 	running, absent := view.SplitCoordinators(coordinators)
 	expectedCount := max(len(running)+len(absent), view.Map.CountExpectedCoordinators())
 	addProblem(len(running) < expectedCount, "stop no coordinator until the cluster has replaced the others", "only %d of %d coordinators vote", len(running), expectedCount)
@@ -261,6 +264,7 @@ func listMembers(current *clustermap.Map, coordinators []clustermap.Coordinator)
 			Incarnation:   uint64(member.Incarnation),
 			IsCoordinator: slices.ContainsFunc(coordinators, func(c clustermap.Coordinator) bool { return c.IsRaftVoter && c.Name == member.Name }),
 			IsDraining:    member.Draining,
+			IsEphemeral:   !member.IsStable(),
 			Demotion:      member.Demotion.String(),
 			Homes:         homes[member.Incarnation],
 			Replicas:      replicas[member.Incarnation],

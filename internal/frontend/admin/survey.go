@@ -25,7 +25,7 @@ type memberSurvey struct {
 	silentNames, leavingNames []string
 }
 
-// surveyMembers asks every member, and fails unless this node's map is current. The
+// surveyMembers asks every stable member, and fails unless this node's map is current. The
 // members in subjectNames, which the caller is about to stop, stay as the map has them.
 func (s *Server) surveyMembers(subjectNames []string) (memberSurvey, error) {
 	errNoLease := errors.New("this node has no lease, so its view of the cluster may be outdated")
@@ -33,7 +33,7 @@ func (s *Server) surveyMembers(subjectNames []string) (memberSurvey, error) {
 	if first == nil || !s.node.HasLease() {
 		return memberSurvey{}, errNoLease
 	}
-	survey := memberSurvey{reports: s.collectReports(Status{Nodes: listMembers(first, nil)})}
+	survey := memberSurvey{reports: s.collectReports(Status{Nodes: listStableMembers(first)})}
 	deadline := time.Now().Add(queryTimeout)
 	for _, report := range survey.reports {
 		for ; s.node.Map().Epoch < report.Epoch; time.Sleep(epochPollInterval) {
@@ -50,7 +50,7 @@ func (s *Server) surveyMembers(subjectNames []string) (memberSurvey, error) {
 	for index := range draft.Members {
 		member := &draft.Members[index]
 		switch report := survey.reports[member.Name]; {
-		case slices.Contains(subjectNames, member.Name):
+		case slices.Contains(subjectNames, member.Name), !member.IsStable():
 		case report == nil || report.Incarnation != member.Incarnation || report.HasFailed:
 			survey.silentNames = append(survey.silentNames, member.Name)
 		case member.Draining || report.MayBeLeaving():
@@ -72,7 +72,7 @@ func (s *Server) surveyDrains() (survey memberSurvey) {
 	}
 	draft := *current
 	draft.Members = slices.Clone(draft.Members)
-	survey.corrected, survey.reports = &draft, s.collectReports(Status{Nodes: listMembers(current, nil)})
+	survey.corrected, survey.reports = &draft, s.collectReports(Status{Nodes: listStableMembers(current)})
 	for index := range draft.Members {
 		member := &draft.Members[index]
 		if report := survey.reports[member.Name]; member.Name != s.node.Name() && report != nil && (report.IsDraining || report.HasDrainRequest) {
@@ -80,6 +80,10 @@ func (s *Server) surveyDrains() (survey memberSurvey) {
 		}
 	}
 	return survey
+}
+
+func listStableMembers(current *clustermap.Map) []Member {
+	return slices.DeleteFunc(listMembers(current, nil), func(member Member) bool { return member.IsEphemeral })
 }
 
 func (s *Server) hasLeaseAfterRenewal() bool {
@@ -93,7 +97,7 @@ func (s *Server) hasLeaseAfterRenewal() bool {
 func (m memberSurvey) checkRelays(stoppingNames []string) error {
 	var remainingNames []string
 	isRemaining, isBroken, brokenCounts := map[string]bool{}, map[[2]string]bool{}, map[string]int{}
-	for _, member := range m.corrected.Members {
+	for member := range m.corrected.ListStableMembers() {
 		if !slices.Contains(stoppingNames, member.Name) && !slices.Contains(m.leavingNames, member.Name) {
 			remainingNames, isRemaining[member.Name] = append(remainingNames, member.Name), true
 		}

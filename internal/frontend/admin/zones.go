@@ -2,25 +2,37 @@ package admin
 
 import "slices"
 
-// ListZones returns the zones of the members, in order.
+// ListZones returns the zones of the stable members, in order.
 func (s *Status) ListZones() (zones []string) {
 	for _, member := range s.Nodes {
-		zones = append(zones, member.Zone)
+		if !member.IsEphemeral {
+			zones = append(zones, member.Zone)
+		}
 	}
 	return slices.Compact(zones)
 }
 
-// ListZoneMembers names the members in zone, and fails if there is none.
+// ListZoneMembers names the stable members in zone, and fails if there is none.
 func (s *Status) ListZoneMembers(zone string) (names []string, err error) {
 	for _, member := range s.Nodes {
-		if member.Zone == zone {
+		if member.Zone == zone && !member.IsEphemeral {
 			names = append(names, member.Name)
 		}
 	}
 	if len(names) == 0 {
-		return nil, newError(CodeNotFound, "no member is in zone %q; the zones are %q", zone, s.ListZones())
+		return nil, newError(CodeNotFound, "no stable member is in zone %q; the zones are %q", zone, s.ListZones())
 	}
 	return names, nil
+}
+
+// CountEphemeralMembers returns how many of Nodes are ephemeral.
+func (s *Status) CountEphemeralMembers() (ephemeralCount int) {
+	for _, member := range s.Nodes {
+		if member.IsEphemeral {
+			ephemeralCount++
+		}
+	}
+	return ephemeralCount
 }
 
 // FindMember returns nil unless the named node is a member.

@@ -2,7 +2,7 @@ package clustermap
 
 import "iter"
 
-// This file has the one definition of the members that take roles, and that count in majorities and zones (M25).
+// This file has the one definition of the members that take roles, and that count in majorities and zones (M26).
 
 // IsStable reports whether the member has a disk and a name that outlast its process. An
 // ephemeral member only owns records, so any number of them can vanish at once.

@@ -62,12 +62,12 @@ func (s *Source) startPoll() {
 }
 
 // listPollAnswers returns the samples that follow a grant of the current poll, and
-// the number of members that have yet to answer.
-func (s *Source) listPollAnswers() (answers []*Sample, missingCount int) {
+// the number of members that have yet to answer. Ephemeral members count only with includesEphemeral.
+func (s *Source) listPollAnswers(includesEphemeral bool) (answers []*Sample, missingCount int) {
 	for _, member := range s.leader.GetMap().Members {
 		sample := s.leader.GetSample(member.Incarnation)
 		switch {
-		case member.Incarnation > s.lastPolled:
+		case member.Incarnation > s.lastPolled, !member.IsStable() && !includesEphemeral:
 		case s.isPollAnswer(sample):
 			answers = append(answers, sample)
 		default:

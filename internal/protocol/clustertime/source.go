@@ -8,6 +8,7 @@ package clustertime
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clock"
@@ -132,7 +133,11 @@ func (s *Source) HasSteadierClock(name string) bool {
 // recoverTime continues from the members' estimates (T4), or else from the
 // coordinators' wall clocks (T6).
 func (s *Source) recoverTime() {
-	answers, missingCount := s.listPollAnswers()
+	answers, missingCount := s.listPollAnswers(false)
+	if missingCount == 0 && !slices.ContainsFunc(answers, func(sample *Sample) bool { return sample.Estimate != 0 }) {
+		// Ephemeral members may have outlasted a restart of all stable ones. A start from wall clocks would be a step for them (M26).
+		answers, missingCount = s.listPollAnswers(true)
+	}
 	var synchronized []time.Duration
 	var highest time.Duration
 	now := s.leader.GetNow()

@@ -73,7 +73,7 @@ func (s *Source) IsStepPending() bool { return s.pendingStep != 0 }
 // Adding pendingStep would overshoot: it is relative to their former estimates,
 // which lacked the latest slew.
 func (s *Source) finishStep() {
-	if _, missingCount := s.listPollAnswers(); missingCount != 0 {
+	if _, missingCount := s.listPollAnswers(true); missingCount != 0 {
 		return
 	}
 	s.surveyClocks()

@@ -17,12 +17,12 @@ const (
 	maxOutlierCount  = 32
 )
 
-// surveyClocks compares the members' wall clocks with cluster time.
+// surveyClocks compares the stable members' wall clocks with cluster time.
 func (s *Source) surveyClocks() {
-	members := s.leader.GetMap().Members
+	current := s.leader.GetMap()
 	var survey Survey
-	offsets := make([]time.Duration, 0, len(members))
-	for _, member := range members {
+	offsets := make([]time.Duration, 0, current.CountStableMembers())
+	for member := range current.ListStableMembers() {
 		sample := s.leader.GetSample(member.Incarnation)
 		if !sample.exists() {
 			continue
@@ -36,7 +36,7 @@ func (s *Source) surveyClocks() {
 	if len(offsets) > 0 {
 		survey.MedianOffset = findLowerMedian(offsets)
 		// The first members after a restart are no majority by themselves.
-		clockCount := max(len(members), len(s.leader.GetCoordinators()))
+		clockCount := max(current.CountStableMembers(), len(s.leader.GetCoordinators()))
 		survey.HasAgreement = 2*countAgreeing(offsets, survey.MedianOffset, MaxClockOffset) > clockCount
 		// The upper median keeps one slow clock of two from causing refusals.
 		survey.IsAhead = offsets[len(offsets)/2] < -maxTimeLead

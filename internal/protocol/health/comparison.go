@@ -29,17 +29,15 @@ func (o observation) exceeds(limit time.Duration) bool {
 
 // CompareReports finds the slow members and disks (D2), and updates the overload signal (D4).
 func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
-	observations, lateCount := d.collectObservations(), 0
-	var roundTrips, syncDelays, readDelays []time.Duration
-	for _, observed := range observations {
-		if roundTrips = append(roundTrips, observed.delays[0]); len(observed.delays) >= minObserverCount && !observed.hasFastLink {
-			lateCount++
-		}
-	}
-	if lateCount > 0 && 2*lateCount >= len(d.members) {
+	// The stable members carry the load of all, so they are compared only with each other (M26).
+	observations := d.collectObservations()
+	usualRoundTrip, areStableLate := summarizeRoundTrips(d.stableMembers, observations)
+	overallRoundTrip, areAllLate := summarizeRoundTrips(d.members, observations)
+	if areStableLate || areAllLate {
 		d.RecordOverload(now, lease)
 	}
-	for _, state := range d.members {
+	var syncDelays, readDelays []time.Duration
+	for _, state := range d.stableMembers {
 		if state.report.SyncDelay > 0 && !state.demotion.Has(clustermap.SlowDisk) {
 			syncDelays = append(syncDelays, state.report.SyncDelay)
 		}
@@ -53,7 +51,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 	// A reader also waits for a processor after each read, so the minimum rises in an overload too.
 	usualReadDelay := max(findUsualDelay(readDelays), SlowRead/slowDelayFactor)
 
-	signals, usualRoundTrip := FaultSignals{}, findUsualDelay(roundTrips)
+	signals := FaultSignals{}
 	for _, state := range d.members {
 		factor := time.Duration(slowDelayFactor)
 		// An overload must not restore a demoted member, which would be demoted again after it. But while
@@ -61,8 +59,15 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		if slowReasons := state.demotion & (clustermap.Slow | clustermap.SlowDisk); d.IsOverloaded(now) && (slowReasons == 0 || d.canSpareDemotedMembers) {
 			factor, signals[state.incarnation] = overloadDelayFactor, slowReasons
 		}
-		if observed := observations[state.incarnation]; observed.exceeds(max(d.config.SlowRoundTrip, factor*usualRoundTrip)) {
+		comparedRoundTrip := usualRoundTrip
+		if !state.isStable {
+			comparedRoundTrip = overallRoundTrip
+		}
+		if observed := observations[state.incarnation]; observed.exceeds(max(d.config.SlowRoundTrip, factor*comparedRoundTrip)) {
 			signals[state.incarnation] |= clustermap.Slow
+		}
+		if !state.isStable {
+			continue // It has no disk.
 		}
 		if d.usualSyncDelay > 0 && state.report.SyncDelay > max(d.config.SlowSync, factor*d.usualSyncDelay) || state.report.ReadDelay > factor*usualReadDelay {
 			signals[state.incarnation] |= clustermap.SlowDisk
@@ -77,6 +82,20 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		state.lateness.recordSignal(signals[state.incarnation] != 0, now)
 	}
 	return signals
+}
+
+// summarizeRoundTrips returns the usual round trip of members, and whether most of them answer late.
+func summarizeRoundTrips(members []*memberState, observations map[clustermap.Incarnation]observation) (usualRoundTrip time.Duration, areMostLate bool) {
+	var roundTrips []time.Duration
+	lateCount := 0
+	for _, state := range members {
+		if observed, isObserved := observations[state.incarnation]; isObserved {
+			if roundTrips = append(roundTrips, observed.delays[0]); len(observed.delays) >= minObserverCount && !observed.hasFastLink {
+				lateCount++
+			}
+		}
+	}
+	return findUsualDelay(roundTrips), lateCount > 0 && 2*lateCount >= len(members)
 }
 
 // collectObservations also notes the suspected members. It ignores reports about expelled

@@ -26,9 +26,9 @@ import (
 // cluster is. All times are on a clock that stops while the leader itself is stalled (M3).
 type Detector struct {
 	config Config
-	// members is in the order of the map.
-	members       []*memberState
-	byIncarnation map[clustermap.Incarnation]*memberState
+	// members is in the order of the map. Only stableMembers have roles to give up, and count in majorities (M26).
+	members, stableMembers []*memberState
+	byIncarnation          map[clustermap.Incarnation]*memberState
 
 	overloadedUntil, usualSyncDelay time.Duration
 	// connectedAt estimates when the members that have joined will have connected to each other.
@@ -44,6 +44,7 @@ type memberState struct {
 	incarnation clustermap.Incarnation
 	demotion    clustermap.Demotion
 	report      Report
+	isStable    bool
 
 	hasRenewed, hasWatcher, isSuspected bool
 	// isInherited is set if it has neither joined nor renewed in the leader's present term.
@@ -74,7 +75,7 @@ func NewDetector(config Config) *Detector { return &Detector{config: config} }
 // gracePeriod after now. With a gracePeriod, it has just joined.
 func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time.Duration) {
 	previous := d.byIncarnation
-	d.members, d.byIncarnation = d.members[:0], make(map[clustermap.Incarnation]*memberState, len(members))
+	d.members, d.stableMembers, d.byIncarnation = d.members[:0], d.stableMembers[:0], make(map[clustermap.Incarnation]*memberState, len(members))
 	for index := range members {
 		member := &members[index]
 		state := previous[member.Incarnation]
@@ -96,6 +97,9 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 		state.demotion = member.Demotion
 		state.isSlow = member.Demotion.Has(clustermap.Slow) && (state.isSlow || state.excusedUntil <= state.confirmedAt)
 		d.members, d.byIncarnation[member.Incarnation] = append(d.members, state), state
+		if state.isStable = member.IsStable(); state.isStable {
+			d.stableMembers = append(d.stableMembers, state)
+		}
 	}
 	d.canSpareDemotedMembers = canSpareDemotedMembers(members)
 }
@@ -104,6 +108,9 @@ func canSpareDemotedMembers(members []clustermap.Member) bool {
 	zones, healthyZones, healthyCount := map[string]bool{}, map[string]bool{}, 0
 	for index := range members {
 		member := &members[index]
+		if !member.IsStable() {
+			continue
+		}
 		if zones[member.Zone] = true; !member.Demotion.DelaysQuorums() {
 			healthyZones[member.Zone] = true
 			healthyCount++
@@ -119,9 +126,9 @@ func (d *Detector) BeginTerm() {
 	}
 }
 
-// ListUnconfirmed returns the members that have not renewed in the leader's term, or not for half of lease.
+// ListUnconfirmed returns the stable members that have not renewed in the leader's term, or not for half of lease.
 func (d *Detector) ListUnconfirmed(now, lease time.Duration) (incarnations []clustermap.Incarnation) {
-	for _, state := range d.members {
+	for _, state := range d.stableMembers {
 		if state.isInherited || now-state.confirmedAt >= lease/2 {
 			incarnations = append(incarnations, state.incarnation)
 		}
@@ -229,12 +236,12 @@ func (d *Detector) ListFailures(now, timeout time.Duration, isLeaving func(clust
 	isSettled := true
 	for _, state := range d.members {
 		if isLeaving(state.incarnation) {
-			isSettled = false
+			isSettled = isSettled && !state.isStable
 		} else if now-state.confirmedAt >= timeout/2 {
-			silent, isSettled = append(silent, state), false
+			silent, isSettled = append(silent, state), isSettled && !state.isStable
 		}
 	}
-	isWidespread := len(silent) > max(1, len(d.members)/widespreadFractionDivisor)
+	isWidespread := len(silent) > max(1, len(d.members)/widespreadFractionDivisor) || countStable(silent) > max(1, len(d.stableMembers)/widespreadFractionDivisor)
 	for _, state := range silent {
 		if isWidespread {
 			state.isInWidespreadSilence = true
@@ -246,6 +253,15 @@ func (d *Detector) ListFailures(now, timeout time.Duration, isLeaving func(clust
 		}
 	}
 	return append(listSilentMembers(silent, now, timeout), d.listResignations(isSettled, now, timeout)...)
+}
+
+func countStable(members []*memberState) (stableCount int) {
+	for _, state := range members {
+		if state.isStable {
+			stableCount++
+		}
+	}
+	return stableCount
 }
 
 // listSilentMembers lets the members that failed together leave in one epoch.
@@ -267,13 +283,13 @@ func listSilentMembers(silent []*memberState, now, timeout time.Duration) (failu
 //
 // A member may be in a minority only because it lacks a peer that is worse off. So only those
 // with the most failing links leave, and every resignation starts again unless the membership
-// is settled, with no member silent or leaving. A member that has not tested all of its links
+// is settled, with no stable member silent or leaving. A member that has not tested all of its links
 // may lack as many, so a resignation also waits for those tests, for up to MaxSilence.
 func (d *Detector) listResignations(isSettled bool, now, timeout time.Duration) (failures []Failure) {
 	var resigning []*memberState
 	maxFailingCount, hasUntestedLinks := 0, false
 	for _, state := range d.members {
-		maxFailingCount, hasUntestedLinks = max(maxFailingCount, state.report.FailingLinkCount), hasUntestedLinks || state.report.HasUntestedLinks
+		maxFailingCount, hasUntestedLinks = max(maxFailingCount, state.report.FailingLinkCount), hasUntestedLinks || state.isStable && state.report.HasUntestedLinks
 		// A member that lacks most links resigns once they have timed out.
 		if state.report.IsInMinority || d.LacksMostLinks(state.incarnation) {
 			resigning = append(resigning, state)
@@ -281,7 +297,7 @@ func (d *Detector) listResignations(isSettled bool, now, timeout time.Duration) 
 	}
 	d.hasResignation = slices.ContainsFunc(resigning, func(state *memberState) bool { return state.report.IsInMinority })
 	worst := slices.DeleteFunc(slices.Clone(resigning), func(state *memberState) bool { return state.report.FailingLinkCount < maxFailingCount })
-	if !isSettled || !d.leavesMajority(resigning, len(worst)) {
+	if !isSettled || !d.leavesMajority(resigning, countStable(worst)) {
 		for _, state := range resigning {
 			state.resignedAt = now
 		}
@@ -295,22 +311,22 @@ func (d *Detector) listResignations(isSettled bool, now, timeout time.Duration) 
 	return failures
 }
 
-// leavesMajority reports whether most members stay, if worstCount leave and then all of resigning
+// leavesMajority reports whether most stable members stay, if worstCount of them leave and then all of resigning
 // that are still in a minority. Otherwise no majority would remain for them to rejoin.
 func (d *Detector) leavesMajority(resigning []*memberState, worstCount int) bool {
 	followerCount := 0
 	for _, state := range resigning {
-		if 2*(state.report.FailingLinkCount-worstCount) > len(d.members)-worstCount {
+		if state.isStable && 2*(state.report.FailingLinkCount-worstCount) > len(d.stableMembers)-worstCount {
 			followerCount++
 		}
 	}
-	return 2*max(worstCount, followerCount) < len(d.members)
+	return 2*max(worstCount, followerCount) < len(d.stableMembers)
 }
 
-// LacksMostLinks reports whether a member has said that most of its direct links are failing.
+// LacksMostLinks reports whether a member has said that most of its direct links to stable members are failing.
 func (d *Detector) LacksMostLinks(incarnation clustermap.Incarnation) bool {
 	state := d.byIncarnation[incarnation]
-	return state != nil && 2*state.report.FailingLinkCount > len(d.members)
+	return state != nil && 2*state.report.FailingLinkCount > len(d.stableMembers)
 }
 
 // HasFailedDisk reports whether a member says so or is demoted for that, which follows later.

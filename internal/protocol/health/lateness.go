@@ -47,8 +47,8 @@ func (l *lateness) recordOverdueSync(isOverdue bool, now time.Duration) {
 // UpdateLateness marks the members that delay writes, those that have been silent longest first. Call it in each tick.
 func (d *Detector) UpdateLateness(now, lease time.Duration) {
 	var candidates []*memberState
-	freeCount, countsOverdueSyncs := len(d.members)/latenessDivisor, d.areOverdueSyncsRare(now)
-	for _, state := range d.members {
+	freeCount, countsOverdueSyncs := len(d.stableMembers)/latenessDivisor, d.areOverdueSyncsRare(now)
+	for _, state := range d.stableMembers {
 		current := &state.lateness
 		isLate := d.showsLateness(state, countsOverdueSyncs, now, lease)
 		switch {
@@ -71,12 +71,12 @@ func (d *Detector) UpdateLateness(now, lease time.Duration) {
 // areOverdueSyncsRare reports whether other members have faster disks. Those that share a disk or a saturated host stall together.
 func (d *Detector) areOverdueSyncsRare(now time.Duration) bool {
 	overdueCount := 0
-	for _, state := range d.members {
+	for _, state := range d.stableMembers {
 		if state.report.IsSyncOverdue {
 			overdueCount++
 		}
 	}
-	return overdueCount <= max(1, len(d.members)/overdueSyncDivisor) && 2*d.usualSyncDelay <= d.config.OverdueSync && !d.IsOverloaded(now)
+	return overdueCount <= max(1, len(d.stableMembers)/overdueSyncDivisor) && 2*d.usualSyncDelay <= d.config.OverdueSync && !d.IsOverloaded(now)
 }
 
 // showsLateness reports whether a member has a fault signal that neither one short pause

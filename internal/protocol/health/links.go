@@ -48,21 +48,27 @@ func (m *Monitor) checkLinks(now time.Duration) {
 	m.surveyLinks(current)
 }
 
-// surveyLinks decides whether the node is in a minority of the members of current.
+// surveyLinks decides whether the node is in a minority of the stable members of current.
 func (m *Monitor) surveyLinks(current *directory) {
 	survey := &m.links
-	var counts linkCounts
+	// Outside the map, the node keeps the kind that it had as a member.
+	counts := linkCounts{isEphemeral: survey.counts.isEphemeral || !m.self.isStable()}
 	var unreachable []clustermap.Incarnation
 	for _, peer := range current.members {
 		if peer == m.self {
 			continue
 		}
-		if m.isRelayedOnlyForLoss(peer) {
+		isOnlyLossy := m.isRelayedOnlyForLoss(peer)
+		isUnreachable := !isOnlyLossy && m.isUnreachable(peer)
+		switch {
+		case !peer.isStable():
+		case isOnlyLossy:
 			counts.total++
-			continue
+		default:
+			counts.add(&peer.dataPath, isUnreachable, m.isLastinglyRelayed(peer))
 		}
-		isUnreachable := m.isUnreachable(peer)
-		if counts.add(&peer.dataPath, isUnreachable, m.isLastinglyRelayed(peer)); isUnreachable && len(unreachable) < maxUnreachablePeers {
+		counts.hasUnreachablePeer = counts.hasUnreachablePeer || isUnreachable
+		if isUnreachable && len(unreachable) < maxUnreachablePeers {
 			unreachable = append(unreachable, peer.getMember().Incarnation)
 		}
 	}
@@ -176,12 +182,21 @@ func (m *Monitor) getLinkTimeout(mayBeWaiting bool) time.Duration {
 	return timeout * time.Duration(m.directory.Load().sizeFactor)
 }
 
-// linkCounts classifies the direct links to the other members. Two members that each reach
-// a majority directly have a relay in common. Counting relayed paths would not ensure that (M8).
+// linkCounts classifies the direct links to the other stable members. Two members that each reach
+// most of them directly have a relay in common. Counting relayed paths would not ensure that (M8).
 type linkCounts struct {
 	// A link is neither working nor failing during its first test, or if it only loses packets. A failing one is broken after its timeout.
 	total, working, failing, broken int
-	hasUnreachablePeer              bool
+	// hasUnreachablePeer includes the ephemeral peers, and isEphemeral describes the node itself.
+	hasUnreachablePeer, isEphemeral bool
+}
+
+// addSelf adds the node to linkCount, unless it is ephemeral.
+func (c *linkCounts) addSelf(linkCount int) int {
+	if c.isEphemeral {
+		return linkCount
+	}
+	return linkCount + 1
 }
 
 func (c *linkCounts) add(link *path, isUnreachable, isLastinglyRelayed bool) {
@@ -194,14 +209,13 @@ func (c *linkCounts) add(link *path, isUnreachable, isLastinglyRelayed bool) {
 	case !link.isSearching():
 		c.working++
 	}
-	c.hasUnreachablePeer = c.hasUnreachablePeer || isUnreachable
 }
 
 func (c *linkCounts) requiresResignation() bool {
-	return clustermap.RequiresResignation(c.broken, c.total+1, c.hasUnreachablePeer)
+	return clustermap.RequiresResignation(c.broken, c.addSelf(c.total), c.hasUnreachablePeer)
 }
 
-func (c *linkCounts) permitsJoin() bool { return 2*(c.working+1) > c.total+1 }
+func (c *linkCounts) permitsJoin() bool { return 2*c.addSelf(c.working) > c.addSelf(c.total) }
 
 // connectToPeers pings one more of the older members, each once. The rebuild after a
 // crash (O8) would otherwise begin with a handshake between most pairs of a quiet cluster.

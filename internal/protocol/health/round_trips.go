@@ -203,10 +203,18 @@ func (m *Monitor) sampleRoundTrips(now time.Duration) (measured []RoundTrip) {
 	return measured
 }
 
-// selectObservedPeers returns the members at fixed distances from self in a list that is
+// selectObservedPeers lets only stable members observe a stable one, so that its observers outlast any churn (M26).
+func selectObservedPeers(members []*Peer, self *Peer) (observed []*Peer) {
+	if self.isStable() {
+		observed = selectDistantPeers(slices.DeleteFunc(slices.Clone(members), func(peer *Peer) bool { return !peer.isStable() }), self)
+	}
+	return append(observed, slices.DeleteFunc(selectDistantPeers(members, self), (*Peer).isStable)...)
+}
+
+// selectDistantPeers returns the members at fixed distances from self in a list that is
 // sorted by zone. Each member then has equally many observers, and they are in two other
 // zones, so that a slow zone neither hides its members nor makes others seem slow.
-func selectObservedPeers(members []*Peer, self *Peer) (observed []*Peer) {
+func selectDistantPeers(members []*Peer, self *Peer) (observed []*Peer) {
 	sorted := slices.SortedStableFunc(slices.Values(members), func(a, b *Peer) int { return cmp.Compare(a.getMember().Zone, b.getMember().Zone) })
 	index, count := slices.Index(sorted, self), len(sorted)
 	for _, distance := range slices.Compact([]int{count / 3, count / 2, count - count/3}) {

@@ -295,7 +295,7 @@ func (r *router) selectRelay(target *Peer, seed uint64, isEligible func(*Peer) b
 	var highestScore uint64
 	for _, relay := range m.directory.Load().members {
 		firstHop := relay.getPath(r.lane)
-		if relay == m.self || relay == target || relay == currentRelay || firstHop.relay.Load() != nil || firstHop.search.roundCount > 1 {
+		if relay == m.self || relay == target || !relay.isStable() || relay == currentRelay || firstHop.relay.Load() != nil || firstHop.search.roundCount > 1 {
 			continue
 		}
 		if score := xxh3.HashStringSeed(relay.address, seed); score >= highestScore && isEligible(relay) {

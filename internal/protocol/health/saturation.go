@@ -33,8 +33,8 @@ type saturation struct {
 func (d *Detector) updateSaturation(observations map[clustermap.Incarnation]observation, usualRoundTrip, now, lease time.Duration) {
 	maxRoundTrip := max(minSaturationFactor*d.config.SlowRoundTrip, saturationFactor*usualRoundTrip)
 	var candidates []*memberState
-	freeCount := len(d.members) / saturationDivisor
-	for _, state := range d.members {
+	freeCount := len(d.stableMembers) / saturationDivisor
+	for _, state := range d.stableMembers {
 		current := &state.saturation
 		if observations[state.incarnation].exceeds(maxRoundTrip) {
 			current.lateSince = cmp.Or(current.lateSince, now)

@@ -26,6 +26,7 @@ var (
 	CountFirstCoordinators         = coordinator.CountFirstCoordinators
 	CreateCluster                  = coordinator.CreateCluster
 	DefaultConfig                  = member.DefaultConfig
+	ErrEphemeralUnsupported        = member.ErrEphemeralUnsupported
 	ErrNameInUse                   = member.ErrNameInUse
 	ExpectsAnswer                  = messages.ExpectsAnswer
 	IsAnnouncement                 = messages.IsAnnouncement

@@ -19,14 +19,15 @@ func CheckSafeToStop(m *clustermap.Map, names []string) error {
 func CheckSafeToRestart(m *clustermap.Map, names []string) error { return checkDeparture(m, names, 1) }
 
 func checkDeparture(m *clustermap.Map, names []string, majorityZoneRule clustermap.ZoneRule) error {
-	isStopping := map[string]bool{}
+	isStopping, hasStableNode := map[string]bool{}, false
 	for _, name := range names {
-		if m.FindMemberByName(name) == nil {
+		member := m.FindMemberByName(name)
+		if member == nil {
 			return fmt.Errorf("node %q is not a member", name)
 		}
-		isStopping[name] = true
+		isStopping[name], hasStableNode = true, hasStableNode || member.IsStable()
 	}
-	if len(names) == 0 {
+	if !hasStableNode {
 		return nil
 	}
 	if !isPlaced(m) {
@@ -97,7 +98,7 @@ func CheckRecordsAvailable(m *clustermap.Map) error {
 // as a voter, or as a source that a closed set cannot spare (M9).
 func HasRoles(m *clustermap.Map, incarnation clustermap.Incarnation) bool {
 	member := m.FindMember(incarnation)
-	if member == nil {
+	if member == nil || !member.IsStable() {
 		return false
 	}
 	isNeeded := func(set clustermap.ReplicaSet) bool {
@@ -121,8 +122,8 @@ func CountSuccessors(m *clustermap.Map, name string) int { return len(listSucces
 
 // listSuccessors returns a replica for each member that can store those of the named nodes.
 func listSuccessors(m *clustermap.Map, names ...string) (successors []clustermap.Replica) {
-	for _, member := range m.Members {
-		if !slices.Contains(names, member.Name) && canKeepReplicas(&member) {
+	for member := range m.ListStableMembers() {
+		if !slices.Contains(names, member.Name) && canKeepReplicas(member) {
 			successors = append(successors, member.MakeReplica())
 		}
 	}

@@ -46,7 +46,7 @@ func Diagnose(m *clustermap.Map) Health {
 	if isPlaced(m) {
 		health.Waiting, health.Warnings = listWaiting(m), listWarnings(m)
 	} else {
-		health.Warnings = []string{fmt.Sprintf("%d of the initial %d nodes have joined; start the others", len(m.Members), max(1, m.Settings.InitialNodeCount))}
+		health.Warnings = []string{fmt.Sprintf("%d of the initial %d nodes have joined; start the others", m.CountStableMembers(), max(1, m.Settings.InitialNodeCount))}
 	}
 	return health
 }
@@ -61,7 +61,7 @@ func CountPartitions(m *clustermap.Map) Health {
 	for index := range m.Logs {
 		health.ToleratedFailures = min(health.ToleratedFailures, countToleratedFailures(m, m.Logs[index].GetSet()))
 	}
-	hasDrainingVoter, canUseMoreZones, zoneRule := false, false, m.GetZoneRule()
+	hasDrainingVoter, canUseMoreZones, zoneRule, stableCount := false, false, m.GetZoneRule(), m.CountStableMembers()
 	usableZoneCount := len(collectZones(m, func(member *clustermap.Member) bool {
 		return !member.Draining && !member.Demotion.ExcludesReplicas() && !isSlow(member.Demotion)
 	}))
@@ -70,7 +70,7 @@ func CountPartitions(m *clustermap.Map) Health {
 		isDegraded, dependsOnZone := !partition.IsPlaced(), false
 		for _, set := range partition.ListSets() {
 			health.ToleratedFailures = min(health.ToleratedFailures, countToleratedFailures(m, set))
-			isDegraded = isDegraded || countWritableReplicas(m, set.Members) < max(1, len(set.Members), min(replicaCount, len(m.Members)))
+			isDegraded = isDegraded || countWritableReplicas(m, set.Members) < max(1, len(set.Members), min(replicaCount, stableCount))
 			hasDrainingVoter = hasDrainingVoter || !isDegraded && hasReplicaWhere(m, set.Members, isDraining)
 			if !zoneRule.SurvivesZoneLoss(set.Members) || !zoneRule.KeepsMajorityAfterZoneLoss(set.Members) {
 				dependsOnZone, canUseMoreZones = true, canUseMoreZones || clustermap.CountZones(set.Members) < usableZoneCount
@@ -105,7 +105,7 @@ func countToleratedFailures(m *clustermap.Map, set clustermap.ReplicaSet) int {
 // because they would be too few or in one zone (R19). A smaller cluster than three has its own warning.
 func listIndispensableMembers(m *clustermap.Map) (names []string) {
 	zoneRule, successors := m.GetZoneRule(), listSuccessors(m)
-	if len(m.Members) < replicaCount || len(successors) < minVoterCount || !zoneRule.SurvivesZoneLoss(successors) {
+	if m.CountStableMembers() < replicaCount || len(successors) < minVoterCount || !zoneRule.SurvivesZoneLoss(successors) {
 		return nil
 	}
 	zoneSizes := map[string]int{}
@@ -138,7 +138,7 @@ func listWarnings(m *clustermap.Map) (warnings []string) {
 		}
 	}
 	addWarning(singleCount, "have one copy, which suits only development; for more, restore a backup into a larger cluster")
-	if len(m.Members) == 2 {
+	if m.CountStableMembers() == 2 {
 		warnings = append(warnings, "the cluster has 2 members, so writes stop while either is down; add a node")
 	}
 	if names := listIndispensableMembers(m); len(names) > 0 {

@@ -31,8 +31,7 @@ func rankHome(member *clustermap.Member) int {
 func buildHomeTable(draft *clustermap.Map) homeTable {
 	var table homeTable
 	bestRank := math.MaxInt
-	for index := range draft.Members {
-		member := &draft.Members[index]
+	for member := range draft.ListStableMembers() {
 		if rank := rankHome(member); rank < bestRank {
 			bestRank, table.members = rank, append(table.members[:0], member.Incarnation)
 		} else if rank == bestRank {

@@ -221,12 +221,12 @@ func (l *layout) updateNodes(draft *clustermap.Map, input Input) (isChanged bool
 	now := input.Now
 	for _, known := range l.nodes {
 		// A delta that did not commit may have given the incarnation to another name.
-		if member := draft.FindMember(known.incarnation); known.incarnation != 0 && (member == nil || member.Name != known.name) {
+		if member := draft.FindMember(known.incarnation); known.incarnation != 0 && (member == nil || member.Name != known.name || !member.IsStable()) {
 			known.incarnation, known.isDraining, known.reservedUntil = 0, false, now+l.config.ReplacementDelay
 			isChanged = true
 		}
 	}
-	for _, member := range draft.Members {
+	for member := range draft.ListStableMembers() {
 		known := l.registerNode(member.Name, member.Zone)
 		if known.incarnation != member.Incarnation || known.isDraining != member.Draining {
 			known.incarnation, known.isDraining, known.reservedUntil = member.Incarnation, member.Draining, now+l.config.DrainDelay

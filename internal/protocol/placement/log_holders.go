@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -9,7 +10,10 @@ import (
 
 // Members form groups, in different zones, that hold each other's logs. Each then has few
 // busy links and few syncs, and few combinations of failures include all holders of a log.
-// The members that are left over add their logs to the least loaded nodes (L1).
+// The members that are left over, and the ephemeral ones, add their logs to the least loaded nodes (L1).
+
+// logImbalanceDivisor lets one holder have this fraction more logs than another, so that few departures move a log.
+const logImbalanceDivisor = 8
 
 // holderChoices maps each owner to the holders that its open log should have.
 type holderChoices map[clustermap.Incarnation][]*clustermap.Member
@@ -36,8 +40,8 @@ func (c holderChoices) isGrouped(owner *clustermap.Member) bool {
 }
 
 // chooseHolders changes as few of the open logs of draft as it can. It omits the owners
-// for which candidates do not suffice.
-func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member) holderChoices {
+// for which candidates do not suffice, and without hasStableOwners all stable ones.
+func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member, hasStableOwners bool) holderChoices {
 	isCandidate := map[*clustermap.Member]bool{}
 	for _, candidate := range candidates {
 		isCandidate[candidate] = true
@@ -50,7 +54,11 @@ func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member) holde
 			}
 		}
 	}
-	chosen.addGroups(candidates)
+	if hasStableOwners {
+		chosen.addGroups(candidates)
+	} else {
+		maps.DeleteFunc(chosen, func(owner clustermap.Incarnation, _ []*clustermap.Member) bool { return draft.IsStableMember(owner) })
+	}
 
 	logCounts := map[*clustermap.Member]int{}
 	for _, holders := range chosen {
@@ -58,8 +66,12 @@ func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member) holde
 			logCounts[holder]++
 		}
 	}
+	zoneRule := draft.GetZoneRule()
 	for index := range draft.Members {
 		owner := &draft.Members[index]
+		if owner.IsStable() && !hasStableOwners {
+			continue
+		}
 		holders := chosen[owner.Incarnation]
 		if isCandidate[owner] && !slices.Contains(holders, owner) {
 			holders = append([]*clustermap.Member{owner}, holders[:min(len(holders), replicaCount-1)]...)
@@ -70,11 +82,35 @@ func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member) holde
 			logCounts[partner]++
 		}
 		holders = replaceSharedZone(owner, holders, candidates, logCounts)
-		if chosen[owner.Incarnation] = sortMembers(holders); len(holders) < replicaCount || countMemberZones(holders) < 2 {
+		needsTwoZones := owner.IsStable() || zoneRule > 1
+		if chosen[owner.Incarnation] = sortMembers(holders); len(holders) < replicaCount || needsTwoZones && countMemberZones(holders) < 2 {
 			delete(chosen, owner.Incarnation)
 		}
 	}
+	chosen.levelEphemeralLogs(draft, candidates, logCounts)
 	return chosen
+}
+
+// levelEphemeralLogs moves logs of ephemeral owners from the holders that have most, as after the restart of
+// another (L16). It leaves alone an owner that drains, or that has yet to empty a closed log.
+func (c holderChoices) levelEphemeralLogs(draft *clustermap.Map, candidates []*clustermap.Member, logCounts map[*clustermap.Member]int) {
+	for index := range draft.Members {
+		owner := &draft.Members[index]
+		if owner.IsStable() || owner.Draining || len(draft.ListLogs(owner.Incarnation)) > 1 {
+			continue
+		}
+		holders := c[owner.Incarnation]
+		for slot, holder := range holders {
+			others := slices.Delete(slices.Clone(holders), slot, slot+1)
+			partner := choosePartner(others, candidates, logCounts)
+			if logCounts[holder] > logCounts[partner]+1+logCounts[partner]/logImbalanceDivisor {
+				holders[slot] = partner
+				logCounts[holder]--
+				logCounts[partner]++
+			}
+		}
+		sortMembers(holders)
+	}
 }
 
 // replaceSharedZone replaces a holder that shares its zone, if choosePartner now prefers a node of a

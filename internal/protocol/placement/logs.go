@@ -69,13 +69,18 @@ func (p *logPlanner) plan(current *clustermap.Map, planned *clustermap.Delta, in
 	return delta
 }
 
-// needsLogs has a hysteresis of a third, so that the loss of one zone in three changes nothing.
+// needsLogs reports whether any member should have a log. An ephemeral one always should (L16).
 func (p *logPlanner) needsLogs(m *clustermap.Map) bool {
+	return (p.needsStableLogs(m) || m.CountStableMembers() < len(m.Members)) && m.Settings.AwaitedBackup == "" && isPlaced(m)
+}
+
+// needsStableLogs has a hysteresis of a third, so that the loss of one zone in three changes nothing.
+func (p *logPlanner) needsStableLogs(m *clustermap.Map) bool {
 	minMemberCount := p.config.MinLogMemberCount
 	if m.MayHaveLogs() {
 		minMemberCount -= minMemberCount / 3
 	}
-	return len(m.Members) >= minMemberCount && m.Settings.AwaitedBackup == "" && isPlaced(m)
+	return m.CountStableMembers() >= minMemberCount
 }
 
 // isAnnounced reports whether every member and every voter knows that the cluster may have
@@ -99,7 +104,7 @@ func (p *logPlanner) isAnnounced(draft *clustermap.Map) bool {
 func (p *logPlanner) planLogs(draft *clustermap.Map, delta *clustermap.Delta, lostDisks []string) {
 	var chosen holderChoices
 	if p.needsLogs(draft) && p.isAnnounced(draft) {
-		chosen = chooseHolders(draft, p.listCandidates(draft))
+		chosen = chooseHolders(draft, p.listCandidates(draft), p.needsStableLogs(draft))
 	}
 	isObsolete, obsoletePartitions := map[clustermap.LogID]bool{}, map[clustermap.LogID]clustermap.PartitionSet{}
 	for _, report := range p.reports {
@@ -168,8 +173,7 @@ func (p *logPlanner) listCandidates(draft *clustermap.Map) (candidates []*cluste
 			isHolder[holder.Incarnation] = true
 		}
 	}
-	for index := range draft.Members {
-		member := &draft.Members[index]
+	for member := range draft.ListStableMembers() {
 		report := p.reports[member.Incarnation]
 		if (isHolder[member.Incarnation] || report != nil && report.CanHold) && canJoinSet(member) {
 			candidates = append(candidates, member)

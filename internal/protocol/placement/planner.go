@@ -78,6 +78,8 @@ type Joiner struct {
 	Process   clustermap.Incarnation
 	DiskEpoch uint64
 	Demotion  clustermap.Demotion
+	// IsEphemeral requires Map.AdmitsEphemeralMembers.
+	IsEphemeral bool
 }
 
 // Input lists the membership changes that are due. Entries that the map
@@ -261,7 +263,7 @@ func planMembers(current *clustermap.Map, input Input) *clustermap.Delta {
 		incarnation++
 		members = append(members, clustermap.Member{
 			Incarnation: incarnation, Name: joiner.Name, Zone: joiner.Zone, Address: joiner.Address, JoinEpoch: current.Epoch + 1,
-			Process: joiner.Process, DiskEpoch: joiner.DiskEpoch, Demotion: joiner.Demotion,
+			Process: joiner.Process, DiskEpoch: joiner.DiskEpoch, Demotion: joiner.Demotion, Ephemeral: joiner.IsEphemeral,
 		})
 	}
 	if len(removed)+len(members) == 0 {
@@ -344,11 +346,11 @@ func (p *Planner) scheduleRepair(now time.Duration) {
 // for all partitions.
 func isPlaced(m *clustermap.Map) bool { return m.Partitions[0].ConfigNumber > 0 }
 
-// countServingMembers returns the number of members that are not draining.
+// countServingMembers returns the number of stable members that are not draining.
 func countServingMembers(m *clustermap.Map) int {
 	count := 0
-	for index := range m.Members {
-		if !m.Members[index].Draining {
+	for member := range m.ListStableMembers() {
+		if !member.Draining {
 			count++
 		}
 	}

@@ -26,7 +26,7 @@ func (t *ReplacementTimer) Advance(current *clustermap.Map, now time.Duration, h
 	if current == nil || current.Epoch == t.epoch {
 		return
 	}
-	t.epoch, t.hasDrainingMember = current.Epoch, countServingMembers(current) < len(current.Members)
+	t.epoch, t.hasDrainingMember = current.Epoch, countServingMembers(current) < current.CountStableMembers()
 	t.lacksReplica = isPlaced(current) && slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
 		return isCopyDeferred(partition) && CountCopies(current, partition) < replicaCount
 	})

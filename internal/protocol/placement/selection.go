@@ -54,7 +54,7 @@ func (l *layout) selectNodes(draft *clustermap.Map, now time.Duration) (isChange
 
 	previous, hasSurplus := l.receivers, false
 	l.healthyNodes, l.healthyNodePerZone, l.receivers = nil, nil, nil
-	for _, member := range draft.Members {
+	for member := range draft.ListStableMembers() {
 		known := l.nodes[member.Name]
 		if known.isHealthy() {
 			l.healthyNodes = append(l.healthyNodes, known)

@@ -75,8 +75,8 @@ func (l *layout) chooseMembers(draft *clustermap.Map, preferred [replicaCount]*n
 	for _, voter := range partition.Voters {
 		candidates = append(candidates, l.nodes[voter.Name])
 	}
-	for index := range draft.Members {
-		candidates = append(candidates, l.nodes[draft.Members[index].Name])
+	for member := range draft.ListStableMembers() {
+		candidates = append(candidates, l.nodes[member.Name])
 	}
 	for rank, isEligible := range []func(*node) bool{(*node).isHealthy, (*node).isTolerable, (*node).canHoldReplicas, (*node).isWritable} {
 		for _, candidate := range candidates {
@@ -99,7 +99,7 @@ func (l *layout) chooseMembers(draft *clustermap.Map, preferred [replicaCount]*n
 // computeMinVoterCount returns minVoterCount, or 1 for a partition of a development
 // cluster that has never had a second voter and has no second member.
 func computeMinVoterCount(m *clustermap.Map, partition *clustermap.Partition) int {
-	if m.Settings.InitialNodeCount <= 1 && len(m.Members) <= 1 && len(partition.Voters) <= 1 {
+	if m.Settings.InitialNodeCount <= 1 && m.CountStableMembers() <= 1 && len(partition.Voters) <= 1 {
 		return 1
 	}
 	return minVoterCount
@@ -109,7 +109,7 @@ func computeMinVoterCount(m *clustermap.Map, partition *clustermap.Partition) in
 // or dead since one. Afterwards it would need every one of its disks, although it never took a write.
 func mayHaveStopped(draft *clustermap.Map, members []clustermap.Replica, input *Input) bool {
 	isUnconfirmed := func(replica clustermap.Replica) bool { return slices.Contains(input.Unconfirmed, replica.Incarnation) }
-	return len(members) < replicaCount && (len(draft.Members) < input.RaftQuorumSize || slices.ContainsFunc(members, isUnconfirmed))
+	return len(members) < replicaCount && (draft.CountStableMembers() < input.RaftQuorumSize || slices.ContainsFunc(members, isUnconfirmed))
 }
 
 // needsNewSet reports whether members must replace the open set now. Otherwise that is a move, which is paced.

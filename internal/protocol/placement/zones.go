@@ -22,7 +22,7 @@ func PlanAbsentZones(current *clustermap.Map, delta *clustermap.Delta, removedNa
 		return partition.IsPlaced() && clustermap.CountZones(partition.Voters) > 1
 	}) {
 		for _, incarnation := range delta.Removed {
-			if member := current.FindMember(incarnation); !member.Decommissioning {
+			if member := current.FindMember(incarnation); member.IsStable() && !member.Decommissioning {
 				candidates, namesByZone[member.Zone] = append(candidates, member.Zone), append(namesByZone[member.Zone], member.Name)
 			}
 		}
@@ -51,12 +51,12 @@ func PlanAbsentZones(current *clustermap.Map, delta *clustermap.Delta, removedNa
 	return planned
 }
 
-// collectZones returns the zones of the members that match.
+// collectZones returns the zones of the stable members that match.
 func collectZones(m *clustermap.Map, matches func(*clustermap.Member) bool) map[string]bool {
 	zones := map[string]bool{}
-	for index := range m.Members {
-		if matches(&m.Members[index]) {
-			zones[m.Members[index].Zone] = true
+	for member := range m.ListStableMembers() {
+		if matches(member) {
+			zones[member.Zone] = true
 		}
 	}
 	return zones

@@ -60,14 +60,14 @@ func (l *Liveness) queryLiveness(ctx context.Context, request query.Request) map
 	return replies
 }
 
-// hasRecentReplies reports whether this node and the members that have answered within baseLivenessInterval are a majority.
+// hasRecentReplies reports whether most stable members have answered within baseLivenessInterval, this node included.
 func (l *Liveness) hasRecentReplies(current *clustermap.Map) bool {
 	self, since, silentCount := l.source.Core.Self(), l.source.GetElapsed()-baseLivenessInterval, 0
 	if self == 0 {
 		return false
 	}
-	for _, member := range current.Members {
-		if member.Incarnation != self && !l.replies.findReply(member.Address, since).isFrom(member) {
+	for member := range current.ListStableMembers() {
+		if member.Incarnation != self && !l.replies.findReply(member.Address, since).isFrom(*member) {
 			silentCount++
 		}
 	}

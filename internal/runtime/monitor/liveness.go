@@ -26,7 +26,7 @@ const (
 )
 
 // Liveness corrects the node's map. Without a leader nobody is expelled, so the map keeps
-// listing dead nodes. A member that has lost its lease therefore asks the others directly.
+// listing dead nodes. A member that has lost its lease therefore asks the stable ones directly.
 // See journal/design/status.md.
 type Liveness struct {
 	source *Source
@@ -126,7 +126,7 @@ func (l *Liveness) runLivenessRound(previous *livenessRound) *livenessRound {
 	previous = cmp.Or(previous, &livenessRound{startedAt: leaseLostAt})
 	members := slices.Clone(current.Members)
 	members = slices.DeleteFunc(members, func(member clustermap.Member) bool {
-		return member.Incarnation == self || hadLease && previous.silentSince[member.Incarnation].IsZero()
+		return member.Incarnation == self || !member.IsStable() || hadLease && previous.silentSince[member.Incarnation].IsZero()
 	})
 	round.hasFailedDisk = map[clustermap.Incarnation]bool{self: l.source.GetDiskError() != nil}
 	round.isDraining = map[clustermap.Incarnation]bool{}
@@ -226,4 +226,6 @@ func (l *Liveness) reachesMajority(view *ClusterView) bool {
 	return l.source.Core.HasRecentGrant() || isMinority(len(view.SilentSince), view.Map)
 }
 
-func isMinority(count int, current *clustermap.Map) bool { return 2*count < len(current.Members) }
+func isMinority(count int, current *clustermap.Map) bool {
+	return 2*count < current.CountStableMembers()
+}

@@ -25,6 +25,7 @@ type Source struct {
 	// These are from the node's configuration.
 	Name, Zone, DataDir string
 	Join                []string
+	IsEphemeral         bool
 
 	Core        *core.Core
 	Queries     *query.Exchange
@@ -64,7 +65,9 @@ func Start(source *Source, goroutines *sync.WaitGroup) *Monitor {
 	goroutines.Go(liveness.runContactLoop)
 	goroutines.Go(readiness.capacity.runLoop)
 	goroutines.Go(func() { readiness.runBlockedHomesLoop(reporter) })
-	goroutines.Go(reporter.runLeaseFileLoop)
+	if !source.IsEphemeral {
+		goroutines.Go(reporter.runLeaseFileLoop)
+	}
 	return &Monitor{liveness, readiness, reporter}
 }
 

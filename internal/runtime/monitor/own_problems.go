@@ -46,6 +46,8 @@ func chooseMembershipRepair(err error) string {
 	switch {
 	case errors.Is(err, membership.ErrNameInUse):
 		return "stop this duplicate process, or start it with another --name and an empty data directory"
+	case errors.Is(err, membership.ErrEphemeralUnsupported):
+		return "start it again after the upgrade"
 	case errors.Is(err, wire.ErrNewerFormat), errors.Is(err, wire.ErrOlderFormat):
 		return "restart it with the release that the other nodes run"
 	default:

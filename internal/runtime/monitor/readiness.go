@@ -71,8 +71,8 @@ func (r *Readiness) DescribeUnreadiness() string {
 		return "it lacks a direct link to most members, and joins again once they answer; " + brokenLinkRepair
 	case current == nil || r.source.Core.Self() == 0:
 		return r.describeFailedJoin()
-	case len(current.Members) < int(current.Settings.InitialNodeCount) && current.Partitions[0].ConfigNumber == 0:
-		return fmt.Sprintf("%d of the first %d nodes have joined", len(current.Members), current.Settings.InitialNodeCount)
+	case current.CountStableMembers() < int(current.Settings.InitialNodeCount) && current.Partitions[0].ConfigNumber == 0:
+		return fmt.Sprintf("%d of the first %d nodes have joined", current.CountStableMembers(), current.Settings.InitialNodeCount)
 	case timeWait.IsAcceptable():
 		return timeWait.Reason.String() + "; " + timeWaitRepair
 	case !r.liveness.reachesMajority(view):

@@ -42,6 +42,7 @@ type Report struct {
 	Incarnation clustermap.Incarnation `json:"incarnation"`
 	Epoch       uint64                 `json:"epoch"`
 	IsReady     bool                   `json:"ready"`
+	IsEphemeral bool                   `json:"ephemeral,omitempty"`
 	IsZoneUnset bool                   `json:"zone_unset,omitempty"`
 	// IsDraining is set from the start of the drain delay, and HasDrainRequest from before the checks of 'roamkv drain'.
 	IsDraining      bool `json:"draining,omitempty"`
@@ -132,7 +133,7 @@ func (r *Reporter) SetUpdateQueueReporter(findLongest func() KeyUsage) {
 func (r *Reporter) BuildReport() *Report {
 	traffic, trafficErr := r.MeasureTraffic(ReportedHotKeyCount)
 	report := &Report{
-		Name: r.source.Name, StartedAt: r.startedAt,
+		Name: r.source.Name, StartedAt: r.startedAt, IsEphemeral: r.source.IsEphemeral,
 		Incarnation: r.source.Core.Self(), IsReady: r.readiness.IsReadyForClients(), IsZoneUnset: r.source.Zone == "",
 		Downtime: r.downtime.Load(), Traffic: traffic, Certificate: r.source.Credentials.GetSummary(), Problems: r.ListOwnProblems(),
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +37,7 @@ func (n *Node) PublishClientAddress(address string) {
 }
 
 // ListClientEndpoints returns the members to which a client can fail over. Callers share the result.
-// It fails rather than return a list that lacks most members (N9).
+// It fails rather than return a list that lacks most stable members (N9).
 func (n *Node) ListClientEndpoints(ctx context.Context) ([]ClientEndpoint, error) {
 	if err := n.WaitForContact(ctx); err != nil {
 		return nil, err
@@ -46,8 +47,8 @@ func (n *Node) ListClientEndpoints(ctx context.Context) ([]ClientEndpoint, error
 		var endpoints []ClientEndpoint
 		current := n.core.Map()
 		addresses, silentCount := n.queryClientAddresses(current, cache.addresses)
-		if cache.addresses = addresses; 2*silentCount >= len(current.Members) {
-			return endpoints, WrapUnavailable(fmt.Errorf("%d of %d members did not answer", silentCount, len(current.Members)))
+		if cache.addresses = addresses; 2*silentCount >= current.CountStableMembers() {
+			return endpoints, WrapUnavailable(fmt.Errorf("%d of %d stable members did not answer", silentCount, current.CountStableMembers()))
 		}
 		for _, member := range current.Members {
 			if address := cache.addresses[member.Incarnation]; address != "" && !member.Draining {
@@ -77,6 +78,9 @@ func (n *Node) queryClientAddresses(current *clustermap.Map, known map[clusterma
 		if reply := replies[member.Address]; reply != nil {
 			addresses[member.Incarnation] = *reply
 		}
+		if _, hasAnswered := bodies[member.Address]; member.IsStable() && !hasAnswered && slices.Contains(request.Addresses, member.Address) {
+			silentCount++
+		}
 	}
-	return addresses, len(request.Addresses) - len(bodies)
+	return addresses, silentCount
 }

@@ -34,7 +34,9 @@ const (
 // Config is a validated roamkv.Config, which documents the fields. Zero limits
 // and durations select the defaults.
 type Config struct {
-	Name, Zone                       string
+	Name                             string
+	Ephemeral                        bool
+	Zone                             string
 	DataDir, CredentialsDir          string
 	ListenAddress, AdvertiseAddress  string
 	Join                             []string
@@ -55,12 +57,12 @@ func (c Config) buildCoreConfig(clusterID, address string) (config core.Config, 
 	membership.Name, membership.Zone, membership.Address = c.Name, c.Zone, address
 	membership.ClusterID, membership.Seeds = clusterID, c.Join
 	membership.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	membership.Logger = c.Logger
+	membership.Logger, membership.IsEphemeral = c.Logger, c.Ephemeral
 	if c.Zone == "" {
 		if membership.Zone, err = os.Hostname(); err != nil {
 			return config, fmt.Errorf("config: Zone is empty, and the host name is unknown: %w", err)
 		}
-		membership.HasDefaultZone = !IsLoopbackHost(address)
+		membership.HasDefaultZone = !c.Ephemeral && !IsLoopbackHost(address)
 	}
 
 	const maxDuration = clientapi.MaxDuration

@@ -15,16 +15,24 @@ import (
 )
 
 func openDirectory(config Config, loaded *credentials.Credentials, fileSystem storage.FileSystem) (*storage.Directory, error) {
-	return storage.Open(config.DataDir, storage.Options{
-		ClusterID: loaded.ClusterID(), NodeName: config.Name, Logger: config.Logger, FileSystem: fileSystem,
-		CheckUpgrade: func(controlEntries [][]byte) error {
-			if !membership.MayHaveOlderFormat(controlEntries) {
-				return nil
-			}
-			return checkSeedVersions(loaded, slices.Concat(config.Join, membership.ListStoredCoordinatorAddresses(controlEntries, config.Name)))
-		},
-	})
+	options := storage.Options{ClusterID: loaded.ClusterID(), NodeName: config.Name, Logger: config.Logger, FileSystem: fileSystem}
+	if config.Ephemeral {
+		return storage.OpenEphemeral(config.DataDir, options)
+	}
+	if err := storage.CheckNotEphemeral(config.DataDir); err != nil {
+		return nil, err
+	}
+	options.CheckUpgrade = func(controlEntries [][]byte) error {
+		if !membership.MayHaveOlderFormat(controlEntries) {
+			return nil
+		}
+		return checkSeedVersions(loaded, slices.Concat(config.Join, membership.ListStoredCoordinatorAddresses(controlEntries, config.Name)))
+	}
+	return storage.Open(config.DataDir, options)
 }
+
+// IsEphemeral reports whether the node only owns records (M26).
+func (n *Node) IsEphemeral() bool { return n.config.Ephemeral }
 
 // checkSeedVersions fails if one of seeds runs a release that this one cannot join. A node
 // that was upgraded alone by mistake can then go back. Seeds that are down do not count.

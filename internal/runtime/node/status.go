@@ -67,7 +67,7 @@ func (n *Node) GetDialError(address string) error { return n.transport.GetDialEr
 func (n *Node) startMonitor(loaded *credentials.Credentials) {
 	n.queries = &query.Exchange{Transport: queryTransport{n.transport, n.core.GetLinkMonitor()}, Logger: n.logger, WaitUntil: n.waitUntil, Goroutines: &n.loops}
 	n.monitor = monitor.Start(&monitor.Source{
-		Name: n.config.Name, Zone: n.config.Zone, DataDir: n.config.DataDir, Join: n.config.Join,
+		Name: n.config.Name, Zone: n.config.Zone, DataDir: n.config.DataDir, Join: n.config.Join, IsEphemeral: n.config.Ephemeral,
 		Core: n.core, Queries: n.queries, Credentials: loaded,
 		GetStats: n.Stats, CountStoredKeys: n.replicas.CountKeys, GetElapsed: n.clock.getElapsed, GetDialError: n.GetDialError,
 		GetDiskError: n.watchdog.GetDiskError, GetDataPathError: n.watchdog.GetDataPathError, GetAddressError: n.getAddressError,

@@ -124,7 +124,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B10 any number of members shed work", "membership.TestOnlySlowestQuarterShedsWork",
-		replaceText("protocol/health", "len(d.members) / saturationDivisor", "len(d.members)"),
+		replaceText("protocol/health", "len(d.stableMembers) / saturationDivisor", "len(d.members)"),
 	},
 	{
 		"B11 reconnects are not throttled", "resp.TestConnectionsAreThrottledWhileClientsAbandonBacklog",

@@ -36,11 +36,11 @@ var declarationMutations = []mutation{
 	},
 	{
 		"M20 most members give no contact", "simulator.TestMostMembersKeepCommittingAndCannotBeDeclaredLost",
-		forceFalse("protocol/membership/member", "2*len(poll.witnesses) > len(m.maps.current.Members)"),
+		forceFalse("protocol/membership/member", "2*len(poll.witnesses) > m.maps.current.CountStableMembers()"),
 	},
 	{
 		"M20 a minority declares the others lost", "simulator.TestMostMembersKeepCommittingAndCannotBeDeclaredLost",
-		replaceText("protocol/membership/leader", "max(int(current.Settings.PeakMemberCount), len(current.Members))", "len(current.Members)"),
+		replaceText("protocol/membership/leader", "max(int(current.Settings.PeakMemberCount), current.CountStableMembers())", "current.CountStableMembers()"),
 	},
 	{
 		"M20 the peak never falls", "simulator.TestPeakMemberCountFallsOnceNoReplicaIsAwaited",

@@ -88,7 +88,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"M8 most members resign", "membership.TestResignationsThatAreBriefOrWidespreadExpelNobody",
-		forceTrue("protocol/health", "d.leavesMajority(resigning, len(worst))"),
+		forceTrue("protocol/health", "d.leavesMajority(resigning, countStable(worst))"),
 	},
 	{
 		"M8 a member resigns before one that lacks more links", "membership.TestOnlyMemberWithMostFailingLinksResigns",
@@ -184,7 +184,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"D4 an overload demotes like any other time", "membership.TestOverloadDemotesOnlyExtremeOutlier",
-		forceFalse("protocol/health", "2*lateCount >= len(d.members)"),
+		forceFalse("protocol/health", "2*lateCount >= len(members)"),
 	},
 	{
 		"D4 a long round trip is an overload", "membership.TestHighBaselineIsNoOverload",

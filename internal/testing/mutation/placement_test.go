@@ -34,7 +34,7 @@ var placementMutations = []mutation{
 	},
 	{
 		"R20 a power cut opens a set of two", "placement.TestPowerCutOpensNoSetOfTwo",
-		forceFalse("protocol/placement", "len(draft.Members) < input.RaftQuorumSize"),
+		forceFalse("protocol/placement", "draft.CountStableMembers() < input.RaftQuorumSize"),
 	},
 	{
 		"R20 a new leader opens a set of two that may be dead", "placement.TestPowerCutOpensNoSetOfTwo",
@@ -169,7 +169,7 @@ var placementMutations = []mutation{
 	},
 	{
 		"D6 syncs that stall together make members late", "health.TestOverdueSyncMakesMemberLateUnlessOthersStallToo",
-		forceTrue("protocol/health", "overdueCount <= max(1, len(d.members)/overdueSyncDivisor)"),
+		forceTrue("protocol/health", "overdueCount <= max(1, len(d.stableMembers)/overdueSyncDivisor)"),
 	},
 	{
 		"D6 a pause counts as an overdue sync", "health.TestPauseIsNoOverdueSync",
@@ -193,6 +193,6 @@ var placementMutations = []mutation{
 	},
 	{
 		"D6 any number of members is late", "health.TestAtMostOneThirdOfMembersIsLate",
-		replaceText("protocol/health", "len(d.members)/latenessDivisor", "len(d.members)"),
+		replaceText("protocol/health", "len(d.stableMembers)/latenessDivisor", "len(d.members)"),
 	},
 }

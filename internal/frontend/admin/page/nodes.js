@@ -20,15 +20,15 @@ let isReversed = false;
  * Returns the state's text and class, and a rank that is higher the more attention it needs.
  * @param {Member} member
  */
-function classifyMember({ report, draining, demotion, name, coordinator }) {
-  const role = name === status?.leader ? "leader" : coordinator ? "coordinator" : "";
+function classifyMember({ report, draining, demotion, name, coordinator, ephemeral }) {
+  const role = name === status?.leader ? "leader" : coordinator ? "coordinator" : ephemeral ? "ephemeral" : "";
   /** @type {(text: string, className: string, rank: number) => {text: string, className: string, rank: number}} */
   const describe = (text, className, rank) => ({ text: role ? `${text}, ${role}` : text, className, rank });
   if (!report) return describe("no answer", "unavailable", 5);
   if (draining) return describe("draining", "degraded", 2);
   if (!report.ready) return describe("not ready", "unavailable", 4);
   if (demotion) return describe(`demoted (${demotion})`, "degraded", 3);
-  return describe("ready", "healthy", role ? 1 : 0);
+  return describe("ready", "healthy", ephemeral ? -1 : role ? 1 : 0);
 }
 
 /** @param {Report} report */

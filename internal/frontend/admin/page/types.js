@@ -9,7 +9,7 @@
  * @typedef {{expires_at: string, authority: string, trusted_authorities: string[]}} Certificate
  * @typedef {{epoch_lag: number, copying_partitions: number, unsynced_bytes: number}} Lag
  * @typedef {Load & Usage & Lag & {ready: boolean, version: string, url?: string, clock_offset_s?: number, certificate: Certificate, sync_latency?: Latency, round_trip?: Latency, pause_s?: number}} Report
- * @typedef {{name: string, zone: string, address: string, coordinator: boolean, draining: boolean, demotion?: string, homes: number, replicas: number, report?: Report}} Member
+ * @typedef {{name: string, zone: string, address: string, coordinator: boolean, draining: boolean, ephemeral?: boolean, demotion?: string, homes: number, replicas: number, report?: Report}} Member
  * @typedef {{blocked_logs: number, degraded_partitions: number, unavailable_partitions: number, reconfiguring_partitions: number, tolerated_failures: number}} Health
  * @typedef {{critical: boolean, cause: string, repair?: string, nodes?: string[]}} Problem
  * @typedef {{name: string, reason: string, time?: string}} Departure

@@ -281,7 +281,7 @@ func (c *Coordinator) IsReplaceable() bool {
 		return true
 	}
 	if current := c.member.GetMap(); current != nil {
-		for _, member := range current.Members {
+		for member := range current.ListStableMembers() {
 			if !member.Draining && coordinators.FindByName(member.Name) == nil {
 				return true
 			}

@@ -19,7 +19,7 @@ const (
 	FormerAddressLifetime = 24 * time.Hour
 )
 
-// formerAddress is the address of an expelled member whose process may still run.
+// formerAddress is the address of an expelled stable member whose process may still run.
 type formerAddress struct {
 	Address string
 	// ExpelledAt is the committed cluster time of the expulsion, or 0 if there was none.
@@ -35,7 +35,7 @@ func (f *formerAddress) Code(c *wire.Codec) {
 func (s *State) updateFormerAddresses(change *messages.MapChange) {
 	for index, incarnation := range change.Delta.Removed {
 		reason := change.Reasons[index]
-		if member := s.Map.FindMember(incarnation); member != nil && reason != clustermap.ReasonLeft && reason != clustermap.ReasonExited {
+		if member := s.Map.FindMember(incarnation); member != nil && member.IsStable() && reason != clustermap.ReasonLeft && reason != clustermap.ReasonExited {
 			s.FormerAddresses = append(s.FormerAddresses, formerAddress{member.Address, s.Committed.Time})
 		}
 	}

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -20,10 +21,10 @@ type contactWait struct {
 	endsAt time.Duration
 }
 
-// getRequiredWitnessCount returns how many members must know of an expulsion, so that
+// getRequiredWitnessCount returns how many stable members must know of an expulsion, so that
 // the others are no majority of any map that an expelled voter or holder can have.
 func getRequiredWitnessCount(current *clustermap.Map) int {
-	return (max(int(current.Settings.PeakMemberCount), len(current.Members)) + 1) / 2
+	return (max(int(current.Settings.PeakMemberCount), current.CountStableMembers()) + 1) / 2
 }
 
 // hasLostContact advances wait, and reports whether no expelled incarnation of name takes data messages any more.
@@ -44,8 +45,8 @@ func (l *Leader) hasLostContact(name string, wait *contactWait) bool {
 }
 
 func (l *Leader) countMembersWithEpoch(epoch uint64) (count int) {
-	for _, entry := range l.leases.members {
-		if entry.epoch >= epoch {
+	for member := range l.getMap().ListStableMembers() {
+		if l.leases.members[member.Incarnation].epoch >= epoch {
 			count++
 		}
 	}
@@ -55,9 +56,9 @@ func (l *Leader) countMembersWithEpoch(epoch uint64) (count int) {
 // updatePeakMemberCount follows planned, which may be nil. It never causes a change of the map by itself.
 func (l *Leader) updatePeakMemberCount(next *clustermap.Settings, planned *clustermap.Delta) {
 	current := l.getMap()
-	memberCount := len(current.Members)
+	memberCount := current.CountStableMembers()
 	switch {
-	case planned != nil && len(planned.Removed) > 0:
+	case planned != nil && slices.ContainsFunc(planned.Removed, current.IsStableMember):
 		next.PeakMemberCount = max(next.PeakMemberCount, uint32(memberCount))
 	case int(next.PeakMemberCount) > memberCount && l.countMembersWithEpoch(current.Epoch) == memberCount && !hasExpelledReplica(current):
 		next.PeakMemberCount = 0

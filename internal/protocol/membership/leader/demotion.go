@@ -42,6 +42,8 @@ const (
 type demotionRecord struct {
 	// reasons is what the map should show, apart from DetectorReasons.
 	reasons clustermap.Demotion
+	// isStable selects the members with which it shares the limits of D4.
+	isStable bool
 	// faultDurations rise with the time for which a fault signal shows, and otherwise fall.
 	faultDurations map[clustermap.Demotion]time.Duration
 	// slowTime is how long this demotion has been confirmed for slowness, outside overloads.
@@ -89,6 +91,7 @@ func (l *Leader) getDemotionRecord(member *clustermap.Member) *demotionRecord {
 		}
 		l.demotions.records[member.Name] = record
 	}
+	record.isStable = member.IsStable()
 	return record
 }
 
@@ -132,7 +135,7 @@ func (l *Leader) reviewMember(record *demotionRecord, shown clustermap.Demotion,
 			record.faultDurations[reason] -= interval
 		case duration < delay:
 			record.faultDurations[reason] += interval
-		case record.reasons.Has(reason) || l.reserveDemotion(record, reason, len(l.getMap().Members)):
+		case record.reasons.Has(reason) || l.reserveDemotion(record, reason, 0):
 			l.demote(record, reason)
 		}
 	}
@@ -151,9 +154,14 @@ func (l *Leader) demote(record *demotionRecord, reason clustermap.Demotion) {
 
 // reserveDemotion reports whether the limit allows one more member to be demoted
 // for reason (D4). To that end it cuts short a back-off that has outlasted the candidate's own,
-// so two members that relapse do not displace each other for ever.
-func (l *Leader) reserveDemotion(candidate *demotionRecord, reason clustermap.Demotion, memberCount int) bool {
+// so two members that relapse do not displace each other for ever. Ephemeral members neither raise
+// the limit of the stable ones nor use it up (M26). joinerCount is 1 if the candidate is not yet a member.
+func (l *Leader) reserveDemotion(candidate *demotionRecord, reason clustermap.Demotion, joinerCount int) bool {
 	members := l.getMap().Members
+	memberCount := len(members) + joinerCount
+	if candidate.isStable {
+		memberCount = l.getMap().CountStableMembers() + joinerCount
+	}
 	counted, limit := sharedLimitReasons, max(1, memberCount/DemotionDivisor)
 	switch {
 	case reason == clustermap.FailedDisk:
@@ -165,7 +173,7 @@ func (l *Leader) reserveDemotion(candidate *demotionRecord, reason clustermap.De
 	}
 	var recovered *demotionRecord
 	for index := range members {
-		if record := l.demotions.records[members[index].Name]; record != nil && record != candidate && record.reasons.Has(counted) {
+		if record := l.demotions.records[members[index].Name]; record != nil && record != candidate && record.isStable == candidate.isStable && record.reasons.Has(counted) {
 			limit--
 			if l.getTableTime() > record.confirmedAt+max(l.member.Config.DemotionBackoff, candidate.backoff) {
 				recovered = record
@@ -252,8 +260,9 @@ func (l *Leader) getJoinerDemotion(request *messages.JoinRequest) clustermap.Dem
 	if !request.IsRejoin && !record.missedAdmission && request.Token != record.restartToken {
 		l.recordRestart(record, request.Token)
 	}
+	record.isStable = !request.IsEphemeral
 	for _, reasons := range []clustermap.Demotion{clustermap.Slow, sharedLimitReasons} {
-		if record.reasons.Has(reasons) && !l.reserveDemotion(record, reasons, len(l.getMap().Members)+1) {
+		if record.reasons.Has(reasons) && !l.reserveDemotion(record, reasons, 1) {
 			record.endDemotion(reasons)
 		}
 	}

@@ -32,6 +32,10 @@ func (l *Leader) handleJoinRequest(fromAddress string, request *messages.JoinReq
 		l.acceptJoin(fromAddress, holder.Incarnation)
 		return
 	}
+	if request.IsEphemeral && l.isStableName(request.Name) {
+		l.member.Host.Send(fromAddress, &messages.JoinReply{Token: request.Token, IsStableName: true})
+		return
+	}
 	// M7: if a cluster of one node could grow, its old disk could run beside it.
 	if l.member.GetRegistry().ExcludesNode(request.Name) {
 		l.member.Host.Send(fromAddress, &messages.JoinReply{Token: request.Token})
@@ -98,12 +102,17 @@ func (l *Leader) listJoiners() []placement.Joiner {
 		isEligible := !waiting.lacksZone && !waiting.request.IsWaiting && !isHeld[name] && !isAddressHeld[waiting.request.Address] && waiting.request.MaxFormatVersion >= current.GetFormatVersion()
 		if now-waiting.lastHeardAt > l.getLeaseDuration() {
 			delete(l.joiners, name)
+		} else if waiting.request.IsEphemeral && l.isStableName(name) {
+			delete(l.joiners, name) // A stable node has had the name since the request.
 		} else if isEligible && l.mayRejoin(name) && len(joiners) < capacity {
 			isAddressHeld[waiting.request.Address] = true
-			zones.known[waiting.request.Zone] = true
+			if !waiting.request.IsEphemeral {
+				zones.known[waiting.request.Zone] = true
+			}
 			joiners = append(joiners, placement.Joiner{
 				Name: name, Zone: waiting.request.Zone, Address: waiting.request.Address,
 				Process: waiting.request.Process, DiskEpoch: waiting.request.DiskEpoch, Demotion: l.getJoinerDemotion(&waiting.request),
+				IsEphemeral: waiting.request.IsEphemeral,
 			})
 		}
 	}

@@ -32,6 +32,7 @@ type Leader struct {
 	time        *clustertime.Source
 	settings    settingsPlan
 	witnesses   witnessState
+	stableNames stableNames
 	endingTerms []clustermap.HomeTermID
 	// coordinatorHeardAt holds, in lease table time, when each coordinator last
 	// took part in Raft.

@@ -163,7 +163,9 @@ func (l *Leader) planCoordinatorChange() *coordinator.Change {
 }
 
 func (l *Leader) hasUnrenewedJoiner() bool {
-	return slices.ContainsFunc(l.getMap().Members, func(entry clustermap.Member) bool { return l.leases.members[entry.Incarnation].awaitsFirstRenewal })
+	return slices.ContainsFunc(l.getMap().Members, func(entry clustermap.Member) bool {
+		return entry.IsStable() && l.leases.members[entry.Incarnation].awaitsFirstRenewal
+	})
 }
 
 // sortByLatestJoin puts first a Raft voter that has returned since it got a successor. All must be members.
@@ -274,8 +276,7 @@ func (l *Leader) planRelocation(raftVoters messages.CoordinatorList) *coordinato
 
 // GetTargetRaftVoterCount returns how many Raft voters the members should have (M17).
 func (l *Leader) GetTargetRaftVoterCount() int {
-	members := l.getMap().Members
-	if len(members) < l.member.Config.LargeClusterSize {
+	if l.getMap().CountStableMembers() < l.member.Config.LargeClusterSize {
 		return messages.DefaultRaftVoterCount
 	}
 	return l.getMap().CountCoordinators()
@@ -292,13 +293,11 @@ func (l *Leader) SelectCandidate(candidates []*clustermap.Member) *clustermap.Me
 	return candidates[max(0, slices.IndexFunc(candidates, func(member *clustermap.Member) bool { return !isVoter[member.Name] }))]
 }
 
-// listCandidates returns the healthy members of the zones with the fewest Raft voters, oldest first.
+// listCandidates returns the healthy stable members of the zones with the fewest Raft voters, oldest first.
 // With acceptsDemoted, any working disk qualifies: a third Raft voter cannot delay a quorum of two.
 func (l *Leader) listCandidates(zoneCounts map[string]int, acceptsDemoted bool) (best []*clustermap.Member) {
-	members := l.getMap().Members
-	demotedZones := clustermap.ListDemotedCoordinatorZones(members)
-	for index := range members {
-		member := &members[index]
+	demotedZones := clustermap.ListDemotedCoordinatorZones(l.getMap().Members)
+	for member := range l.getMap().ListStableMembers() {
 		if len(best) > 0 && zoneCounts[member.Zone] > zoneCounts[best[0].Zone] {
 			continue
 		}

@@ -38,7 +38,7 @@ func (l *Leader) handleRemovalRequest(fromAddress string, request *messages.Remo
 	isCoordinator := l.coordinator.State.Coordinators.Marked.Coordinators.FindByName(request.Name) != nil
 	isBlocking := request.DiskLost && !hasReturned && placement.BlocksRecovery(l.getMap(), request.Name)
 	removal.wasBlocking = removal.wasBlocking || isBlocking
-	missingCount := getRequiredWitnessCount(l.getMap()) - len(l.getMap().Members)
+	missingCount := getRequiredWitnessCount(l.getMap()) - l.getMap().CountStableMembers()
 	switch {
 	// The members of a cluster that has just restarted may still be joining.
 	case request.DiskLost && hasReplica && !hasReturned && (holder == nil || isBlocking) && missingCount > 0 &&

@@ -14,7 +14,7 @@ func (l *Leader) findLastRemoval(name string) *clustermap.Expulsion {
 	if l.getMap().FindMemberByName(name) != nil {
 		return nil
 	}
-	for _, removal := range slices.Backward(l.member.GetRecentExpulsions()) {
+	for _, removal := range slices.Backward(l.member.GetStableExpulsions()) {
 		if removal.Name == name {
 			return &removal
 		}

@@ -17,7 +17,7 @@ type zoneSet struct {
 
 func (l *Leader) collectZones() zoneSet {
 	current, zones := l.getMap(), zoneSet{known: map[string]bool{}}
-	for _, member := range current.Members {
+	for member := range current.ListStableMembers() {
 		zones.known[member.Zone] = true
 	}
 	for _, entry := range l.member.GetRegistry().Coordinators {

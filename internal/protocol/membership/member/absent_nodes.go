@@ -25,13 +25,13 @@ func (m *Member) ReportRemoval(name string) {
 	}
 }
 
-// ListAbsentNodes returns the last incarnations of the nodes that are no members of current, and may return.
+// ListAbsentNodes returns the last incarnations of the stable nodes that are no members of current, and may return.
 func (m *Member) ListAbsentNodes(current *clustermap.Map) (absent []clustermap.Member) {
 	seen := map[string]bool{}
 	for _, member := range current.Members {
 		seen[member.Name] = true
 	}
-	for _, removal := range slices.Backward(m.expulsions.entries) {
+	for _, removal := range slices.Backward(m.expulsions.stableEntries) {
 		isRecent := m.Now.Wall-time.Duration(removal.Time.UnixNano()) < MaxAbsenceForFormat
 		if isRecent && !seen[removal.Name] && !removal.Decommissioning && removal.Incarnation > m.removedUpTo[removal.Name] {
 			absent = append(absent, removal.Member)

@@ -55,6 +55,9 @@ func (m *Member) IsDecommissioning() bool { return m.departure.decommissioning }
 // GetRecentExpulsions returns the remembered removals, oldest first.
 func (m *Member) GetRecentExpulsions() []clustermap.Expulsion { return m.expulsions.entries }
 
+// GetStableExpulsions is GetRecentExpulsions for the stable members, which it remembers for longer.
+func (m *Member) GetStableExpulsions() []clustermap.Expulsion { return m.expulsions.stableEntries }
+
 // ListLatestExpulsions returns a copy of the removals for the status.
 func (m *Member) ListLatestExpulsions() []clustermap.Expulsion { return m.expulsions.listLatest() }
 

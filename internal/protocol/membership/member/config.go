@@ -24,6 +24,8 @@ type Config struct {
 	Name, Zone, Address string
 	// HasDefaultZone says that Zone is only the host name, in a cluster that may span hosts (M7).
 	HasDefaultZone bool
+	// IsEphemeral makes the node a member without roles, whose Log need not be durable (M26).
+	IsEphemeral bool
 	// ClusterID must match the ID in every cluster map (M7).
 	ClusterID string
 	// Seeds lists addresses of any nodes of the cluster.

@@ -21,7 +21,7 @@ type contactDeadline struct {
 	expiresAt clock.Instant
 }
 
-// contactPoll asks the members whether they still count this node as one.
+// contactPoll asks the stable members whether they still count this node as one.
 type contactPoll struct {
 	// startedAt identifies the poll, and precedes all of its queries.
 	startedAt clock.Instant
@@ -73,7 +73,7 @@ func (m *Member) tickContact() {
 		poll.startedAt, poll.witnesses = m.Now, map[clustermap.Incarnation]bool{}
 	}
 	poll.nextQueryAt = m.Now.Monotonic + timeout/pollsPerTimeout
-	for _, member := range m.maps.current.Members {
+	for member := range m.maps.current.ListStableMembers() {
 		if member.Incarnation != m.maps.self && !poll.witnesses[member.Incarnation] {
 			m.Host.Send(member.Address, &messages.ContactMessage{Asker: m.maps.self, Witness: member.Incarnation, StartedAt: poll.startedAt.Monotonic})
 		}
@@ -103,10 +103,10 @@ func (m *Member) HandleContactMessage(fromAddress string, message *messages.Cont
 
 func (m *Member) addWitness(witness clustermap.Incarnation) {
 	poll := &m.state.poll
-	hasMajority := func() bool { return 2*len(poll.witnesses) > len(m.maps.current.Members) }
+	hasMajority := func() bool { return 2*len(poll.witnesses) > m.maps.current.CountStableMembers() }
 	if poll.witnesses[witness] = true; hasMajority() {
-		// The map may have changed during the poll.
-		maps.DeleteFunc(poll.witnesses, func(witness clustermap.Incarnation, _ bool) bool { return !m.maps.current.IsMember(witness) })
+		// The map may have changed during the poll, and this node may be ephemeral.
+		maps.DeleteFunc(poll.witnesses, func(witness clustermap.Incarnation, _ bool) bool { return !m.maps.current.IsStableMember(witness) })
 	}
 	if hasMajority() {
 		m.recordContact(poll.startedAt)

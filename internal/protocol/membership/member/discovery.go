@@ -80,8 +80,11 @@ func (m *Member) LearnLeader(leader messages.LeaderInfo) {
 	m.state.nextRequestAt = m.Now.Monotonic
 }
 
-// ObserveAddress records that the named node sent a message from address at observedAt.
+// ObserveAddress records that the named node sent a message from address at observedAt. It ignores an ephemeral node, which sends no name.
 func (m *Member) ObserveAddress(name, address string, observedAt time.Duration) {
+	if name == "" {
+		return
+	}
 	addresses := m.discovery.addresses
 	known, isKnown := addresses[name]
 	if !isKnown && len(addresses) >= m.Config.MaxMembers {
@@ -170,7 +173,7 @@ func (m *Member) askForLeader(coordinators []clustermap.Coordinator) {
 // NewDiscoveryMessage returns what this node knows about the coordinators and the leader.
 func (m *Member) NewDiscoveryMessage(expectsReply bool) *messages.DiscoveryMessage {
 	message := &messages.DiscoveryMessage{
-		Name: m.Config.Name, ExpectsReply: expectsReply, Registry: m.discovery.registry, AwaitsDeclaration: m.awaitsDeclaration(), Position: m.GetLatestPosition(),
+		Name: m.getWitnessName(), ExpectsReply: expectsReply, Registry: m.discovery.registry, AwaitsDeclaration: m.awaitsDeclaration(), Position: m.GetLatestPosition(),
 	}
 	if m.HasLeader() {
 		message.Leader = m.discovery.leader
@@ -219,7 +222,7 @@ func (m *Member) StoreRegistry(newer messages.Registry, wasRetired bool) {
 func (m *Member) showStoredRegistry() {
 	stored, position := m.discovery.storedRegistry, m.GetLatestPosition()
 	if m.Counters.Joins == 0 && (stored.Index != 0 && stored.Index < m.discovery.registry.Index || position.Index != 0) {
-		m.Host.Send(m.discovery.leader.Address, &messages.DiscoveryMessage{Name: m.Config.Name, Registry: stored, Position: position})
+		m.Host.Send(m.discovery.leader.Address, &messages.DiscoveryMessage{Name: m.getWitnessName(), Registry: stored, Position: position})
 	}
 }
 

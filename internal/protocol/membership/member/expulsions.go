@@ -18,6 +18,8 @@ const (
 // expulsionLog has the recent removals of members, oldest first.
 type expulsionLog struct {
 	entries []clustermap.Expulsion
+	// stableEntries has those of stable members, which the churn of ephemeral ones must not displace (M28).
+	stableEntries []clustermap.Expulsion
 	// firstEpoch is that of the process's first map. No removal after completeAfter is missing.
 	firstEpoch, completeAfter uint64
 	// skips has the maps between which some of entries happened, at an unknown epoch.
@@ -46,9 +48,11 @@ func (m *Member) ListExpulsions(epoch uint64) clustermap.ExpulsionPage {
 	return page
 }
 
-// listLatest returns the removals for the status.
+// listLatest returns the removals for the status: the latest of all members, after earlier ones of stable members.
 func (e *expulsionLog) listLatest() []clustermap.Expulsion {
-	return slices.Clone(e.entries[max(0, len(e.entries)-maxStatusExpulsions):])
+	latest, stable := e.entries[max(0, len(e.entries)-maxStatusExpulsions):], e.stableEntries[max(0, len(e.stableEntries)-maxStatusExpulsions):]
+	earlier := slices.DeleteFunc(slices.Clone(stable), func(removal clustermap.Expulsion) bool { return slices.Contains(latest, removal) })
+	return append(earlier, latest...)
 }
 
 // recordExpulsions notes the members of the current map that next lacks. change has
@@ -74,8 +78,11 @@ func (m *Member) recordExpulsions(next *clustermap.Map, change *messages.MapChan
 		if removal.Reason != 0 && removal.Reason != clustermap.ReasonLeft {
 			m.Counters.Expulsions++
 		}
-		log.entries = append(log.entries, removal)
+		if log.entries = append(log.entries, removal); member.IsStable() {
+			log.stableEntries = append(log.stableEntries, removal)
+		}
 	}
+	log.stableEntries = slices.Delete(log.stableEntries, 0, max(0, len(log.stableEntries)-maxRememberedExpulsions))
 	if len(log.entries) > countBefore && next.Epoch > m.maps.current.Epoch+1 {
 		log.skips = append(log.skips, epochRange{m.maps.current.Epoch, next.Epoch})
 	}

@@ -119,13 +119,13 @@ func (m *Member) tickMember() {
 		m.sendLeaseRequest()
 	} else if !m.departure.leaving {
 		state.unansweredJoinCount++
-		isWaiting := state.health.IsInMinority || !state.hearsLeader()
+		isWaiting := state.health.IsInMinority || !state.hearsLeader() || m.awaitsEphemeralFormat()
 		state.hasRequestedAdmission = state.hasRequestedAdmission || !isWaiting
 		m.showStoredRegistry()
 		m.Host.Send(m.discovery.leader.Address, &messages.JoinRequest{
 			Token: state.token, Name: m.Config.Name, Zone: m.Config.Zone, Address: m.Config.Address, IsRejoin: m.Counters.Joins > 0,
 			MaxFormatVersion: m.Config.MaxFormatVersion, NeedsZoneCheck: m.needsZoneCheck, Process: state.process,
-			IsWaiting: isWaiting, DiskEpoch: m.getDiskEpoch(),
+			IsWaiting: isWaiting, DiskEpoch: m.getDiskEpoch(), IsEphemeral: m.Config.IsEphemeral,
 		})
 	}
 }
@@ -153,17 +153,24 @@ func (m *Member) HandleJoinReply(fromAddress string, reply *messages.JoinReply) 
 	}
 	state.joinError, state.unansweredJoinCount, state.hasJoinReply = nil, 0, true
 	switch {
+	case reply.IsStableName:
+		state.joinError = fmt.Errorf("%w: %q is the name of a stable node; omit the name, so that the ephemeral node takes a new one, or start that node on its data directory",
+			ErrNameInUse, m.Config.Name)
 	case reply.HolderAddress != "":
 		state.joinError = fmt.Errorf("%w: the node at %s keeps renewing the name %q", ErrNameInUse, reply.HolderAddress, m.Config.Name)
 	case m.discovery.registry.ExcludesNode(m.Config.Name):
 		state.joinError = fmt.Errorf("%w: the node at %s admits no other; to grow, run 'roamkv backup' there and restore the file into a new cluster of three nodes",
 			ErrOneNodeCluster, fromAddress)
+	case m.awaitsEphemeralFormat() && m.maps.hasEpoch(reply.Epoch):
+		state.joinError = fmt.Errorf("%w: it runs in format %d; upgrade every stable node, and wait until 'roamkv status' shows a later format",
+			ErrEphemeralUnsupported, m.maps.current.GetFormatVersion())
 	case reply.RequiresZone:
 		state.joinError = fmt.Errorf("%w, or one rack could get all copies of a record; set it on every node to its rack or availability zone, "+
 			"or to its host name if the hosts fail independently", ErrZoneRequired)
 	}
 	if reply.Incarnation == 0 {
-		if state.health.IsInMinority { // It must test its links to the present members.
+		// One in a minority must test its links to the present members.
+		if state.health.IsInMinority || m.awaitsEphemeralFormat() {
 			m.scheduleMapFetch(fromAddress, reply.Epoch, 0)
 		}
 		return

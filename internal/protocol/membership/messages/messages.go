@@ -113,6 +113,7 @@ func (h *AddressHint) Code(c *wire.Codec) {
 
 // DiscoveryMessage shares what the sender knows about the coordinators.
 type DiscoveryMessage struct {
+	// Name is empty if the sender is ephemeral, and so no witness (M26).
 	Name         string
 	ExpectsReply bool
 	Registry     Registry
@@ -158,6 +159,8 @@ type JoinRequest struct {
 	IsWaiting bool
 	// DiskEpoch becomes clustermap.Member.DiskEpoch.
 	DiskEpoch uint64
+	// IsEphemeral is lost in format 5, in which such a sender therefore always waits (M27).
+	IsEphemeral bool
 }
 
 // Kind implements wire.Message.
@@ -182,6 +185,7 @@ func (m *JoinRequest) Code(c *wire.Codec) {
 	}
 	if c.Version() >= 6 {
 		wire.Uint(c, &m.DiskEpoch)
+		wire.Bool(c, &m.IsEphemeral)
 	}
 }
 
@@ -195,6 +199,8 @@ type JoinReply struct {
 	// HolderAddress is set if a node with the same name keeps renewing.
 	HolderAddress string
 	RequiresZone  bool
+	// IsStableName refuses an ephemeral node (M27).
+	IsStableName bool
 }
 
 // Kind implements wire.Message.
@@ -208,6 +214,9 @@ func (m *JoinReply) Code(c *wire.Codec) {
 	wire.String(c, &m.MapSource)
 	wire.String(c, &m.HolderAddress)
 	wire.Bool(c, &m.RequiresZone)
+	if c.Version() >= 6 {
+		wire.Bool(c, &m.IsStableName)
+	}
 	if c.Version() >= 5 {
 		SkipExits(c)
 	}
