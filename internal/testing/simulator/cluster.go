@@ -33,6 +33,8 @@ type node struct {
 	replacedProcess *process
 	// isRemoved is set if the node is not expected to return.
 	isRemoved bool
+	// An ephemeral node starts on an empty disk, and under a new name unless keepsName is set.
+	isEphemeral, keepsName bool
 }
 
 // cluster is the whole simulated system.
@@ -49,6 +51,8 @@ type cluster struct {
 	// firstDisk is the disk of the first node as of the creation of the cluster.
 	firstDisk    *disk
 	addressCount int
+	// ephemeralNameCount is the number of names that ephemeral nodes have taken.
+	ephemeralNameCount int
 	// acceptsClocks is set if an operator ends each wait for the wall clocks (T6).
 	acceptsClocks bool
 	// lacksTimeDaemons is set if no wall clock is synchronized, whatever the settings.
@@ -123,19 +127,20 @@ func (c *cluster) moveNode(n *node, address string) {
 	c.network.listeners[address] = n
 }
 
-// countNodes returns the number of nodes that belong in the cluster.
+// countNodes returns the number of stable nodes that belong in the cluster.
 func (c *cluster) countNodes() (count int) {
 	for _, n := range c.nodes {
-		if !n.isRemoved {
+		if !n.isRemoved && !n.isEphemeral {
 			count++
 		}
 	}
 	return count
 }
 
-// listSeeds returns the current addresses of the first nodes, whether or not they have joined.
+// listSeeds returns the current addresses of the first stable nodes, whether or not they have joined.
 func (c *cluster) listSeeds() (seeds []string) {
-	for _, seed := range c.nodes[:min(len(c.nodes), maxSeedCount)] {
+	stable := c.listStableNodes()
+	for _, seed := range stable[:min(len(stable), maxSeedCount)] {
 		seeds = append(seeds, seed.address)
 	}
 	return seeds
@@ -147,7 +152,7 @@ func (c *cluster) buildConfig(n *node) core.Config {
 	identity.Name, identity.Zone, identity.Address, identity.ClusterID = n.name, n.zone, n.address, clusterID
 	identity.Random = rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64()))
 	identity.Seeds = c.listSeeds()
-	identity.HasDefaultZone = c.settings.zoneCount <= fullCopyCount
+	identity.IsEphemeral, identity.HasDefaultZone = n.isEphemeral, c.settings.zoneCount <= fullCopyCount && !n.isEphemeral
 	identity.IsWallClockSynchronized = func() bool { return c.isWallClockSynchronized(n) }
 	identity.ReadBootClock = n.clock.readBootClock
 	config.Logger = c.newLogger(n)
@@ -169,6 +174,9 @@ func (c *cluster) startNode(n *node) {
 	if n.process != nil {
 		return
 	}
+	if n.isEphemeral {
+		c.resetEphemeralNode(n)
+	}
 	c.tracef("%s starts at %s", n.name, n.address)
 	if n.clock.resume(); n.replacedProcess == nil {
 		n.clock.startProcess(c.drawDuration(0, time.Second))
@@ -177,6 +185,7 @@ func (c *cluster) startNode(n *node) {
 	p.connections.readyAt = map[*process]time.Duration{}
 	p.disk.replicas.MaxUnsynced = c.settings.maxUnsynced
 	config := c.buildConfig(n)
+	p.seeds = config.Membership.Seeds
 	config.ExitWatcher, config.Ownership.EventSink = &p.watcher, eventSink{p}
 	var err error
 	p.core, err = core.New(config, p, observedStore{p.disk.replicas, c.invariants, &p.step}, p, core.Stored{MembershipEntries: n.disk.controlLog, HolderWrites: n.disk.holderLog})

@@ -61,7 +61,7 @@ func (j *injector) takeBadDisk() bool {
 
 func (j *injector) crash(n *node) {
 	// With memory durability, the loss of acknowledged writes is a bad disk.
-	j.restart(n, !j.settings.memoryDurability || j.drawChance(0.5) && j.takeBadDisk())
+	j.restart(n, n.isEphemeral || !j.settings.memoryDurability || j.drawChance(0.5) && j.takeBadDisk())
 }
 
 // restart stops n and starts it later, perhaps with a bad disk or a new address.
@@ -70,7 +70,7 @@ func (j *injector) restart(n *node, losesData bool) {
 		return
 	}
 	j.stopNode(n, losesData)
-	if j.drawChance(0.4) && j.takeBadDisk() {
+	if !n.isEphemeral && j.drawChance(0.4) && j.takeBadDisk() {
 		if n.backup != nil && j.drawChance(0.6) {
 			j.replaceDisk(n, "old", n.backup.clone(0))
 		} else {
@@ -95,7 +95,7 @@ func (j *injector) relocate(n *node) {
 	}
 	j.formerAddress = previous
 	if !j.settings.memoryDurability && j.drawChance(0.2) {
-		n.zone = drawOne(j.random, j.nodes...).zone
+		n.zone = drawOne(j.random, j.listStableNodes()...).zone
 	}
 }
 

@@ -57,9 +57,9 @@ func (c *cluster) hasOnlyFullSets() bool {
 func (j *injector) mayOpenSetOfTwo() bool {
 	runningCount := 0
 	for _, member := range j.invariants.newest.Members {
-		if j.invariants.incarnations[member.Incarnation] != nil && j.invariants.isRunningMember(member.Incarnation) {
+		if !member.Ephemeral && j.invariants.incarnations[member.Incarnation] != nil && j.invariants.isRunningMember(member.Incarnation) {
 			runningCount++
 		}
 	}
-	return runningCount < fullCopyCount || len(j.invariants.newest.Members) <= fullCopyCount && !j.hasAllCopies()
+	return runningCount < fullCopyCount || j.invariants.newest.CountStableMembers() <= fullCopyCount && !j.hasAllCopies()
 }

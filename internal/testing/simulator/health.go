@@ -32,28 +32,28 @@ func (c *cluster) checkHealth() error {
 		return fmt.Errorf("the map has %d members, expected %d", len(newest.Members), memberCount)
 	}
 	for id, partition := range newest.Partitions {
-		if !partition.IsPlaced() || countLiveCopies(newest, partition) < min(fullCopyCount, memberCount) {
+		if !partition.IsPlaced() || countLiveCopies(newest, partition) < min(fullCopyCount, c.countNodes()) {
 			return fmt.Errorf("a partition is degraded: %d is %+v", id, *partition)
 		}
 	}
-	return c.checkCoordinators(memberCount)
+	return c.checkCoordinators(c.countNodes())
 }
 
-func (c *cluster) checkCoordinators(memberCount int) error {
+func (c *cluster) checkCoordinators(stableCount int) error {
 	leader := c.findLeader()
 	if leader == nil {
 		return errors.New("there is no Raft leader")
 	}
 	voters := slices.DeleteFunc(leader.process.core.Status().Coordinators, func(entry clustermap.Coordinator) bool { return !entry.IsRaftVoter })
-	expectedCount := min(fullCopyCount, memberCount)
-	if memberCount >= c.settings.config.Membership.LargeClusterSize {
+	expectedCount := min(fullCopyCount, stableCount)
+	if stableCount >= c.settings.config.Membership.LargeClusterSize {
 		expectedCount = max(expectedCount, leader.process.core.Map().CountExpectedCoordinators())
 	}
 	if len(voters) < expectedCount {
 		return fmt.Errorf("there are too few coordinators: %+v", voters)
 	}
 	for _, voter := range voters {
-		n := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.name == voter.Name })]
+		n := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.name == voter.Name && !n.isEphemeral })]
 		if n.process == nil || n.process.core.Status().RaftID != voter.ID {
 			return fmt.Errorf("a coordinator is not in Raft: %+v", voter)
 		}

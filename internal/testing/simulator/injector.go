@@ -46,6 +46,9 @@ func newInjector(clients *workload) *injector {
 		meanInterval:   drawOne[time.Duration](c.random, 1, 2, 4, 8) * c.settings.leaseDuration / 4,
 		canSuspend:     c.drawChance(0.5),
 	}
+	if slices.ContainsFunc(c.nodes, isEphemeral) {
+		j.faults = append(j.faults, ephemeralFaults...)
+	}
 	for index, kind := range j.faults {
 		j.weights = append(j.weights, drawOne(c.random, 0, 0, 1, 4)*kind.weight)
 		if c.settings.favorsLogFaults && index >= len(generalFaults) {

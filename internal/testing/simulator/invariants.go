@@ -128,6 +128,7 @@ func (v *invariants) checkProcess(p *process) {
 	if v.cluster.settings.checksRules() {
 		v.checkEventTimers(p)
 		p.checkReadiness()
+		p.checkKind()
 	}
 	for _, owned := range p.step.after.owned {
 		v.recordCommit(p, owned.Key, owned.Committed)

@@ -28,6 +28,7 @@ type process struct {
 	cluster       *cluster
 	node          *node
 	address, zone string
+	seeds         []string
 	core          *core.Core
 	disk          *disk
 	connections   connections

@@ -22,6 +22,7 @@ const logExclusionReasons = clustermap.Slow | clustermap.SlowDisk | clustermap.F
 func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
 	v.checkTermCeiling(p, current)
 	checkOpenSets(p, current)
+	v.checkEphemeralMembers(p, current)
 	hasPreferredHome := false
 	for index, member := range current.Members {
 		hasPreferredHome = hasPreferredHome || isPreferredHome(&member)
@@ -57,7 +58,7 @@ func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
 }
 
 func isPreferredHome(member *clustermap.Member) bool {
-	return !member.Draining && !member.Demotion.Has(clustermap.Slow|clustermap.BrokenLink|clustermap.Flapping|clustermap.Saturated)
+	return !member.Ephemeral && !member.Draining && !member.Demotion.Has(clustermap.Slow|clustermap.BrokenLink|clustermap.Flapping|clustermap.Saturated)
 }
 
 func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) {
@@ -73,8 +74,8 @@ func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) 
 		}
 	}
 	minLogMemberCount := v.cluster.settings.config.Membership.Placement.MinLogMemberCount
-	if previous.MayHaveLogs() && !next.MayHaveLogs() && next.Epoch == previous.Epoch+1 && 3*len(next.Members) >= 2*minLogMemberCount {
-		p.failRule("L1", "has a map in which logs end at %d members", len(next.Members))
+	if previous.MayHaveLogs() && !next.MayHaveLogs() && next.Epoch == previous.Epoch+1 && 3*next.CountStableMembers() >= 2*minLogMemberCount {
+		p.failRule("L1", "has a map in which logs end at %d stable members", next.CountStableMembers())
 	}
 	before, after := &previous.Settings, &next.Settings
 	if after.GetParameters().MaxKeyBytes < before.GetParameters().MaxKeyBytes {
@@ -88,14 +89,18 @@ func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) 
 // isZoneDecommissioned reports whether the operator drains all members of zone permanently, and only one other counts (R19).
 func isZoneDecommissioned(m *clustermap.Map, zone string) bool {
 	zones := findCountedZones(m)
-	isKept := func(member clustermap.Member) bool { return member.Zone == zone && !member.Decommissioning }
-	return len(zones) == 1 && !slices.ContainsFunc(m.Members, isKept) && slices.ContainsFunc(m.Members, func(member clustermap.Member) bool { return member.Zone == zone })
+	isInZone := func(member clustermap.Member) bool { return member.Zone == zone && !member.Ephemeral }
+	isKept := func(member clustermap.Member) bool { return isInZone(member) && !member.Decommissioning }
+	return len(zones) == 1 && !slices.ContainsFunc(m.Members, isKept) && slices.ContainsFunc(m.Members, isInZone)
 }
 
 // findCountedZones returns the zones that count under R19. It calls no method of m, so that it can check GetZoneRule.
 func findCountedZones(m *clustermap.Map) map[string]bool {
 	zones, memberNames := map[string]bool{}, map[string]bool{}
 	for _, member := range m.Members {
+		if member.Ephemeral {
+			continue
+		}
 		if memberNames[member.Name] = true; !member.Decommissioning {
 			zones[member.Zone] = true
 		}

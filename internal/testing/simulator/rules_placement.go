@@ -12,7 +12,7 @@ import (
 func checkOpenSets(p *process, current *clustermap.Map) {
 	var healthy []clustermap.Replica
 	for _, member := range current.Members {
-		if !member.Draining && member.Demotion == 0 {
+		if !member.Ephemeral && !member.Draining && member.Demotion == 0 {
 			healthy = append(healthy, member.MakeReplica())
 		}
 	}

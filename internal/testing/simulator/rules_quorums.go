@@ -214,7 +214,7 @@ func (q *quorumRequest) listReplied(replicas []clustermap.Replica, number uint64
 func countMemberZones(m *clustermap.Map) int {
 	zones := map[string]bool{}
 	for index := range m.Members {
-		if !m.Members[index].Decommissioning {
+		if !m.Members[index].Decommissioning && !m.Members[index].Ephemeral {
 			zones[m.Members[index].Zone] = true
 		}
 	}

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -127,7 +128,7 @@ func (r *leaderTimeRules) checkStep(s *step) {
 
 // checkPoll runs before each grant with a time.
 func (r *leaderTimeRules) checkPoll(s *step) {
-	isStillMember := func(member clustermap.Member) bool { return r.core.Map().IsMember(member.Incarnation) }
+	isStillMember := func(member clustermap.Member) bool { return !member.Ephemeral && r.core.Map().IsMember(member.Incarnation) }
 	if r.pollMap == nil || !slices.ContainsFunc(r.pollMap.Members, isStillMember) {
 		return // The leader may have had nobody to poll.
 	}
@@ -143,10 +144,14 @@ func (r *leaderTimeRules) checkPoll(s *step) {
 	if !slices.EqualFunc(r.pollMap.Members, r.core.Map().Members, isSame) {
 		return // It is not known which members had to answer.
 	}
-	expectedCount := len(r.pollMap.Members)
+	maps.DeleteFunc(r.answers, func(incarnation clustermap.Incarnation, _ bool) bool {
+		member := r.pollMap.FindMember(incarnation)
+		return member != nil && member.Ephemeral
+	})
+	expectedCount := r.pollMap.CountStableMembers()
 	for _, isSynchronized := range r.answers {
 		if isSynchronized && (!r.isStepping || r.hasJumped) {
-			expectedCount = len(r.pollMap.Members)/2 + 1
+			expectedCount = r.pollMap.CountStableMembers()/2 + 1
 		}
 	}
 	if len(r.answers) < expectedCount {

@@ -18,6 +18,7 @@
 //	operator  drain, join, removal, a change of zone or settings, a disk declared lost that returns;
 //	          an upgrade from the former format
 //	log       several holders of an owner log fail just after a write, or during its recovery
+//	ephemeral many such nodes start, drain or crash at once; one takes the name of a stable node
 //	client    a burst of requests or scans, with windows of one slot and short deadlines
 //
 // The simulator does not run node, storage or transport, and it interleaves only
@@ -62,7 +63,7 @@ func Run(seed uint64, trace io.Writer) Result {
 			rotation, index := seed/2/uint64(len(experimentPlans)), seed/2%uint64(len(experimentPlans))
 			runExperiment(c, experimentPlans[index], experimentCoordinatorCounts[rotation%uint64(len(experimentCoordinatorCounts))])
 		default:
-			runFaultRounds(c)
+			runFaultRounds(c, hasEphemeralNodes(seed))
 		}
 	})
 	c.counters["simulated milliseconds"] = uint64(c.now.Milliseconds())
@@ -71,7 +72,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	return Result{Err: err, Digest: c.network.digest, Counters: c.counters}
 }
 
-func runFaultRounds(c *cluster) {
+func runFaultRounds(c *cluster, addsEphemeralNodes bool) {
 	var outdated []*process
 	if c.drawChance(logRate) {
 		c.configure(drawLogSettings(c.random))
@@ -84,6 +85,11 @@ func runFaultRounds(c *cluster) {
 	c.startNodes()
 	if !c.settings.faultsDuringFormation {
 		c.awaitHealth()
+	}
+	if addsEphemeralNodes && c.settings.initialNodeCount > 1 {
+		c.startEphemeralNodes(1 + c.random.IntN(maxEphemeralCount-2))
+		c.superviseEphemeralNodes()
+		c.runFor(c.drawDuration(0, 2*c.settings.leaseDuration))
 	}
 	clients := newWorkload(c)
 	injector := newInjector(clients)

@@ -106,7 +106,7 @@ func (v *invariants) isRunningMember(incarnation clustermap.Incarnation) bool {
 // allowStepToWallClocks accepts the lower median of any two clocks, as they are or were.
 func (v *invariants) allowStepToWallClocks() {
 	var leads []time.Duration
-	for _, n := range v.cluster.nodes {
+	for _, n := range v.cluster.listStableNodes() {
 		leads = append(leads, n.clock.highestSkew+n.clock.slew.limit)
 		v.time.allowedLag = max(v.time.allowedLag, n.clock.slew.limit-n.clock.lowestSkew)
 	}
