@@ -50,6 +50,8 @@ func getCrashInterval(durability roamkv.Durability) time.Duration {
 type clusterOptions struct {
 	// nodeCount is 5 if zero. unstartedCount more nodes exist, but are not started.
 	nodeCount, unstartedCount int
+	// ephemeralCount ephemeral nodes follow all those.
+	ephemeralCount int
 	// partitionCount is 64 if zero.
 	partitionCount int
 	// zoneCount zones take the nodes in turn. If it is zero, each node has its own.
@@ -144,8 +146,9 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 	require.NoError(t, runBinary("credentials", "create", c.getCredentialsDirectory()))
 	c.network = newNetwork(c)
 	t.Cleanup(c.stopAll)
-	for index := range options.nodeCount + options.unstartedCount {
-		added := &node{cluster: c, name: fmt.Sprint("node-", index), isRetired: index >= options.nodeCount}
+	stableCount := options.nodeCount + options.unstartedCount
+	for index := range stableCount + options.ephemeralCount {
+		added := &node{cluster: c, name: fmt.Sprint("node-", index), isRetired: index >= options.nodeCount && index < stableCount, isEphemeral: index >= stableCount}
 		added.isEmbedded, added.scalesProcessors = index%3 == 1, index%3 == 2
 		added.zone = fmt.Sprint("zone-", index%cmp.Or(options.zoneCount, index+1))
 		if added.address = c.network.openProxy(added); options.bypassesProxies {
@@ -216,7 +219,7 @@ func (c *cluster) logEvent(format string, arguments ...any) {
 func (c *cluster) listSeeds() (addresses []string) {
 	seeds := c.seeds
 	if seeds == nil {
-		seeds = slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.isRetired })
+		seeds = slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.isRetired || n.isEphemeral })
 	}
 	for _, seed := range seeds[:min(len(seeds), seedCount)] {
 		addresses = append(addresses, seed.address)

@@ -56,6 +56,8 @@ type node struct {
 	cluster    *cluster
 	name, zone string
 	isEmbedded bool
+	// isEphemeral also leaves the node without a data directory.
+	isEphemeral bool
 	// scalesProcessors leaves GOMAXPROCS to 'roamkv serve', as in production.
 	scalesProcessors bool
 	// fixedClientAddress, if set, is the Redis address of every later process.
@@ -95,10 +97,11 @@ func (n *node) isRunning() bool {
 func (n *node) getDataDirectory() string { return filepath.Join(n.cluster.directory, n.name) }
 
 func (n *node) listIdentityFlags() []string {
-	return []string{
-		"--name", n.name, "--zone", n.zone, "--data-dir", n.getDataDirectory(),
-		"--credentials-dir", n.cluster.getCredentialsDirectory(), "--advertise-address", n.address,
+	flags := []string{"--name", n.name, "--zone", n.zone, "--credentials-dir", n.cluster.getCredentialsDirectory(), "--advertise-address", n.address}
+	if n.isEphemeral {
+		return append(flags, "--ephemeral")
 	}
+	return append(flags, "--data-dir", n.getDataDirectory())
 }
 
 // start starts a process once the previous one has exited. It does not wait for readiness.

@@ -20,7 +20,7 @@ func (s *Status) ListZoneMembers(zone string) (names []string, err error) {
 		}
 	}
 	if len(names) == 0 {
-		return nil, newError(CodeNotFound, "no stable member is in zone %q; the zones are %q", zone, s.ListZones())
+		return nil, newError(CodeNotFound, "no member is in zone %q, or only ephemeral ones; the zones are %q", zone, s.ListZones())
 	}
 	return names, nil
 }

@@ -128,7 +128,9 @@ func (r *leaderTimeRules) checkStep(s *step) {
 
 // checkPoll runs before each grant with a time.
 func (r *leaderTimeRules) checkPoll(s *step) {
-	isStillMember := func(member clustermap.Member) bool { return !member.Ephemeral && r.core.Map().IsMember(member.Incarnation) }
+	isStillMember := func(member clustermap.Member) bool {
+		return !member.Ephemeral && r.core.Map().IsMember(member.Incarnation)
+	}
 	if r.pollMap == nil || !slices.ContainsFunc(r.pollMap.Members, isStillMember) {
 		return // The leader may have had nobody to poll.
 	}
