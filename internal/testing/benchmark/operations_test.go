@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -168,13 +167,8 @@ func BenchmarkMoveAndWrite(b *testing.B) {
 func measureMoves(b *testing.B, move func(node *roamkv.Node, key string, generation uint64) error) {
 	cluster := testcluster.Start(b, testcluster.Options{})
 	keys, _ := loadRecords(b, cluster.Node(0), 0, benchmarkRecordCount)
-	readCPUTime := func() time.Duration {
-		var usage syscall.Rusage
-		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
 	const callerCount = 256
-	start, passCount := readCPUTime(), 0
+	start, passCount := readCPUTime(b), 0
 	for b.Loop() {
 		passCount++
 		runConcurrently(b, callerCount, func(first int) (err error) {
@@ -184,5 +178,5 @@ func measureMoves(b *testing.B, move func(node *roamkv.Node, key string, generat
 			return err
 		})
 	}
-	b.ReportMetric(float64((readCPUTime()-start).Microseconds())/float64(passCount*len(keys)), "cpu-µs/move")
+	b.ReportMetric(float64((readCPUTime(b)-start).Microseconds())/float64(passCount*len(keys)), "cpu-µs/move")
 }
