@@ -1,12 +1,15 @@
-# K932: go-redis resends a pipeline that the node cannot end in time
+# K932: go-redis resent a pipeline that the node could not end in time
 
-State: open
+State: fixed
 
 - **Found by** a model, while it tested the fix of [K930](k930-healthy-pipeline-of-unnamed-go-redis.md).
-- **Symptom.** go-redis at its defaults times out, and resends the pipeline. The same node refuses the first 2^20 writes, but another node applies them again.
-  On four busy cores, 400,000 increments were answered in time, and 1,500,000 were not. A slow link lowers that size.
-  By the code, two more cases do it: a pipeline with a write and a wait that it asks to be longer than `ReadTimeout`, and a client that is suspended for 0.3 s between two writes of a pipeline, exactly after a command, while the node stops.
-- **Cause.** The node applies the start of a pipeline before it knows the rest. go-redis reads no reply until it has written everything, and retries after every network error, so no reply or close can stop it.
-- **What would close it.** Running no command until the input has ended, which needs unbounded memory and delays every large pipeline, since the protocol does not mark that end. Or sharing the abandoned writes between nodes.
-- **What avoids it.** Shorter pipelines, `ROAM.ONCE`, `MaxRetries: -1`, or higher timeouts that are declared.
-- **Test.** `TestGoRedisAppliesPipelineOnceThatOutlastsItsWriteTimeout` is an expected failure.
+- **Symptom.** go-redis at its defaults timed out, and resent the pipeline. The same node refused the first 2^20 writes, but another node applied them again.
+  On four busy cores, 400,000 increments were answered in time, and 1,500,000 were not. A slow link lowered that size.
+  A pipeline with a write and a wait longer than `ReadTimeout` did the same, and so did one with an oversized command, at which the node closes the connection.
+- **Cause.** The node applied the start of a pipeline before it knew the rest. go-redis reads no reply until it has written everything, and retries after every network error, so no reply or close can stop it.
+- **Fix.** No write starts until its pipeline has arrived. One that is too large or too slow is refused whole. A wait beside a write ends within the budget. See [the design](../design/go-redis-resends.md#holding-the-writes).
+  On four busy cores, pipelines of 290,000 increments by go-redis 8 and 9 were answered in time. Those of 1,500,000 and 3,000,000 failed, three of four with a timeout of the client, and none had an effect.
+- **What remains** is a reply that is lost or late. That includes a stall exactly between two commands: the node has then received the bytes of a complete pipeline followed by silence, and must answer at some time.
+  The resend is byte for byte a new request, so no server can both run new requests and refuse it. `ROAM.ONCE` covers it.
+- **Cost.** A pipeline above the limits fails, where a fast machine might have finished it. One that arrives in pieces starts later, and one in about 4,000 of those above 1 KiB waits 0.25 s.
+- **Tests.** `TestGoRedisAppliesPipelineOnceThatOutlastsItsTimeouts`, `TestSlowPipelineRunsWholeOrNotAtAll`, `TestPipelinePastItsLimitIsRefusedWhole`, `TestPipelineThatArrivesAtOnceIsNotDelayed` and `TestWaitEndsWithBudgetOnlyInPipelineWithWrite`.

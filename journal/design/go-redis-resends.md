@@ -45,3 +45,18 @@ It took the half-close of a healthy lower-case client for a timeout, so that now
 And it checked the budget first, so that the resend of an applied write got `TRYAGAIN` after a pause.
 
 **Limit.** A resend to another node or from another address is not recognized. Only the budget, or `ROAM.ONCE`, covers that.
+
+## Holding the writes
+
+The budget cannot help a client that times out while it still writes ([K932](../bugs/k932-pipeline-outlasts-write-timeout.md)). That timeout is harmless if no write has started.
+
+| Option | Result |
+|---|---|
+| Tell the other nodes of an abandoned pipeline | Not built. The resend follows the close after 8 ms, comes from another address behind a load balancer, and the node may be stopping. |
+| One fixed pause that ends every pipeline | Not built. Below 0.1 s it misses a slow link, and above 1 ms it slows every pipeline. |
+| Wait only while a command is incomplete | Unsafe. Among hundreds of pieces one ends between two commands, and with commands of 32 bytes each does. |
+| **A pause that follows from how the input has arrived** | Chosen. A pipeline that one read returns waits for nothing, unless its size is one at which `bufio`, TCP or TLS split a longer one. |
+
+The node starts to read ahead at the first write that a resend would repeat, so reads cost nothing more. It holds plain text, because the ends of commands are invisible below TLS.
+
+**Wrong guess.** Holding was thought to need unbounded memory. It needs a limit, past which the node refuses the commands as they arrive, and keeps only the latest piece.

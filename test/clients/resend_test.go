@@ -18,7 +18,6 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/frontend/resp"
 	"github.com/roamkv/roamkv/internal/runtime/node"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -164,27 +163,41 @@ func (c throttledConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func TestGoRedisAppliesPipelineOnceThatOutlastsItsWriteTimeout(t *testing.T) {
+func TestGoRedisAppliesPipelineOnceThatOutlastsItsTimeouts(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
 	first, second := startServer(t, cluster, 0, access.Policy{}), startServer(t, cluster, 0, access.Policy{})
-	dialCount := 0
-	dialNextServer := func(context.Context, string, string) (net.Conn, error) {
-		if dialCount++; dialCount > 1 {
-			return net.Dial("tcp", second.Address())
-		}
-		dialed, err := net.Dial("tcp", first.Address())
-		return throttledConn{dialed}, err
+	for name, test := range map[string]struct {
+		commands    [][]any
+		isThrottled bool
+	}{
+		"slow link":     {repeatCommand(200, "set", "key", strings.Repeat("x", 1000)), true},
+		"long wait":     {[][]any{{"roam.departures", 0, 10_000}}, false},
+		"large command": {[][]any{{"set", "key", strings.Repeat("x", 5<<20)}, {"ping"}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dialCount := 0
+			dialNextServer := func(context.Context, string, string) (net.Conn, error) {
+				if dialCount++; dialCount > 1 {
+					return net.Dial("tcp", second.Address())
+				}
+				dialed, err := net.Dial("tcp", first.Address())
+				if test.isThrottled {
+					return throttledConn{dialed}, err
+				}
+				return dialed, err
+			}
+
+			t.Log("error:", useVersion8(redisv8.Options{Dialer: dialNextServer})(t.Context(), "", append([][]any{{"incr", name}}, test.commands...)))
+
+			require.True(t, dialCount > 1 || !test.isThrottled)
+			observer := redis.NewClient(&redis.Options{Addr: second.Address()})
+			defer observer.Close()
+			counter, err := observer.IncrBy(t.Context(), name, 0).Result()
+			require.NoError(t, err)
+			require.LessOrEqual(t, counter, int64(1))
+		})
 	}
-	commands := append([][]any{{"incr", "counter"}}, repeatCommand(200, "set", "key", strings.Repeat("x", 1000))...)
-
-	t.Log("error:", useVersion8(redisv8.Options{Dialer: dialNextServer})(t.Context(), "", commands))
-
-	require.Greater(t, dialCount, 1)
-	observer := redis.NewClient(&redis.Options{Addr: second.Address()})
-	defer observer.Close()
-	counter, err := observer.IncrBy(t.Context(), "counter", 0).Result()
-	require.NoError(t, err)
-	knownissue.AllowFailure(t, "K932", func(t knownissue.T) { require.LessOrEqual(t, counter, int64(1)) })
 }
 
 func TestFailedTransactionKeepsConnectionOfGoRedis(t *testing.T) {

@@ -60,6 +60,9 @@ type Conn struct {
 	wake    wakeup.Signal
 	handler Handler
 	parser  codec.Parser
+	link    goredis.Link
+	// burst belongs to the goroutine that reads.
+	burst burst
 
 	// mutex guards the fields below. The node never takes it, so it may be held
 	// during calls of the node.
@@ -105,11 +108,11 @@ func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *Conn 
 	server.acceptedConnections.Add(1)
 	c := &Conn{
 		server: server, id: lastConnectionID.Add(1), socket: socket, stream: socket, usage: socket.usage,
-		wake: wakeup.NewSignal(),
+		wake: wakeup.NewSignal(), link: socket.age.link,
 	}
 	c.Library = server.resendGuard.NewClient(getHost(socket.RemoteAddr()), socket, server.node.GetTimeout())
 	if tlsConfig != nil {
-		c.stream = tls.Server(socket, tlsConfig)
+		c.stream, c.link.RecordBytes = tls.Server(socket, tlsConfig), goRecordBytes
 	}
 	c.pipelineShrank.L, c.Output.FlushIfLarge = &c.mutex, c.flushLargeOutput
 	c.ctx, c.cancel = context.WithCancel(server.ctx)
@@ -146,8 +149,9 @@ func (c *Conn) serveClient() {
 	stopResponder()
 	responder.Wait()
 	c.socket.discardUnread()
+	c.usage.addBurstBytes(-c.burst.held.size)
 	c.mutex.Lock()
-	c.parser, c.Output, c.inputBytes = codec.Parser{}, codec.Writer{}, 0
+	c.parser, c.Output, c.inputBytes, c.burst = codec.Parser{}, codec.Writer{}, 0, burst{}
 	c.handler.Close()
 	c.updateUsage()
 	c.mutex.Unlock()
@@ -175,6 +179,7 @@ func (c *Conn) runBatch(input []byte) (consumed int) {
 		commands, size, err := c.parseWindow(window[:0], input[consumed:])
 		consumed += size
 		c.Library.RecordWindow(len(commands), size)
+		c.burst.unparsed, c.burst.windowLength = input[consumed:], len(commands)
 		c.runWindow(commands)
 		if err != nil && !c.isClosing {
 			c.server.protocolErrors.Add(1)
@@ -185,7 +190,7 @@ func (c *Conn) runBatch(input []byte) (consumed int) {
 			break
 		}
 	}
-	c.hasPendingInput = consumed < len(input) || c.isClosing
+	c.hasPendingInput, c.burst.unparsed = consumed < len(input) || c.burst.held.size > 0 || c.isClosing, nil
 	c.flushOutput()
 	return consumed
 }

@@ -15,20 +15,11 @@ import (
 func (c *Conn) readCommands() {
 	input := make([]byte, 0, initialBufferBytes)
 	for isUnfinished := false; ; {
-		emptyReadCount := c.socket.emptyReadCount
-		size, err := c.readInput(input[len(input):cap(input)], isUnfinished)
-		if c.server.isStopping() && size == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
-			size, err = c.readUntilPipelineEnds(input[len(input):cap(input)], len(input) > 0)
+		var err error
+		input, err = c.appendInput(input, isUnfinished)
+		if c.hasPendingInput = true; err == nil && c.burst.held.size == 0 {
+			c.readBurst()
 		}
-		input = input[:len(input)+size]
-
-		c.mutex.Lock()
-		followsEmptySocket := c.batchCount == 0 || c.socket.emptyReadCount != emptyReadCount
-		c.Library.RecordInput(goredis.Input{
-			Size: size, SentAfter: c.socket.arrival.sentAfter, FollowsIdleTime: followsEmptySocket && len(input) == size && c.pipeline.count == 0,
-			OverlapsCalls: len(input) == size && c.pipeline.count > 0,
-		})
-		c.hasPendingInput = true
 		if errors.Is(err, errSlowClient) {
 			c.handleSocketError(err)
 		}
@@ -49,6 +40,29 @@ func (c *Conn) readCommands() {
 		c.updateUsage()
 		c.mutex.Unlock()
 	}
+}
+
+// appendInput appends the next piece of input, and takes the mutex.
+func (c *Conn) appendInput(input []byte, isUnfinished bool) ([]byte, error) {
+	buffer, isBetweenCommands := input[len(input):cap(input)], len(input) == 0
+	if size, err := c.takeHeldInput(buffer); size > 0 || err != nil {
+		c.mutex.Lock()
+		return input[:len(input)+size], err
+	}
+	emptyReadCount := c.socket.emptyReadCount
+	size, err := c.readInput(buffer, isUnfinished)
+	if c.server.isStopping() && size == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+		size, err = c.readUntilPipelineEnds(buffer, !isBetweenCommands)
+	}
+
+	c.mutex.Lock()
+	followsEmptySocket := c.batchCount == 0 || c.socket.emptyReadCount != emptyReadCount
+	c.Library.RecordInput(goredis.Input{
+		Size: size, SentAfter: c.socket.arrival.sentAfter, FollowsIdleTime: followsEmptySocket && isBetweenCommands && c.pipeline.count == 0,
+		OverlapsCalls: isBetweenCommands && c.pipeline.count > 0,
+	})
+	c.recordPiece(buffer[:size], followsEmptySocket, followsEmptySocket && isBetweenCommands)
+	return input[:len(input)+size], err
 }
 
 // readInput reads once. isUnfinished means that part of a large command or

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/roamkv/roamkv/internal/frontend/resp/goredis"
 	"github.com/roamkv/roamkv/internal/support/nonblocking"
 )
 
@@ -47,6 +48,7 @@ func (a arrival) getAcquireAge() time.Duration {
 // inputAge is the bound of one socket. It is safe for concurrent use.
 type inputAge struct {
 	descriptor int32
+	link       goredis.Link
 	roundTime  time.Duration
 
 	// mutex is held during a read, so that no poll counts a socket as empty before that read is recorded.
@@ -67,7 +69,8 @@ type inputAge struct {
 func newInputAge(raw syscall.RawConn, sentAfter time.Time) *inputAge {
 	a := &inputAge{descriptor: -1, sentAfter: sentAfter, previousSentAfter: sentAfter, checkpointAt: time.Now()}
 	_ = raw.Control(func(descriptor uintptr) { // fails only if closed, and poll ignores -1
-		a.descriptor, a.roundTime = int32(descriptor), min(minRoundTime+2*getMinRoundTrip(descriptor), maxRoundTime)
+		a.descriptor, a.link = int32(descriptor), describeLink(descriptor)
+		a.roundTime = min(minRoundTime+2*a.link.RoundTrip, maxRoundTime)
 	})
 	return a
 }

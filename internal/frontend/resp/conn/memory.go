@@ -89,6 +89,8 @@ func (b *budget) getNextStallCheck() time.Time {
 type usage struct {
 	*budget
 	heldBytes atomic.Int64
+	// burstBytes is the part of heldBytes that only running more commands frees.
+	burstBytes atomic.Int64
 	// ownAwaitedBytes is the connection's part of awaitedBytes.
 	ownAwaitedBytes atomic.Int64
 	isExempt        atomic.Bool
@@ -107,6 +109,11 @@ func (u *usage) addBytes(delta int) {
 	}
 }
 
+func (u *usage) addBurstBytes(delta int) {
+	u.burstBytes.Add(int64(delta))
+	u.addBytes(delta)
+}
+
 // isAboveShare reports whether a connection that holds some of the used amount
 // must let others go first. The shares add up to half of the threshold.
 func (b *budget) isAboveShare(held, used, threshold int64) bool {
@@ -114,7 +121,7 @@ func (b *budget) isAboveShare(held, used, threshold int64) bool {
 }
 
 func (u *usage) exceedsShare() bool {
-	return u.isAboveShare(u.heldBytes.Load(), u.usedBytes.Load(), u.maxBytes/2)
+	return u.isAboveShare(u.heldBytes.Load()-u.burstBytes.Load(), u.usedBytes.Load(), u.maxBytes/2)
 }
 
 func (u *usage) exceedsCallShare(callCount int) bool {

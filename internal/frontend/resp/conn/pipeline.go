@@ -93,6 +93,9 @@ func (c *Conn) GetWriter() *codec.Writer {
 
 // SubmitCall queues the call and starts its request.
 func (c *Conn) SubmitCall(pending *Call) {
+	if pending.command.WouldApplyTwice() {
+		c.waitForEndOfBurst()
+	}
 	pending.isSubmitted, c.needsNodeFlush = true, true
 	c.usage.callCount.Add(1)
 	pending.Size += c.estimateResultBytes(pending)

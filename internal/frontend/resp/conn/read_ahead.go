@@ -26,6 +26,26 @@ type inputChunk struct {
 	arrival arrival
 }
 
+// inputQueue is such input, oldest first.
+type inputQueue struct {
+	chunks []inputChunk
+	size   int
+}
+
+func (q *inputQueue) pushChunk(chunk inputChunk) {
+	q.chunks, q.size = append(q.chunks, chunk), q.size+len(chunk.data)
+}
+
+// takeInput moves input of the first chunk to buffer.
+func (q *inputQueue) takeInput(buffer []byte) (size int, arrived arrival) {
+	first := &q.chunks[0]
+	size, arrived = copy(buffer, first.data), first.arrival
+	if first.data, q.size = first.data[size:], q.size-size; len(first.data) == 0 {
+		*first, q.chunks = inputChunk{}, q.chunks[1:]
+	}
+	return size, arrived
+}
+
 // readAhead takes the input that has arrived, within the limit and the budget.
 func (s *socket) readAhead() { s.readAheadUpTo(maxReadAheadBytes) }
 
@@ -38,8 +58,8 @@ func (s *socket) readAheadUpTo(maxBytes int) {
 				s.burstBytes = 0
 				return
 			}
-			s.unread = append(s.unread, inputChunk{slices.Clone(chunk[:size]), arrival})
-			s.addUnreadBytes(size)
+			s.unread.pushChunk(inputChunk{slices.Clone(chunk[:size]), arrival})
+			s.usage.addBytes(size)
 			s.recordInput(size)
 		}
 	})
@@ -52,7 +72,7 @@ func (s *socket) recordInput(size int) {
 }
 
 func (s *socket) mayReadAhead(maxBytes int) bool {
-	return s.unreadBytes < maxBytes && s.usage.allowsIdleBuffers()
+	return s.unread.size < maxBytes && s.usage.allowsIdleBuffers()
 }
 
 // hasBlockedInput reports whether the limits leave so much input in the kernel that more may wait at the client.
@@ -84,7 +104,7 @@ func (s *socket) readSenderBacklog(maxBytes int) {
 // getInputSuffix returns the last size bytes, or all, of input and what was read ahead behind it.
 func (s *socket) getInputSuffix(input []byte, size int) []byte {
 	var suffix []byte
-	for _, chunk := range slices.Backward(s.unread) {
+	for _, chunk := range slices.Backward(s.unread.chunks) {
 		if suffix = slices.Concat(chunk.data[max(len(chunk.data)+len(suffix)-size, 0):], suffix); len(suffix) == size {
 			return suffix
 		}
@@ -96,23 +116,13 @@ func (s *socket) getInputSuffix(input []byte, size int) []byte {
 }
 
 // takeUnread moves the oldest input that was read ahead to buffer.
-func (s *socket) takeUnread(buffer []byte) int {
-	first := &s.unread[0]
-	size := copy(buffer, first.data)
-	s.arrival = first.arrival
-	if first.data = first.data[size:]; len(first.data) == 0 {
-		*first, s.unread = inputChunk{}, s.unread[1:]
-	}
-	s.addUnreadBytes(-size)
+func (s *socket) takeUnread(buffer []byte) (size int) {
+	size, s.arrival = s.unread.takeInput(buffer)
+	s.usage.addBytes(-size)
 	return size
 }
 
-func (s *socket) addUnreadBytes(delta int) {
-	s.unreadBytes += delta
-	s.usage.addBytes(delta)
-}
-
 func (s *socket) discardUnread() {
-	s.unread = nil
-	s.addUnreadBytes(-s.unreadBytes)
+	s.usage.addBytes(-s.unread.size)
+	s.unread = inputQueue{}
 }

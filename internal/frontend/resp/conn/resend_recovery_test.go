@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -21,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/frontend/resp/codec"
+	"github.com/roamkv/roamkv/internal/frontend/resp/goredis"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
@@ -120,9 +122,10 @@ func (*virtualStore) ReceiveEvents(ctx context.Context, _ *node.EventSubscriber,
 // virtualConn is one end of a Unix socket that waits for input on a channel, because virtual time stops during network I/O.
 type virtualConn struct {
 	*net.UnixConn
-	raw      syscall.RawConn
-	readable wakeup.Signal
-	peer     *virtualConn
+	raw          syscall.RawConn
+	readable     wakeup.Signal
+	peer         *virtualConn
+	readDeadline atomic.Pointer[time.Time]
 }
 
 type virtualRawConn struct {
@@ -131,9 +134,18 @@ type virtualRawConn struct {
 }
 
 func (r virtualRawConn) Read(receiveInput func(descriptor uintptr) bool) error {
-	for isDone := false; ; <-r.conn.readable {
+	var timeout <-chan time.Time
+	if deadline := r.conn.readDeadline.Load(); deadline != nil && !deadline.IsZero() {
+		timeout = time.After(time.Until(*deadline))
+	}
+	for isDone := false; ; {
 		if err := r.Control(func(descriptor uintptr) { isDone = receiveInput(descriptor) }); isDone || err != nil {
 			return err
+		}
+		select {
+		case <-r.conn.readable:
+		case <-timeout:
+			return os.ErrDeadlineExceeded
 		}
 	}
 }
@@ -147,6 +159,12 @@ func (c *virtualConn) SyscallConn() (syscall.RawConn, error) { return virtualRaw
 
 // SetDeadline does nothing, because the poller uses real time.
 func (*virtualConn) SetDeadline(time.Time) error { return nil }
+
+// SetReadDeadline applies to the reads that start later.
+func (c *virtualConn) SetReadDeadline(deadline time.Time) error {
+	c.readDeadline.Store(&deadline)
+	return nil
+}
 
 func (c *virtualConn) Read(buffer []byte) (size int, err error) {
 	rawErr := virtualRawConn{c.raw, c}.Read(func(descriptor uintptr) bool {
@@ -281,6 +299,9 @@ func TestConnectionServesAgainAfterAnyCommandSequence(t *testing.T) {
 					maxTime = min(readTimeout, goRedisReadTimeout)
 				} else {
 					startEndlessPipeline(client, style, readTimeout)
+				}
+				if style == "partial command" && readTimeout != 0 {
+					maxTime += 2 * (goredis.PieceTimeout + probeInterval) // The last two probes each wait for the rest of the command behind them.
 				}
 
 				require.LessOrEqual(t, measureRecovery(client, store, style, maxTime), maxTime, "%s with %s", library, style)

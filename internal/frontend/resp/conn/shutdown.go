@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/frontend/resp/goredis"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -14,9 +15,8 @@ import (
 
 const (
 	// A write of less than minSegmentBytes arrives whole, and no library splits a pipeline into such writes.
+	// After larger input, the pipeline is complete once its next piece is goredis.PieceTimeout late.
 	minSegmentBytes = 1200
-	// After larger input, the pipeline is complete once its next piece is pieceTimeout late. That exceeds one retransmission.
-	pieceTimeout = 300 * time.Millisecond
 	// stopPollInterval is how often a stopping connection looks for input.
 	stopPollInterval = 2 * time.Millisecond
 
@@ -62,7 +62,7 @@ func (c *Conn) followStop(isServing context.Context) {
 func (c *Conn) readUntilPipelineEnds(buffer []byte, hasPartialCommand bool) (int, error) {
 	for c.socket.setNonblocking(); time.Since(c.server.stoppedAt) < endInputAfter; time.Sleep(stopPollInterval) {
 		// The time is read first, so that a pause cannot hide a piece.
-		isPieceLate := time.Since(c.socket.largeInputAt) >= c.Library.LimitDelay(pieceTimeout)
+		isPieceLate := time.Since(c.socket.largeInputAt) >= c.Library.LimitDelay(goredis.PieceTimeout)
 		if size, err := c.stream.Read(buffer); size > 0 {
 			return size, nil
 		} else if !errors.Is(err, os.ErrDeadlineExceeded) {

@@ -42,9 +42,8 @@ type socket struct {
 	reading         readAttempt
 	receiveCallback func(descriptor uintptr) bool
 	// unread has the input that the same goroutine has read ahead.
-	unread      []inputChunk
-	unreadBytes int
-	age         *inputAge
+	unread inputQueue
+	age    *inputAge
 	// arrival is that of the input of the latest Read.
 	arrival arrival
 	// burstBytes is the input since the kernel last had none.
@@ -133,7 +132,7 @@ func (s *socket) receiveOnce() error {
 
 // Read is that of net.Conn, without the cost of a blocking system call.
 func (s *socket) Read(buffer []byte) (int, error) {
-	if s.unreadBytes > 0 {
+	if s.unread.size > 0 {
 		return s.takeUnread(buffer), nil
 	}
 	s.reading = readAttempt{buffer: buffer}

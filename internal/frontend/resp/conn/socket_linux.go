@@ -4,13 +4,15 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/roamkv/roamkv/internal/frontend/resp/goredis"
 )
 
-// getMinRoundTrip returns the kernel's measurement for a TCP socket, and otherwise 0.
-func getMinRoundTrip(descriptor uintptr) time.Duration {
+// describeLink returns the kernel's measurements for a TCP socket, and otherwise the zero value.
+func describeLink(descriptor uintptr) goredis.Link {
 	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0
+		return goredis.Link{}
 	}
-	return time.Duration(info.Min_rtt) * time.Microsecond
+	return goredis.Link{SegmentBytes: int(info.Snd_mss), RoundTrip: time.Duration(info.Min_rtt) * time.Microsecond}
 }

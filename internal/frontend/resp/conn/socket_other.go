@@ -2,7 +2,7 @@
 
 package conn
 
-import "time"
+import "github.com/roamkv/roamkv/internal/frontend/resp/goredis"
 
-// getMinRoundTrip returns 0, which stands for no measurement.
-func getMinRoundTrip(uintptr) time.Duration { return 0 }
+// describeLink returns the zero value, which stands for no measurement.
+func describeLink(uintptr) goredis.Link { return goredis.Link{} }

@@ -55,25 +55,28 @@ func (c *Conn) recordStall(done *Call) {
 
 // CheckPipelineTime refuses a command before its call is built. That is faster, and needs no space in the pipeline.
 // Like CheckOutput, it is not for a write that may be a resend, whose first run may have been applied.
-func (c *Conn) CheckPipelineTime() error { return c.Library.CheckBudget(c.socket.unreadBytes) }
+func (c *Conn) CheckPipelineTime() error {
+	return cmp.Or(c.checkBurst(), c.Library.CheckBudget(c.countUnreadBytes()))
+}
 
 // admitCall sets the Timeout and the Deadline of a call's request, or returns the error with which it must not start.
 func (c *Conn) admitCall(pending *Call) error {
 	err := c.limitCall(pending)
 	if pending.command.WouldApplyTwice() {
-		return c.Library.CheckWrite(pending.describeWrite, err)
+		err = c.Library.CheckWrite(pending.describeWrite, err)
+		c.limitWaits()
 	}
 	return err
 }
 
 // limitCall is admitCall without the check for a resend.
 func (c *Conn) limitCall(pending *Call) error {
-	if err := cmp.Or(c.checkStop(), c.CheckOutput()); err != nil {
+	if err := cmp.Or(c.checkBurst(), c.checkStop(), c.CheckOutput()); err != nil {
 		return err
 	}
 	// The time is read first, so that a pause cannot postpone the deadline.
 	now := c.server.node.ReadMonotonicTime()
-	maxTimeout, err := c.Library.GetCallTimeout(c.socket.unreadBytes)
+	maxTimeout, err := c.Library.GetCallTimeout(c.countUnreadBytes())
 	if err != nil {
 		return err
 	}

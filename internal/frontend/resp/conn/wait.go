@@ -10,10 +10,12 @@ import (
 
 // RunWaitingCommand is runInBackground for a command that ends with the connection's input, or at a stop.
 func (c *Conn) RunWaitingCommand(run func(context.Context) (func(*codec.Writer), error)) {
-	if c.waits.ctx == nil {
+	if c.waits.ctx == nil || c.waits.isLimited {
 		c.waits.ctx, c.waits.cancel = context.WithCancel(c.ctx)
+		c.waits.isLimited = false
 	}
 	ctx := c.waits.ctx
+	c.limitWaits()
 	c.runInBackground(func() (func(*codec.Writer), error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -23,11 +25,24 @@ func (c *Conn) RunWaitingCommand(run func(context.Context) (func(*codec.Writer),
 	c.pipeline.tail.isWaiting = true
 }
 
+// limitWaits follows each write and each waiting command. It ends the waits within the budget of a pipeline that has both.
+func (c *Conn) limitWaits() {
+	if c.waits.ctx == nil || c.waits.isLimited {
+		return
+	}
+	if timeout, isLimited := c.Library.GetWaitTimeout(); isLimited {
+		c.waits.isLimited = true
+		time.AfterFunc(timeout, c.waits.cancel)
+	}
+}
+
 // waitScope lets a connection end its waiting commands before their timeouts.
 type waitScope struct {
 	// ctx is nil until a command needs it.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// isLimited is set once a timer cancels ctx, which later commands then do not use.
+	isLimited bool
 	// blockedAt is when a waiting command began to keep much memory in use, or zero.
 	blockedAt    time.Time
 	isCheckArmed atomic.Bool

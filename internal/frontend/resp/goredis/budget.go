@@ -36,6 +36,10 @@ type budget struct {
 	inputBytes int
 	// hasOneCommand is set while a command runs that is all the input of its pipeline.
 	hasOneCommand bool
+	// hasRepeatableWrite is set once a write has started that a resend would apply again.
+	hasRepeatableWrite bool
+	// burst is the latest that has ended.
+	burst Burst
 	// hasTimedOut is also set by a refusal for lack of time.
 	hasTimedOut bool
 	// delayedAt is the latest time of a timeout, of such a refusal, or of a stall that blocked the client's write.
@@ -143,7 +147,7 @@ func (c *Client) getRefusalTime(unreadBytes int) time.Duration {
 	if c.budget.hasTimedOut {
 		return refusalTime
 	}
-	return min(refusalTime, c.readTimeout*maxEarlyReservePercent/100)
+	return max(min(refusalTime, c.readTimeout*maxEarlyReservePercent/100), c.budget.burst.getRefusalTime(unreadBytes))
 }
 
 // IsSlow reports whether the pipeline has used half of its time. GetCallTimeout should then know all of its input.

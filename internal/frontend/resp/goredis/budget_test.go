@@ -133,3 +133,14 @@ func TestOnlyLargePipelineWithTimeoutContinuesAfterItsReplies(t *testing.T) {
 	require.False(t, mayContinue(minSplitBytes, false, 0))
 	require.False(t, mayContinue(minSplitBytes, true, time.Hour))
 }
+
+func TestRefusalTimeCoversEveryCommandOfBurst(t *testing.T) {
+	const commandBytes = 30
+	c := NewGuard().NewClient("", nil, time.Minute)
+	count := c.GetMaxBurstCommands()
+
+	c.RecordEndOfBurst(Burst{Size: count * commandBytes, CommandCount: count, IsBetweenCommands: true}, Link{})
+
+	require.Equal(t, earlyReadTimeout/2, c.getRefusalTime(count*commandBytes))
+	require.Equal(t, earlyReadTimeout/4, c.getRefusalTime(count*commandBytes/2))
+}

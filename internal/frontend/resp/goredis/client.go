@@ -2,8 +2,8 @@
 // if its first reply starts with "TRYAGAIN ", if writing it takes longer than WriteTimeout, or if reading
 // its replies takes longer than ReadTimeout.
 //
-// A Client recognizes the library, and ends the waits of each pipeline in time. A Guard refuses the
-// writes of a pipeline that is resent regardless, also by redis-py. Neither does any I/O.
+// A Client recognizes the library, says when a pipeline has arrived so that its writes may start, and ends its waits
+// in time. A Guard refuses the writes of a pipeline that is resent regardless, also by redis-py. Neither does any I/O.
 package goredis
 
 import (
@@ -48,8 +48,10 @@ type Client struct {
 	isVersion9 bool
 	// smallReadCount counts the latest reads that were small, and each but the first of which overlapped calls.
 	smallReadCount int
-	hasCommands    bool
-	name, version  string
+	// wholeBurstBytes is the size of the latest burst that has ended although it looked like a piece of a pipeline.
+	wholeBurstBytes int
+	hasCommands     bool
+	name, version   string
 	// nodeTimeout is the default timeout of a request.
 	nodeTimeout, readTimeout time.Duration
 

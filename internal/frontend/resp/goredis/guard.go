@@ -147,6 +147,7 @@ func (c *Client) CheckWrite(describe func(*maphash.Hash), refusal error) error {
 	if refusal == nil && !l.addWrite(fingerprint) {
 		return errAbandoned
 	}
+	c.budget.hasRepeatableWrite = c.budget.hasRepeatableWrite || refusal == nil
 	return refusal
 }
 
