@@ -158,8 +158,11 @@ func (m *Map) GetFormatVersion() uint32 {
 }
 
 // HashKey returns the partition of key.
-func (m *Map) HashKey(key string) PartitionID {
-	return PartitionID(xxh3.HashString(key) % uint64(len(m.Partitions)))
+func (m *Map) HashKey(key string) PartitionID { return HashKey(key, len(m.Partitions)) }
+
+// HashKey returns the partition of key in a cluster of partitionCount partitions.
+func HashKey(key string, partitionCount int) PartitionID {
+	return PartitionID(xxh3.HashString(key) % uint64(partitionCount))
 }
 
 // FindMember returns the member with the given incarnation, or nil.

@@ -206,8 +206,8 @@ func TestDataPathIgnoresBlockedMembership(t *testing.T) {
 
 func TestMembershipIgnoresBlockedDataPath(t *testing.T) {
 	n := newTestNode(t)
-	n.owner.mutex.Lock()
-	defer n.owner.mutex.Unlock()
+	n.shards[0].mutex.Lock()
+	defer n.shards[0].mutex.Unlock()
 	n.voter.mutex.Lock()
 	defer n.voter.mutex.Unlock()
 	for range 100 {

@@ -28,7 +28,7 @@ func (f flowControl) IsCongested(to clustermap.Incarnation) bool {
 
 // send sends message, and a marker behind it if one is due.
 func (f flowControl) send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
-	isReply := to == f.core.owner.sender || message.Kind() == owner.KindTokenReport
+	isReply := to == f.endpoint.sender || message.Kind() == owner.KindTokenReport
 	if receiver, frameBytes := f.endpoint.send(to, lane, message, !isReply); receiver != nil {
 		receiver.CountFrame(frameBytes)
 	}

@@ -18,7 +18,7 @@ func newProbingNode(t *testing.T) (*testNode, flowControl) {
 	n := newTestNode(t)
 	n.runUntil(t, n.IsReady)
 	n.deliverFrames(t)
-	return n, flowControl{n.Core, &n.owner.endpoint}
+	return n, flowControl{n.Core, &n.shards[0].endpoint}
 }
 
 func TestPeerHasConsumedOnlyWhatPrecededAnAnsweredMarker(t *testing.T) {

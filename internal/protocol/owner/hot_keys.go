@@ -54,6 +54,13 @@ func (shard *Shard) FindHotKeys(sample UseSample, limit int) (hottest []HotKey) 
 	return hottest
 }
 
+// MergeHotKeys returns the first limit of two results of FindHotKeys.
+func MergeHotKeys(first, second []HotKey, limit int) []HotKey {
+	merged := slices.Concat(first, second)
+	slices.SortStableFunc(merged, compareHotKeys)
+	return merged[:min(len(merged), limit)]
+}
+
 func compareHotKeys(a, b HotKey) int {
 	return cmp.Or(cmp.Compare(b.OperationsPerSecond, a.OperationsPerSecond), cmp.Compare(b.useCount, a.useCount))
 }

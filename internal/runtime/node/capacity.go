@@ -9,7 +9,7 @@ const maxPendingAcquires = 2048
 // WaitForCapacity waits while more acquires would only lengthen a queue (B13). Acquires
 // that wait for an unavailable partition are no backlog, so they do not stop the others.
 func (n *Node) WaitForCapacity(ctx context.Context) error {
-	hasCapacity := func() bool { return n.submissions.acquireCount.Load() < maxPendingAcquires || !n.core.IsBacklogged() }
+	hasCapacity := func() bool { return n.acquireCount.Load() < maxPendingAcquires || !n.core.IsBacklogged() }
 	if hasCapacity() {
 		return nil
 	}

@@ -73,8 +73,8 @@ func (n *Node) Execute(ctx context.Context, request *owner.Request) error {
 	}
 	if acquire := request.AsAcquire(); acquire != nil {
 		acquire.SubmittedAt = n.ReadMonotonicTime()
-		n.submissions.acquireCount.Add(1)
-		defer n.submissions.acquireCount.Add(-1)
+		n.acquireCount.Add(1)
+		defer n.acquireCount.Add(-1)
 		if trace := clientapi.FindTrace(ctx); trace != nil {
 			acquire.Trace = trace
 			trace.BeginCall(n.clock.getElapsed())

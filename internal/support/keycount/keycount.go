@@ -80,7 +80,13 @@ func (c *Counter) ListMostFrequent(minCount, limit int, now time.Duration) (keys
 		totals[key] = FrequentKey{key, earlier.Count + totals[key].Count, totals[key].LastError}
 	}
 	maps.DeleteFunc(totals, func(_ string, counted FrequentKey) bool { return counted.Count < minCount })
-	keys = slices.SortedFunc(maps.Values(totals), func(a, b FrequentKey) int { return cmp.Or(b.Count-a.Count, cmp.Compare(a.Key, b.Key)) })
+	return Merge(slices.Collect(maps.Values(totals)), nil, limit)
+}
+
+// Merge returns up to limit of the keys in first and second, which must differ, the most frequent first.
+func Merge(first, second []FrequentKey, limit int) []FrequentKey {
+	keys := slices.Concat(first, second)
+	slices.SortFunc(keys, func(a, b FrequentKey) int { return cmp.Or(b.Count-a.Count, cmp.Compare(a.Key, b.Key)) })
 	return keys[:min(len(keys), limit)]
 }
 

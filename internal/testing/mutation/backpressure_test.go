@@ -144,7 +144,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B13 an accept loop never waits", "node.TestWaitForCapacityWaitsOnlyWhileAcquiresAreQueued",
-		forceTrue("runtime/node", "n.submissions.acquireCount.Load() < maxPendingAcquires"),
+		forceTrue("runtime/node", "n.acquireCount.Load() < maxPendingAcquires"),
 	},
 	{
 		"B2 a load for a blocked partition keeps its slot", "owner.TestWorkOfBlockedPartitionHoldsNoSlot",

@@ -56,7 +56,7 @@ var coordinatorMutations = []mutation{
 	},
 	{
 		"M9 a leaving node admits requests", "simulator.TestDrainLeavesNoOutcomeUnknown",
-		skipStatement("protocol/core", "c.stopAdmittingLocked(now)"),
+		skipStatement("protocol/core", "c.StopAdmitting()"),
 	},
 	{
 		"M9 a close fails the requests in progress", "integration.TestPlannedStopLeavesNoOutcomeUnknown",

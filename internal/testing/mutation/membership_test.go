@@ -114,7 +114,7 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M5 an expelled node does not verify its handles", "simulator.TestExpulsionEndsOnlyReplacedHandles",
-		replaceText("protocol/core", "plane.shard.Close()", "[]*owner.Request(nil)"),
+		replaceText("protocol/core", "p.shard.Close()", "[]*owner.Request(nil)"),
 	},
 	{
 		"M5 a new incarnation's lease is valid for the former one", "core.TestLeaseBelongsToOneIncarnation",
@@ -284,6 +284,6 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M10 clients and a restore overlap", "backup.TestClientsAndRestoreExcludeEachOther",
-		forceTrue("protocol/core", "isRestore == plane.awaitsRestore()"),
+		forceTrue("protocol/core", "isRestore == p.awaitsRestore()"),
 	},
 }

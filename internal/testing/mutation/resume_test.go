@@ -44,7 +44,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H17 a handle expires on a member", "simulator.TestHandleOfMemberOutlastsOutageOfItsPartition",
-		replaceText("protocol/core", "if plane.shard == nil {\n\t\tplane.process", "{\n\t\tplane.process"),
+		replaceText("protocol/core", "if p.shard == nil {\n\t\tp.process", "{\n\t\tp.process"),
 	},
 	{
 		"H17 a resume has the timeout of a request", "owner.TestResumeOutlastsTheCallThatBeganIt",
