@@ -154,11 +154,11 @@ func (r *Router) appendWrite(record *dirtyRecord, base, copied *versioned.Copy, 
 }
 
 // Load reads key from its voters, and applies the entries of its grant (L11).
-func (r *Router) Load(key string, sequence uint64, entries string) {
+func (r *Router) Load(key string, sequence uint64, entries string, kept *versioned.Copy) {
 	if entries != "" {
 		r.loads[key] = strings.Clone(entries)
 	}
-	r.client.Load(key, sequence)
+	r.client.Load(key, sequence, kept)
 }
 
 // OnLoaded implements replication.Listener.

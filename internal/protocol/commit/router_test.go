@@ -119,7 +119,7 @@ func TestInvalidGrantFailsOnlyItsLoad(t *testing.T) {
 		{"invalid entry", n.encodeGrant("\xff")},
 		{"valid", n.encodeGrant(string(wire.Append(nil, &ownerlog.Entry{Key: "valid"})))},
 	} {
-		n.router.Load(load.key, 1, load.entries)
+		n.router.Load(load.key, 1, load.entries, nil)
 		n.router.OnLoaded(load.key, 1, versioned.Copy{}, false)
 	}
 

@@ -2,7 +2,6 @@ package home
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"time"
 
@@ -35,27 +34,21 @@ func NewReporter(config Config, self clustermap.Incarnation, network lookup.Netw
 	return &Reporter{config: config, self: self, network: network}
 }
 
-// InstallMap reports those of owned that are in the partitions whose home term has changed.
-func (r *Reporter) InstallMap(next *clustermap.Map, changed []clustermap.PartitionID, owned iter.Seq2[clustermap.PartitionID, lookup.Claim], now time.Duration) {
+// InstallMap reports the records of the partitions whose home term has changed.
+func (r *Reporter) InstallMap(next *clustermap.Map, changed []clustermap.PartitionID, listClaims func(clustermap.PartitionID) []lookup.Claim, now time.Duration) {
 	r.clusterMap = next
 	r.reports = slices.DeleteFunc(r.reports, func(pending *pendingReport) bool {
 		return pending.nextPage.Term != r.clusterMap.Partitions[pending.nextPage.Partition].HomeTerm
 	})
 	self := r.clusterMap.FindMember(r.self)
-	started := map[clustermap.PartitionID]*pendingReport{}
+	earlierCount := len(r.reports)
 	for _, id := range changed {
 		if partition := r.clusterMap.Partitions[id]; self != nil && partition.Home != 0 && mustReport(r.clusterMap, self, partition) {
-			started[id] = &pendingReport{nextPage: lookup.PageID{Partition: id, Term: partition.HomeTerm}, home: partition.Home}
-			r.reports = append(r.reports, started[id])
+			r.reports = append(r.reports, &pendingReport{nextPage: lookup.PageID{Partition: id, Term: partition.HomeTerm}, home: partition.Home, claims: listClaims(id)})
 		}
 	}
-	if len(started) == 0 {
+	if len(r.reports) == earlierCount {
 		return
-	}
-	for partition, named := range owned {
-		if pending := started[partition]; pending != nil {
-			pending.claims = append(pending.claims, named)
-		}
 	}
 	slices.SortStableFunc(r.reports, func(a, b *pendingReport) int { return cmp.Compare(a.home, b.home) })
 	r.SendDueReports(now)

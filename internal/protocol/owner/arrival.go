@@ -73,7 +73,7 @@ func (shard *Shard) handleGrant(o *origin, sequence uint64, entries string) {
 	shard.startPipeline(e).isLoading = true
 	e.pipeline.grantedEntries, e.pipeline.grantedAt = entries, shard.now.Monotonic
 	if shard.admitter.admitLoad(o, e) {
-		shard.replicator.Load(e.key, e.sequence, entries)
+		shard.startLoad(e)
 	}
 	o.dissolveForward()
 	shard.acceptRecord(o, e)

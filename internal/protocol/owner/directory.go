@@ -22,13 +22,14 @@ func (shard *Shard) ListEndingTerms() []clustermap.HomeTermID { return shard.hom
 // CountBlockedPartitions returns how many of the node's directories grant no record for lack of a tail (L10).
 func (shard *Shard) CountBlockedPartitions() int { return shard.home.CountBlockedPartitions() }
 
-// listClaims iterates over the records that the node owns or loads, for a report (O8).
-func (shard *Shard) listClaims(yield func(clustermap.PartitionID, lookup.Claim) bool) {
-	for _, e := range shard.entries.all {
-		if !yield(e.partition, lookup.Claim{Key: e.key, Sequence: e.sequence}) {
-			return
-		}
+// listClaims returns the records of partition that the node owns or loads, for a report (O8).
+func (shard *Shard) listClaims(partition clustermap.PartitionID) []lookup.Claim {
+	entries := shard.entries.listPartition(partition)
+	claims := make([]lookup.Claim, len(entries))
+	for index, e := range entries {
+		claims[index] = lookup.Claim{Key: e.key, Sequence: e.sequence}
 	}
+	return claims
 }
 
 func (shard *Shard) handleAudit(message *lookup.Audit) {

@@ -69,6 +69,7 @@ type drain struct {
 	// tokens are those of the handles that have ended. The node's absence will detach
 	// them (H16), so they enter the detach queue only if it is slow to leave.
 	tokens []queuedDetachment
+	cursor entryCursor
 }
 
 // Drain refuses new acquires, ends the handles evenly over period so that their
@@ -115,7 +116,7 @@ func (shard *Shard) HasEndedDrainPeriod() bool {
 		return false
 	}
 	hasHandles := shard.stats.Handles > 0 || len(shard.handles.unverified.all) > 0
-	return shard.isDrainOverdue() || !hasHandles && (len(shard.entries.all) == 0 || shard.drain.getRemainingTime(shard.host.Now().Monotonic) == 0)
+	return shard.isDrainOverdue() || !hasHandles && (shard.entries.count == 0 || shard.drain.getRemainingTime(shard.host.Now().Monotonic) == 0)
 }
 
 // HasClientRequests reports whether a request of a client is in progress.
@@ -134,7 +135,7 @@ func (shard *Shard) IsDrained() bool {
 	if shard.drain == nil {
 		return false
 	}
-	return shard.isDrainOverdue() || len(shard.entries.all) == 0 && len(shard.tasks.all) == 0 && len(shard.handles.unverified.all) == 0
+	return shard.isDrainOverdue() || shard.entries.count == 0 && len(shard.tasks.all) == 0 && len(shard.handles.unverified.all) == 0
 }
 
 func (shard *Shard) tickDrain() {
@@ -148,14 +149,14 @@ func (shard *Shard) tickDrain() {
 	shard.drain.drainUnverifiedHandles(keptCount)
 	// A record stays until the period ends, because a handover costs its next
 	// owner less than a load.
-	const maxVisitsPerTick = 1024
+	const maxVisitsPerTick, maxInspectionsPerTick = 1024, 4096
 	visitCount := 0
 	var released []lookup.Claim
-	for index := len(shard.entries.all) - 1; index >= 0 && visitCount < maxVisitsPerTick; index-- {
-		if remaining > 0 && shard.stats.Handles <= keptCount {
+	for range min(shard.entries.count, maxInspectionsPerTick) {
+		if visitCount == maxVisitsPerTick || remaining > 0 && shard.stats.Handles <= keptCount {
 			break
 		}
-		e := shard.entries.all[index]
+		e := shard.entries.takeNext(&shard.drain.cursor)
 		if !e.isServing() || e.pipeline != nil && e.pipeline.hasAcquirer() || remaining > 0 && !e.isHeld() {
 			continue
 		}

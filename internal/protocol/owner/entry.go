@@ -60,7 +60,6 @@ func (shard *Shard) addEntry(key string, sequence uint64) *entry {
 	e := &entry{shard: shard, partition: shard.clusterMap.HashKey(key), key: key, sequence: sequence, sweptAt: shard.getSweepTime()}
 	// The sweeper treats the arrival as a use, but it is no operation.
 	e.useCount.Store(1)
-	shard.stats.Operations--
 	shard.entries.add(e)
 	shard.memory.countBytes(e, 1)
 	return e
@@ -68,14 +67,18 @@ func (shard *Shard) addEntry(key string, sequence uint64) *entry {
 
 // removeEntry gives up the record and fails the jobs that it still has.
 func (shard *Shard) removeEntry(e *entry) {
+	shard.entries.remove(e)
+	shard.closeEntry(e)
+}
+
+// closeEntry is removeEntry for an entry that the caller takes out of the table.
+func (shard *Shard) closeEntry(e *entry) {
 	e.readable.setVisible(false)
 	if h := shard.handles.suspendHandle(e); h != nil {
 		h.successor = shard.findSuccessor(e)
 		shard.handles.sweep.awaitReport(h, shard.now.Monotonic)
 	}
 	shard.sessions.scheduleEventHint(e)
-	shard.entries.remove(e)
-	shard.stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
 	if e.pipeline != nil {
 		shard.abortPipeline(e)
 	}
@@ -167,6 +170,6 @@ func (shard *Shard) readEntry(e *entry) (record.Record, bool) {
 	if expiry := value.NextExpiry(); expiry != 0 && (expiry <= now.UnixMilli() || !now.IsSynchronized()) {
 		return "", false
 	}
-	e.useCount.Add(1)
+	e.countUse()
 	return value, true
 }

@@ -5,8 +5,12 @@ import (
 	"math/bits"
 	"sync/atomic"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/support/collections"
 )
+
+// segmentBits splits the table, so that a growth moves only a small part of the entries.
+const segmentBits = 6
 
 // entryTable finds entries by key, for one writer and any number of lock-free
 // readers. It takes 12 bytes per slot and allocates only when it grows.
@@ -14,10 +18,18 @@ import (
 // A reader that overlaps the writer may miss an entry, or find one that was
 // just removed. Neither serves a local read, so the reader submits a request.
 type entryTable struct {
-	slots atomic.Pointer[entrySlots]
-	// all has the entries in a reproducible order. Only the writer may use it.
-	all collections.IndexedSet[*entry]
+	// segments is indexed by the high bits of a key's hash.
+	segments [1 << segmentBits]atomic.Pointer[entrySlots]
+
+	// Only the writer may use the other fields.
+	segmentCounts [1 << segmentBits]int32
+	count         int
+	// byPartition has the entries in a reproducible order. It ends at the highest partition that has had one.
+	byPartition []collections.IndexedSet[*entry]
 }
+
+// entryCursor is a position in an entryTable that stays usable while the table changes.
+type entryCursor struct{ partition, index int }
 
 // entrySlots is probed linearly. Its length is a power of two, and an empty slot
 // has no entry. The hashes save a probe the cache misses of comparing keys.
@@ -30,9 +42,12 @@ var entryHashSeed = maphash.MakeSeed()
 
 func hashEntryKey(key string) uint32 { return uint32(maphash.String(entryHashSeed, key)) }
 
+func getSegmentIndex(hash uint32) uint32 { return hash >> (32 - segmentBits) }
+
 func (t *entryTable) find(key string) *entry {
-	if s := t.slots.Load(); s != nil {
-		_, e := s.findSlot(key)
+	hash := hashEntryKey(key)
+	if s := t.segments[getSegmentIndex(hash)].Load(); s != nil {
+		_, e := s.findSlot(hash, key)
 		return e
 	}
 	return nil
@@ -47,17 +62,25 @@ func (t *entryTable) findServing(key string) *entry {
 
 // add inserts an entry whose key is absent.
 func (t *entryTable) add(e *entry) {
-	if s := t.slots.Load(); s == nil || len(t.all) >= len(s.entries)*3/4 {
-		t.growSlots()
+	hash := hashEntryKey(e.key)
+	segment, count := &t.segments[getSegmentIndex(hash)], &t.segmentCounts[getSegmentIndex(hash)]
+	if s := segment.Load(); s == nil || int(*count) >= len(s.entries)*3/4 {
+		segment.Store(growSlots(s, int(*count)))
 	}
-	t.slots.Load().fillSlot(hashEntryKey(e.key), e)
-	t.all.Add(e)
+	segment.Load().fillSlot(hash, e)
+	*count++
+	t.count++
+	for len(t.byPartition) <= int(e.partition) {
+		t.byPartition = append(t.byPartition, nil)
+	}
+	t.byPartition[e.partition].Add(e)
 }
 
 // remove empties the slot of e, and moves back the later ones whose probes crossed it.
 func (t *entryTable) remove(e *entry) {
-	s := t.slots.Load()
-	empty, _ := s.findSlot(e.key)
+	removedHash := hashEntryKey(e.key)
+	s := t.segments[getSegmentIndex(removedHash)].Load()
+	empty, _ := s.findSlot(removedHash, e.key)
 	mask := s.getMask()
 	for slot := (empty + 1) & mask; s.entries[slot].Load() != nil; slot = (slot + 1) & mask {
 		if hash := s.hashes[slot].Load(); (slot-hash)&mask >= (slot-empty)&mask {
@@ -66,26 +89,67 @@ func (t *entryTable) remove(e *entry) {
 		}
 	}
 	s.entries[empty].Store(nil)
-	t.all.Remove(e)
+	t.segmentCounts[getSegmentIndex(removedHash)]--
+	t.count--
+	t.byPartition[e.partition].Remove(e)
 }
 
-func (t *entryTable) growSlots() {
-	slotCount := 1 << bits.Len(uint(len(t.all)*4/3+4))
+// clear removes all entries at once.
+func (t *entryTable) clear() {
+	for index := range t.segments {
+		t.segments[index].Store(nil)
+	}
+	t.segmentCounts, t.count, t.byPartition = [len(t.segmentCounts)]int32{}, 0, nil
+}
+
+// listPartition returns the entries of partition. The result is valid until the table changes.
+func (t *entryTable) listPartition(partition clustermap.PartitionID) []*entry {
+	if int(partition) >= len(t.byPartition) {
+		return nil
+	}
+	return t.byPartition[partition]
+}
+
+// visitAll iterates over the entries, none of which may be added or removed meanwhile.
+func (t *entryTable) visitAll(yield func(*entry) bool) {
+	for _, entries := range t.byPartition {
+		for _, e := range entries {
+			if !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// takeNext returns the entry at cursor, and advances that. The table must not be empty. A partition is visited
+// from its end, so neither a removal nor an arrival keeps the cursor from an entry that stays.
+func (t *entryTable) takeNext(cursor *entryCursor) *entry {
+	for cursor.index = min(cursor.index, len(t.listPartition(clustermap.PartitionID(cursor.partition)))); cursor.index == 0; {
+		cursor.partition = (cursor.partition + 1) % len(t.byPartition)
+		cursor.index = len(t.byPartition[cursor.partition])
+	}
+	cursor.index--
+	return t.byPartition[cursor.partition][cursor.index]
+}
+
+// growSlots returns a copy of s, which may be nil, with space for more than count entries.
+func growSlots(s *entrySlots, count int) *entrySlots {
+	slotCount := 1 << bits.Len(uint(count*4/3+4))
 	grown := &entrySlots{hashes: make([]atomic.Uint32, slotCount), entries: make([]atomic.Pointer[entry], slotCount)}
-	if s := t.slots.Load(); s != nil {
+	if s != nil {
 		for slot := range s.entries {
 			if e := s.entries[slot].Load(); e != nil {
 				grown.fillSlot(s.hashes[slot].Load(), e)
 			}
 		}
 	}
-	t.slots.Store(grown)
+	return grown
 }
 
 func (s *entrySlots) getMask() uint32 { return uint32(len(s.entries) - 1) }
 
-func (s *entrySlots) findSlot(key string) (slot uint32, e *entry) {
-	hash, mask := hashEntryKey(key), s.getMask()
+func (s *entrySlots) findSlot(hash uint32, key string) (slot uint32, e *entry) {
+	mask := s.getMask()
 	for slot = hash & mask; ; slot = (slot + 1) & mask {
 		if e = s.entries[slot].Load(); e == nil || s.hashes[slot].Load() == hash && e.key == key {
 			return slot, e

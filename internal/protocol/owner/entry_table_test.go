@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 func TestEntryFitsItsSizeClass(t *testing.T) {
@@ -16,7 +18,7 @@ func TestEntryFitsItsSizeClass(t *testing.T) {
 }
 
 func TestEntryTableMatchesMapAndReadersFindOnlyTheirKey(t *testing.T) {
-	const keyCount = 760 // nearly fills 1,024 slots
+	const keyCount = 760
 	var table entryTable
 	var isDone atomic.Bool
 	var reader sync.WaitGroup
@@ -38,11 +40,38 @@ func TestEntryTableMatchesMapAndReadersFindOnlyTheirKey(t *testing.T) {
 		e := table.find(key)
 		require.Same(t, expected[key], e)
 		if e == nil {
-			expected[key] = &entry{key: key}
+			expected[key] = &entry{key: key, partition: clustermap.PartitionID(len(key))}
 			table.add(expected[key])
 		} else if random.IntN(8) == 0 {
 			table.remove(e)
 			delete(expected, key)
 		}
 	}
+}
+
+func TestCursorReachesEveryRemainingEntryWhileOthersComeAndGo(t *testing.T) {
+	const remainingCount = 200
+	var table entryTable
+	var transient []*entry
+	random := rand.New(rand.NewPCG(3, 4))
+	addEntry := func(key string) *entry {
+		e := &entry{key: key, partition: clustermap.PartitionID(3 * random.IntN(5))}
+		table.add(e)
+		return e
+	}
+	unvisited := map[*entry]bool{}
+	for number := range remainingCount {
+		unvisited[addEntry("remaining"+strconv.Itoa(number))] = true
+		transient = append(transient, addEntry("first"+strconv.Itoa(number)))
+	}
+
+	var cursor entryCursor
+	for number := range 2 * table.count {
+		delete(unvisited, table.takeNext(&cursor))
+		index := random.IntN(len(transient))
+		table.remove(transient[index])
+		transient[index] = addEntry(strconv.Itoa(number))
+	}
+
+	require.Empty(t, unvisited)
 }

@@ -51,7 +51,7 @@ func (shard *Shard) executeTask(p *pipeline, t *task) error {
 		}
 		return nil
 	}
-	p.entry.useCount.Add(1)
+	p.entry.countUse()
 	shard.stats.LocalOperations++
 	if p.entry.hasHandle(request.GetToken()) && p.entry.handle.awaitsFirstWrite && !record.AreReadOnly(request.GetOperations()) {
 		p.entry.handle.awaitsFirstWrite = false
@@ -69,7 +69,7 @@ func (shard *Shard) executeTask(p *pipeline, t *task) error {
 
 // executeCall runs a forwarded request, and returns its encoded outcome.
 func (shard *Shard) executeCall(p *pipeline, c *lookup.Call) string {
-	p.entry.useCount.Add(1)
+	p.entry.countUse()
 	if c.Detached.Token != 0 {
 		return shard.encodeString(&lookup.Outcome{Status: shard.sessions.detachToken(p, c.Detached)})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
 // This file carries handles and requests from one incarnation to the next (H7, H8).
@@ -28,11 +29,24 @@ func (shard *Shard) Close() []*Request {
 	shard.tasks.all.VisitAll(func(t *task) { shard.failTask(t, reason) })
 
 	shard.process.expiresAt, shard.process.lastMap = shard.now.Monotonic+shard.config.addDrift(shard.config.GracePeriod), shard.clusterMap
-	shard.entries.all.VisitAll(func(e *entry) {
-		shard.handles.suspendHandle(e)
-		shard.removeEntry(e)
-	})
+	shard.handles.unverified.reserve(shard.stats.Handles)
+	for e := range shard.entries.visitAll {
+		if h := shard.handles.suspendHandle(e); h != nil && e.hasCommitted() {
+			h.kept = new(e.getCommitted()) // H26
+		}
+		shard.closeEntry(e)
+	}
+	shard.entries.clear()
 	return unapplied
+}
+
+// startLoad reuses the committed copy that an unverified handle has kept, if that is still the voters' (H26).
+func (shard *Shard) startLoad(e *entry) {
+	var kept *versioned.Copy
+	if h := shard.handles.unverified.byKey[e.key]; h != nil {
+		kept = h.kept
+	}
+	shard.replicator.Load(e.key, e.sequence, e.pipeline.grantedEntries, kept)
 }
 
 // takeUnappliedRequests leaves out those that a later request for their key has

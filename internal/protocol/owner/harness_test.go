@@ -63,6 +63,7 @@ type testNode struct {
 	quorumCalls []func()
 	// isQuorumBlocked keeps them in flight.
 	isQuorumBlocked bool
+	lastKept        *versioned.Copy
 	cancelledKeys   []string
 }
 
@@ -155,7 +156,8 @@ func (r testReplicator) Commit(key string, _, copied versioned.Copy, _ versioned
 	return len(copied.Value)
 }
 
-func (r testReplicator) Load(key string, sequence uint64, _ string) {
+func (r testReplicator) Load(key string, sequence uint64, _ string, kept *versioned.Copy) {
+	r.node.lastKept = kept
 	r.enqueue(key, sequence, func() {
 		copied, found := r.node.cluster.stored[key]
 		r.node.OnLoaded(key, sequence, copied, found)
@@ -255,7 +257,7 @@ func (n *testNode) Stats() Stats {
 func (c *testCluster) requireByteCounts() {
 	for _, node := range c.nodes {
 		var expected memoryAccount
-		for _, e := range node.entries.all {
+		for e := range node.entries.visitAll {
 			expected.countBytes(e, 1)
 		}
 		require.Equal(c.t, expected.ownedBytes, node.memory.ownedBytes)

@@ -114,12 +114,14 @@ func TestHotKeysHaveTheRatesOfTheSampledInterval(t *testing.T) {
 	c.runFor(20 * time.Second)
 	readKey("formerly hot", 10_000)
 
-	sample := c.nodes[nodeA].SampleUses()
+	var sample UseSample
+	require.True(t, c.nodes[nodeA].SampleUses(&sample))
 	c.call(nodeA, Request{Key: "new", Payload: &Acquire{}})
 	readKey("old", 400)
 	readKey("new", 160)
 	c.runFor(2 * time.Second)
-	hottest := c.nodes[nodeA].FindHotKeys(sample, 3)
+	require.True(t, c.nodes[nodeA].RankUses(&sample, 3))
+	hottest := sample.Hottest
 
 	require.Len(t, hottest, 3)
 	for index, expected := range []HotKey{{Key: "old", OperationsPerSecond: 200}, {Key: "new", OperationsPerSecond: 80}, {Key: "formerly hot"}} {

@@ -26,8 +26,9 @@ type memoryAccount struct {
 	unverified      *unverifiedHandles
 }
 
+// isAbove includes the records of unverified handles, which are kept after an expulsion (H26).
 func (m *memoryAccount) isAbove(percent int64) bool {
-	return m.ownedBytes >= m.maxBytes/100*percent
+	return m.ownedBytes+m.unverified.recordBytes >= m.maxBytes/100*percent
 }
 
 // getReservedBytes leaves out the records that the sweep can release, because loads can refill
@@ -43,7 +44,7 @@ func (m *memoryAccount) staysAbove(percent int64) bool {
 }
 
 func (m *memoryAccount) hasCapacity() bool {
-	return !m.isAbove(admissionPercent) && !m.staysAbove(admissionPercent)
+	return !m.isAbove(admissionPercent)
 }
 
 // countBytes adds e to the totals with a sign of 1, and subtracts it with -1. A pair of

@@ -39,21 +39,22 @@ func touchCacheLines(text string) (sum byte) {
 // guessEntries appends the entries whose hashes equal those of keys. Unlike find
 // it reads no entry.
 func (t *entryTable) guessEntries(entries []*entry, keys []string) []*entry {
-	s := t.slots.Load()
-	if s == nil {
-		return entries
-	}
 	var hashes [clientapi.MaxPrefetchKeys]uint32
-	for index, key := range keys {
-		hashes[index] = hashEntryKey(key)
+	var segments [clientapi.MaxPrefetchKeys]*entrySlots
+	count := 0
+	for _, key := range keys {
+		hashes[count] = hashEntryKey(key)
+		if segments[count] = t.segments[getSegmentIndex(hashes[count])].Load(); segments[count] != nil {
+			count++
+		}
 	}
-	mask := s.getMask()
-	for _, hash := range hashes[:len(keys)] {
+	for index, s := range segments[:count] {
 		// The compiler keeps an atomic load whose result is unused.
-		s.hashes[hash&mask].Load()
-		s.entries[hash&mask].Load()
+		s.hashes[hashes[index]&s.getMask()].Load()
+		s.entries[hashes[index]&s.getMask()].Load()
 	}
-	for _, hash := range hashes[:len(keys)] {
+	for index, s := range segments[:count] {
+		hash, mask := hashes[index], s.getMask()
 		for slot := hash & mask; ; slot = (slot + 1) & mask {
 			e := s.entries[slot].Load()
 			if e == nil {

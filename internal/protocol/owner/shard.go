@@ -51,7 +51,8 @@ type Replicator interface {
 	CanLog(key string) bool
 	// Flush reports whether the voters may lack a commit of key. If so, OnCommitted follows (L5).
 	Flush(key string) (isDirty bool)
-	Load(key string, sequence uint64, entries string)
+	// Load reads no value if the voters have the version of kept, which may be nil (H26).
+	Load(key string, sequence uint64, entries string, kept *versioned.Copy)
 	Confirm(key string, sequence, id uint64)
 	Cancel(key string)
 }
@@ -86,6 +87,7 @@ type Shard struct {
 
 	// Owner.
 	entries       entryTable
+	uses          useCounter
 	pipelines     collections.IndexedSet[*pipeline]
 	freePipelines []*pipeline
 	// batchedEntry sends no write until all of its waiting tasks have run.

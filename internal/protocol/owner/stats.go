@@ -66,13 +66,11 @@ var queueNames = [...]string{
 	admission.Acquires: "acquires", admission.Forwards: "forwards", admission.Locates: "locates",
 }
 
-// Stats takes time in proportion to the number of owned records.
+// Stats visits no record.
 func (shard *Shard) Stats() Stats {
 	stats := shard.stats
-	stats.OwnedRecords, stats.PendingRequests = len(shard.entries.all), len(shard.tasks.all)
-	for _, e := range shard.entries.all {
-		stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
-	}
+	stats.OwnedRecords, stats.PendingRequests = shard.entries.count, len(shard.tasks.all)
+	stats.Operations += shard.uses.getTotal()
 	stats.QueueLengths = map[string]int{"detachments": shard.process.countDetachments(), "event_hints": len(shard.sessions.timers.hints)}
 	for class, name := range queueNames {
 		stats.QueueLengths[name] = shard.scheduler.CountWaiting(admission.Class(class))
@@ -101,13 +99,13 @@ type OwnedRecord struct {
 
 // ListOwned returns the records that the node owns, loads or is about to hand over.
 func (shard *Shard) ListOwned() []OwnedRecord {
-	owned := make([]OwnedRecord, len(shard.entries.all))
-	for index, e := range shard.entries.all {
+	owned := make([]OwnedRecord, 0, shard.entries.count)
+	for e := range shard.entries.visitAll {
 		_, isServing := e.readable.load()
-		owned[index] = OwnedRecord{
+		owned = append(owned, OwnedRecord{
 			Key: e.key, Sequence: e.sequence, IsServing: isServing, IsIdle: e.pipeline == nil, Token: e.token.Load(), Committed: e.getCommitted().Header,
 			MemoryBytes: e.estimateSize(),
-		}
+		})
 	}
 	return owned
 }

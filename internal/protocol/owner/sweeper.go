@@ -18,7 +18,7 @@ type sweeper struct {
 	owner      sweptOwner
 
 	lastRunAt time.Duration
-	nextIndex int
+	cursor    entryCursor
 }
 
 // sweptOwner is what the sweeper needs of its shard.
@@ -30,32 +30,23 @@ type sweptOwner interface {
 
 func (s *sweeper) sweepEntries() {
 	// Releases are grouped, since each home that gets one costs a message.
-	const runsPerPass, maxVisitsPerRun = 32, 4096
+	const maxVisitsPerRun = 4096
+	runsPerPass := max(32, s.entries.count/maxVisitsPerRun+1)
 	elapsed := s.now.Monotonic - s.lastRunAt
 	minIdleTime := s.config.IdleTimeout
-	visitCount := len(s.entries.all)/runsPerPass + 1
+	visitCount := s.entries.count/runsPerPass + 1
 	if s.memory.isAbove(evictionPercent) {
 		minIdleTime, visitCount = 0, maxVisitsPerRun
-	} else if elapsed < s.config.IdleTimeout/2/runsPerPass {
+	} else if elapsed < s.config.IdleTimeout/2/time.Duration(runsPerPass) {
 		return
 	}
 	s.lastRunAt = s.now.Monotonic
 	var released []lookup.Claim
-	for range min(visitCount, len(s.entries.all)) {
-		if s.nextIndex >= len(s.entries.all) {
-			s.nextIndex = 0
-		}
-		e := s.entries.all[s.nextIndex]
-		isReleased := s.visitEntry(e, minIdleTime) && !s.replicator.Flush(e.key)
-		if isReleased {
+	for range min(visitCount, s.entries.count) {
+		if e := s.entries.takeNext(&s.cursor); s.visitEntry(e, minIdleTime) && !s.replicator.Flush(e.key) {
 			released = append(released, s.owner.releaseEntry(e))
 		} else if s.memory.staysAbove(forcedEvictionPercent) {
 			s.owner.dropExpiredResults(e)
-		}
-		// The newest entry fills a released position. An eviction skips it, or it
-		// would evict only new entries and never reach the unused ones.
-		if !isReleased || minIdleTime == 0 {
-			s.nextIndex++
 		}
 		if minIdleTime == 0 && !s.memory.isAbove(evictionPercent) {
 			break
@@ -70,7 +61,6 @@ func (n *shardState) getSweepTime() uint32 { return uint32(n.now.Monotonic.Milli
 // visitEntry reports whether e can be released, having been unused for minIdleTime.
 func (s *sweeper) visitEntry(e *entry, minIdleTime time.Duration) bool {
 	if useCount := e.useCount.Load(); useCount != e.sweptUseCount {
-		s.stats.Operations += uint64(useCount - e.sweptUseCount)
 		e.sweptUseCount, e.sweptAt = useCount, s.getSweepTime()
 		// Records without a handle must not keep out acquires, however busy they are.
 		if !s.memory.isAbove(forcedEvictionPercent) {

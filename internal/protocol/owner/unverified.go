@@ -1,10 +1,13 @@
 package owner
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
@@ -25,6 +28,8 @@ type unverifiedHandle struct {
 	resume *task
 	// recordBytes is the size of the record when it left, which the resume brings back.
 	recordBytes int64
+	// kept is the record's committed copy at an expulsion, or nil (H26).
+	kept *versioned.Copy
 }
 
 // unverifiedHandles has at most one handle for each key.
@@ -39,6 +44,15 @@ type unverifiedHandles struct {
 	// endedCounts and unsent also have the handles that ended while they were current.
 	endedCounts EndedHandleCounts
 	unsent      unsentReplies
+}
+
+// reserve spares the next count handles the growth of the table.
+func (u *unverifiedHandles) reserve(count int) {
+	if count > len(u.byKey) {
+		grown := make(map[string]*unverifiedHandle, len(u.byKey)+count)
+		maps.Copy(grown, u.byKey)
+		u.byKey, u.all = grown, slices.Grow(u.all, count)
+	}
 }
 
 func (u *unverifiedHandles) add(h *unverifiedHandle) {
@@ -57,7 +71,7 @@ func (u *unverifiedHandles) find(key string, token uint64) *unverifiedHandle {
 	return nil
 }
 
-func (u *unverifiedHandles) isPending(h *unverifiedHandle) bool { return u.byKey[h.key] == h }
+func (u *unverifiedHandles) isPending(h *unverifiedHandle) bool { return u.all.Contains(h) }
 
 // End ends the handle with token, and reports whether it was unverified.
 func (u *unverifiedHandles) End(key string, token uint64, reason clientapi.LossReason) bool {
@@ -73,5 +87,6 @@ func (u *unverifiedHandles) remove(h *unverifiedHandle) {
 	delete(u.byKey, h.key)
 	u.all.Remove(h)
 	u.recordBytes -= h.recordBytes
+	h.kept = nil
 	u.changed = append(u.changed, h)
 }

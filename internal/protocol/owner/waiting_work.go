@@ -52,7 +52,7 @@ func (shard *Shard) startCommit(p *pipeline) {
 		p.slot.Release()
 		shard.releaseOwnership(e)
 	case p.isLoading:
-		shard.replicator.Load(e.key, e.sequence, p.grantedEntries)
+		shard.startLoad(e)
 	default:
 		shard.advancePipeline(e)
 	}

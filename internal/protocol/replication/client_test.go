@@ -164,7 +164,7 @@ func TestLoadReturnsHighestVersionOfReadQuorum(t *testing.T) {
 	c.takePackets()
 	owner := c.getNode("p")
 	clear(owner.loaded)
-	owner.client.Load("key", 6)
+	owner.client.Load("key", 6, nil)
 	c.deliver(matchNodes("cp"))
 	require.Empty(t, owner.loaded)
 	c.deliver(matchNodes("ap"))
@@ -174,11 +174,11 @@ func TestLoadReturnsHighestVersionOfReadQuorum(t *testing.T) {
 func TestLoadIgnoresRepliesToEarlierSequenceAndBadDisks(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	owner := c.getNode("p")
-	owner.client.Load("key", 1)
+	owner.client.Load("key", 1, nil)
 	c.deliver(excludeKind(KindLoadReply))
 	c.storeCopy("a", makeCopy(1, 1, "unreadable"))
 	c.getNode("a").store.ReadError = errors.New("bad sector")
-	owner.client.Load("key", 3)
+	owner.client.Load("key", 3, nil)
 	c.deliver(func(p packet) bool { return p.to.member.Name != "b" })
 	require.Empty(t, owner.loaded)
 	c.deliver(allPackets)
@@ -200,7 +200,7 @@ func TestConfirmationCountsOnlyItsOwnID(t *testing.T) {
 func TestLowerSequenceIsSuperseded(t *testing.T) {
 	for name, start := range map[string]func(*Client){
 		"write":   func(client *Client) { client.Write("key", makeCopy(1, 9, "fenced")) },
-		"load":    func(client *Client) { client.Load("key", 1) },
+		"load":    func(client *Client) { client.Load("key", 1, nil) },
 		"confirm": func(client *Client) { client.Confirm("key", 1, 1) },
 	} {
 		t.Run(name, func(t *testing.T) {

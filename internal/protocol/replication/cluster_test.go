@@ -324,7 +324,7 @@ func (c *testCluster) load(replicas string, sequence uint64) loadResult {
 	const key = "key"
 	owner := c.getNode("p")
 	delete(owner.loaded, key)
-	owner.client.Load(key, sequence)
+	owner.client.Load(key, sequence, nil)
 	c.deliver(matchNodes(replicas + "p"))
 	require.Contains(c.t, owner.loaded, key)
 	return owner.loaded[key]

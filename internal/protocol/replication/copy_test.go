@@ -111,7 +111,7 @@ func TestBurstOfLoadsSlowsCopiesForLimitedTime(t *testing.T) {
 	runBurst := func(tickCount int) {
 		for range tickCount {
 			for index := range 2 * minBurstLoadsPerTick {
-				c.getNode("p").client.Load(fmt.Sprint("device:", index), uint64(10+index))
+				c.getNode("p").client.Load(fmt.Sprint("device:", index), uint64(10+index), nil)
 			}
 			c.runFor(tickInterval, allPackets)
 		}

@@ -69,7 +69,7 @@ func TestLoadIsNotAnsweredByItsOwnNodeAlone(t *testing.T) {
 	c := startSetCluster(t, DefaultConfig(), clustermap.Settings{})
 	c.write("abc", "key", makeCopy(1, 1, "value"))
 	owner := c.getNode("a")
-	owner.client.Load("key", 3)
+	owner.client.Load("key", 3, nil)
 	c.runFor(2*DefaultConfig().MaxRetransmitTimeout, matchNodes("a"))
 	require.Empty(t, owner.loaded)
 
@@ -99,7 +99,7 @@ func TestLoadWithLateSourceAsksAnotherAndThenAvoidsIt(t *testing.T) {
 	c := startSetCluster(t, DefaultConfig(), clustermap.Settings{})
 	c.write("abc", "key", makeCopy(1, 1, "value"))
 	owner := c.getNode("p")
-	owner.client.Load("key", 3)
+	owner.client.Load("key", 3, nil)
 	c.deliver(matchNodes("pbc"))
 	require.Empty(t, owner.loaded)
 
@@ -113,7 +113,7 @@ func TestRaceReloadReplyArrivesDuringLoad(t *testing.T) {
 	c := newSetCluster(t)
 	c.write("abc", "key", makeCopy(1, 1, "value"))
 	owner := c.getNode("p")
-	owner.client.Load("key", 2)
+	owner.client.Load("key", 2, nil)
 	claim := owner.client.writesAndLoads["key"].makeClaim()
 	owner.client.Receive(c.getNode("a").member.Incarnation, &LoadReply{LoadRequest: LoadRequest{Claim: claim, OmitsValue: true}, Found: true, Copy: makeCopy(1, 1, "")})
 	c.deliver(allPackets)

@@ -7,9 +7,10 @@ import (
 )
 
 // Load reads key from a read quorum, for an owner with the given sequence. The
-// caller must write the result back before it uses it (R4).
-func (c *Client) Load(key string, sequence uint64) {
-	c.startKeyRequest(c.writesAndLoads, request{kind: loadKind, key: key, sequence: sequence})
+// caller must write the result back before it uses it (R4). A source that has
+// the version of kept, which may be nil, neither reads nor sends its value (H26).
+func (c *Client) Load(key string, sequence uint64, kept *versioned.Copy) {
+	c.startKeyRequest(c.writesAndLoads, request{kind: loadKind, key: key, sequence: sequence, kept: kept})
 }
 
 // chooseSoleSource returns a voter other than excluded and this node whose answer would suffice for load, or 0 if it should ask
@@ -41,7 +42,7 @@ func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) 
 		c.handleReloadReply(from, load, reply)
 		return
 	}
-	if reply.OmitsValue || !c.countSource(load, from, reply.ConfigNumber, reply.Marks) {
+	if reply.OmitsValue || !load.restoreKeptValue(reply) || !c.countSource(load, from, reply.ConfigNumber, reply.Marks) {
 		return
 	}
 	if reply.Found && (!load.found || reply.Copy.Version.Compare(load.copied.Version) > 0) {
@@ -56,6 +57,25 @@ func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) 
 	c.completeRequest(load)
 	c.stats.Loads++
 	c.listener.OnLoaded(reply.Key, reply.Sequence, copied, found)
+}
+
+func (r *request) makeLoadRequest() *LoadRequest {
+	message := &LoadRequest{Claim: r.makeClaim(), OmitsValue: r.kind == reloadKind}
+	if r.kept != nil {
+		message.Kept = r.kept.Version
+	}
+	return message
+}
+
+// restoreKeptValue completes a reply that names the kept version, and reports whether reply then has its value.
+func (r *request) restoreKeptValue(reply *LoadReply) bool {
+	if !reply.Found || reply.Copy.Version != reply.Kept {
+		return true
+	}
+	if r.kept != nil {
+		reply.Copy = *r.kept
+	}
+	return r.kept != nil && r.kept.Version == reply.Kept
 }
 
 // awaitsOtherNode reports whether only this node has answered load, although there are other sources.
@@ -79,7 +99,7 @@ func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, re
 	}
 	switch {
 	case !v.checkSequence(from, message.Claim, held):
-	case !found || message.OmitsValue:
+	case !found || message.OmitsValue || held.Version == message.Kept:
 		v.host.Send(from, wire.DataLane, &LoadReply{LoadRequest: *message, Found: found, Copy: versioned.Copy{Header: held}, Marks: v.getMarks(partition)})
 	case readCopy != nil && readCopy.Version == held.Version:
 		v.host.Send(from, wire.DataLane, &LoadReply{LoadRequest: *message, Found: true, Copy: *readCopy, Marks: v.getMarks(partition)})
@@ -98,6 +118,8 @@ type LoadRequest struct {
 	Claim
 	// OmitsValue asks only for the copy's header.
 	OmitsValue bool
+	// Kept, if not zero, does so only if the copy has that version (H26).
+	Kept versioned.Version
 }
 
 // Kind implements wire.Message.
@@ -107,6 +129,9 @@ func (*LoadRequest) Kind() wire.Kind { return KindLoadRequest }
 func (m *LoadRequest) Code(c *wire.Codec) {
 	m.Claim.Code(c)
 	wire.Bool(c, &m.OmitsValue)
+	if c.Version() >= 6 {
+		m.Kept.Code(c)
+	}
 }
 
 // LoadReply answers the request that it repeats.

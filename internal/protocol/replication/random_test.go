@@ -162,7 +162,7 @@ func (s *schedule) moveKey(model *keyModel, node *testNode) {
 	}
 	s.sequence++
 	model.owner, model.version = node, versioned.Version{Sequence: s.sequence}
-	node.client.Load(model.key, s.sequence)
+	node.client.Load(model.key, s.sequence, nil)
 }
 
 func (s *schedule) writeRandomCopy(model *keyModel) {

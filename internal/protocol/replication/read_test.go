@@ -87,7 +87,7 @@ func TestRaceWriteCommitsDuringRead(t *testing.T) {
 	c, voterNode := newClusterWithKey(t, DefaultConfig())
 	owner, committed := c.getNode("p"), makeCopy(1, 2, "new")
 	voterNode.holdsReads = true
-	owner.client.Load("key", 2)
+	owner.client.Load("key", 2, nil)
 	c.deliver(matchNodes("acp"))
 	complete := voterNode.beginRead()
 	c.write("ab", "key", committed)

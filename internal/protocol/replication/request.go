@@ -28,6 +28,8 @@ type request struct {
 	id uint64
 	// copied is the copy to write or the highest one loaded so far.
 	copied versioned.Copy
+	// kept is the argument of Client.Load.
+	kept *versioned.Copy
 	// found is set once a load has a copy.
 	found bool
 	// patch, if not zero, is sent in place of copied.Value.

@@ -174,7 +174,7 @@ func TestRaceAbandonedCreationFollowsForgottenMiss(t *testing.T) {
 	c := newCluster(t, config)
 	c.load("bc", 2)
 	for index := range config.MaxTrackedMisses {
-		c.getNode("p").client.Load(fmt.Sprint(index), uint64(3+index))
+		c.getNode("p").client.Load(fmt.Sprint(index), uint64(3+index), nil)
 	}
 	c.deliver(matchNodes("bcp"))
 	c.takePackets()
@@ -251,7 +251,7 @@ func TestVoterTracksBoundedNumberOfMisses(t *testing.T) {
 	config.MaxTrackedMisses = 3
 	c := newCluster(t, config)
 	for index := range 10 {
-		c.getNode("p").client.Load(fmt.Sprint(index), 1)
+		c.getNode("p").client.Load(fmt.Sprint(index), 1, nil)
 	}
 	c.deliver(allPackets)
 	require.Len(t, c.getNode("a").voter.unsettled.loads[0].sequences, config.MaxTrackedMisses)

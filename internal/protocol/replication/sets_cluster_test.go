@@ -75,7 +75,7 @@ func (c *testCluster) tryLoad(sources string) (result loadResult, isLoaded bool)
 	owner := c.getNode("p")
 	c.lastSequence = max(c.lastSequence, 100) + 1
 	delete(owner.loaded, "key")
-	owner.client.Load("key", c.lastSequence)
+	owner.client.Load("key", c.lastSequence, nil)
 	c.deliver(matchNodes(sources + "p"))
 	owner.client.Cancel("key")
 	c.packets = slices.DeleteFunc(c.packets, func(p packet) bool { return p.kind == KindLoadRequest })

@@ -261,7 +261,7 @@ func returnAfterPurge(t *testing.T) *testCluster {
 func TestMemberThatHasMissedPurgeRevivesNoRecord(t *testing.T) {
 	c := returnAfterPurge(t)
 	owner := c.getNode("p")
-	owner.client.Load("key", 2)
+	owner.client.Load("key", 2, nil)
 	c.deliver(matchNodes("pc"))
 	c.deliver(matchNodes("pa"))
 	require.Equal(t, loadResult{}, owner.loaded["key"])
@@ -297,7 +297,7 @@ func TestCopyResumesWhenSourceReturns(t *testing.T) {
 	c.changeSets((*clustermap.Partition).StartCopy)
 	c.installEverywhere()
 	owner := c.getNode("p")
-	owner.client.Load("key", 2)
+	owner.client.Load("key", 2, nil)
 	c.runFor(time.Second, allPackets)
 	require.Zero(t, c.getNode("d").voter.Stats().CopyingPartitions, "a copy without sources takes no slot")
 

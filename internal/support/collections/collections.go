@@ -19,6 +19,12 @@ func (s *IndexedSet[T]) Add(element T) {
 	*s = append(*s, element)
 }
 
+// Contains reports whether element is in the set.
+func (s *IndexedSet[T]) Contains(element T) bool {
+	index := element.getIndex()
+	return int(*index) < len(*s) && (*s)[*index].getIndex() == index
+}
+
 // Remove moves the last element to the index of the removed one.
 func (s *IndexedSet[T]) Remove(element T) {
 	index, last := *element.getIndex(), len(*s)-1

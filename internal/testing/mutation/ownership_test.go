@@ -38,7 +38,7 @@ var ownershipMutations = []mutation{
 	{
 		"O2 a former owner still reads from memory", "owner.TestReadThatBeganBeforeHandoverFindsNothing",
 		slices.Concat(
-			replaceText("protocol/owner#removeEntry", "e.readable.setVisible(false)", ""),
+			replaceText("protocol/owner#closeEntry", "e.readable.setVisible(false)", ""),
 			replaceText("protocol/owner", "e.readable.clear()", ""),
 			replaceText("protocol/owner#stopServing", "e.readable.setVisible(false)", ""),
 		),
@@ -145,7 +145,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O8 a report omits a record that is loading", "owner.TestRaceHomeChangesDuringLoad",
-		replaceText("protocol/owner", "if !yield(e.partition,", "if e.hasCommitted() && !yield(e.partition,"),
+		replaceText("protocol/owner#listClaims", "claims := make(", "entries = slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return !e.hasCommitted() }); claims := make("),
 	},
 	{
 		"O8 a grant of an earlier term is accepted", "owner.TestRaceHomeMovesWithoutExpulsion",

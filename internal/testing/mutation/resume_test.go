@@ -3,6 +3,18 @@ package mutation
 // resumeMutations remove rules H17 to H20, and let an overload delay resumes (B2).
 var resumeMutations = []mutation{
 	{
+		"H26 a load reuses a kept copy of any version", "replication.TestLoadReusesKeptCopyOnlyIfItsVersionIsTheHighest",
+		replaceText("protocol/replication", "!reply.Found || reply.Copy.Version != reply.Kept", "!reply.Found || r.kept == nil"),
+	},
+	{
+		"H26 a voter omits a value that the owner has not kept", "replication.TestLoadReusesKeptCopyOnlyIfItsVersionIsTheHighest",
+		replaceText("protocol/replication", "held.Version == message.Kept", "held.Version.Sequence == message.Kept.Sequence"),
+	},
+	{
+		"H26 an expulsion keeps no copy", "owner.TestResumeOffersKeptCopyAndThenDropsIt",
+		skipStatement("protocol/owner", "h.kept = new(e.getCommitted())"),
+	},
+	{
 		"B2 a resume waits behind new acquires", "owner.TestHandlesResumeWhileOtherWindowsAreFull",
 		forceFalse("protocol/owner", "r.getResumed() != nil"),
 	},
@@ -64,7 +76,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H18 the queue ends with its incarnation", "owner.TestRaceTokenLosesItsHandleAroundExpulsion",
-		replaceText("protocol/owner", "return unapplied\n}\n\n// takeUnapplied", "shard.process.detachQueue = nil; return unapplied\n}\n\n//"),
+		replaceText("protocol/owner", "shard.entries.clear()", "shard.entries.clear(); shard.process.detachQueue = nil"),
 	},
 	{
 		"H18 the token of a current handle is not queued", "owner.TestRaceOwnerAbandonsUncommittedRelease",
