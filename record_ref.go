@@ -95,11 +95,11 @@ func (r recordRef) executeStep(ctx context.Context, option Option, turn clientap
 		execute.Operations = append(execute.Operations, record.RequireLock(required.lock.Name, required.lock.Token))
 	}
 	execute.Operations = append(execute.Operations, operations...)
-	if err := r.node.internal.Execute(ctx, request); err != nil {
-		// c is not reused: an abandoned batch may still refer to its operations.
-		return nil, err
+	err := r.node.internal.Execute(ctx, request)
+	if err == nil {
+		err = findFailure(execute.Results)
 	}
-	if err := findFailure(execute.Results); err != nil {
+	if err != nil {
 		c.recycle()
 		return nil, err
 	}

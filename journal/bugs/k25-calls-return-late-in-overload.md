@@ -1,11 +1,11 @@
 # K25: calls return after their deadline in an overload
 
-State: open
+State: fixed
 
 - **Found by:** models that reviewed the project, in its journal or manual.
-- **Symptom:** with 25,000 callers that retry after 250 ms, failures came up to 4.9 s late.
-- **Cause:** B7 delays failures, so that the retries leave the store some CPU.
-- **Tried:** [returning on time](../design/deadlines.md) made the goodput collapse, and shedding gained only a fifth. [Shedding without pacing](../design/deadlines.md#shedding-without-pacing-failed) was at most 0.43 s late with 25,000 callers on two processors, but with 75,000 it was 3.3 s late and kept 4% of the goodput.
-- **Reviewed again:** no wait in `failurePacer` can hang, and none outlasts the run time of the batches before it by more than as much again, or a millisecond for each. Each waiting caller is a goroutine of the application, which the node cannot limit.
-- **Check restored:** `TestPromises` again excuses late calls only during the injected fault. It had been extended because the test began batches after its overload should have ended, which it no longer does.
-- **Test:** `TestCallsReturnNearTheirDeadlineInOverload`, an expected failure.
+- **Symptom:** with 25,000 callers that retry after 250 ms, failures came up to 4.9 s late. Nothing bounded the waiting callers.
+- **Cause:** a failure cost about 25 µs: two or three wake-ups of its caller, a cancellation under the owner's lock, and 1.7 KB of garbage. B7 then gave failures only a fifth of the CPU, although it aimed at half.
+- **Fix:** [the intake](../design/intake.md). A request that has not started is withdrawn without the core (B14), a failure in a flood wakes its caller once (B7), and the pending requests have a limit (B15).
+- **Result:** with those callers on two processors, the median call is 20 ms late and the latest 0.2 to 0.3 s, which is one garbage collection of their stacks. Goodput rose from 28,000 to 32,000 a second.
+- **Limit:** N callers with a deadline D that retry at once make N / D calls a second, and a context alone costs 8 µs. Where that exceeds the processors, no store can be on time. 75,000 such callers on two processors are up to 1.3 s late.
+- **Tests:** `TestCallsReturnAtTheirDeadlinesWhileCoreIsBusy`, `TestPendingRequestsAreBounded` and `TestFloodOfShortDeadlinesReportsOutcomesTruthfully`. `BenchmarkDelayAfterDeadline` measures the delay.

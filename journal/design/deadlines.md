@@ -99,4 +99,4 @@ It would meet the 0.5 s of K25's test, at 60% of the goodput. But with three tim
 
 ## What remains
 
-No design was both on time and productive where the callers' retries need more than the whole CPU. The delay is now within twice that of the design that collapses.
+No design was both on time and productive where the callers' retries need more than the whole CPU. The delay was then within twice that of the design that collapses. [The intake](intake.md) later halved the cost of a failure, and replaced the pause.

@@ -32,6 +32,8 @@ type queue struct {
 	openGroups map[Peers]*group
 	// memberCount includes the work that has left its group.
 	memberCount int
+	// blockedIn is nil for the queue of a window.
+	blockedIn *blockedQueues
 }
 
 func (q *queue) contains(slot *Slot) bool { return slot.group != nil && slot.group.queue == q }
@@ -71,17 +73,60 @@ func (q *queue) forgetGroup(g *group) {
 	q.memberCount -= len(g.members)
 }
 
-// moveToHead moves the groups for which shouldMove returns true to the head of target.
-func (q *queue) moveToHead(target *queue, shouldMove func(*group) bool) {
-	var moved []*group
-	q.groups = slices.DeleteFunc(q.groups, func(g *group) bool {
-		if !shouldMove(g) {
-			return false
+// takeGroups removes and returns those of the first groupCount groups for which shouldTake returns true.
+func (q *queue) takeGroups(groupCount int, shouldTake func(*group) bool) (taken []*group) {
+	kept := slices.DeleteFunc(q.groups[:groupCount], func(g *group) bool {
+		isTaken := shouldTake(g)
+		if isTaken {
+			q.forgetGroup(g)
+			taken = append(taken, g)
 		}
-		q.forgetGroup(g)
-		g.queue, moved = target, append(moved, g)
-		target.memberCount += len(g.members)
-		return true
+		return isTaken
 	})
+	copy(q.groups[len(taken):], kept)
+	clear(q.groups[:len(taken)])
+	q.groups = q.groups[len(taken):]
+	return taken
+}
+
+// blockedQueues has a queue for each of the congested peers for which work waits (B5).
+type blockedQueues struct {
+	queues  []*queue
+	byPeers map[Peers]*queue
+	// checkCount counts the calls of moveToHead.
+	checkCount int
+}
+
+func (b *blockedQueues) getQueue(peers Peers) *queue {
+	q := b.byPeers[peers]
+	if q == nil {
+		if b.byPeers == nil {
+			b.byPeers = map[Peers]*queue{}
+		}
+		q = &queue{blockedIn: b}
+		b.byPeers[peers], b.queues = q, append(b.queues, q)
+	}
+	return q
+}
+
+// moveToHead moves the groups for which shouldMove returns true to the head of target. The groups of a queue
+// nearly always agree, so it visits them only if the first awaited one or a sample may move (B16).
+func (b *blockedQueues) moveToHead(target *queue, shouldMove func(*group) bool) {
+	var moved []*group
+	b.checkCount++
+	b.queues = slices.DeleteFunc(b.queues, func(q *queue) bool {
+		peers, groupCount := q.groups[0].peers, slices.IndexFunc(q.groups, (*group).isAwaited)
+		if sample := q.groups[b.checkCount%len(q.groups)]; groupCount < 0 || shouldMove(q.groups[groupCount]) || sample.isAwaited() && shouldMove(sample) {
+			groupCount = len(q.groups)
+		}
+		if moved = append(moved, q.takeGroups(groupCount, shouldMove)...); len(q.groups) == 0 {
+			delete(b.byPeers, peers)
+		}
+		return len(q.groups) == 0
+	})
+	for _, g := range moved {
+		g.queue = target
+		target.memberCount += len(g.members)
+	}
 	target.groups = slices.Insert(target.groups, 0, moved...)
 }

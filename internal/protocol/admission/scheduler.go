@@ -32,7 +32,7 @@ type classState struct {
 	window
 	queue
 	// blocked has the work that waits for congested peers (B5).
-	blocked queue
+	blocked blockedQueues
 }
 
 // NewScheduler returns a scheduler without work.
@@ -65,7 +65,7 @@ func (s *Scheduler) IsQueued(work Work, class Class) bool {
 // IsBacklogged reports whether callers' requests for records wait.
 func (s *Scheduler) IsBacklogged() bool {
 	return slices.ContainsFunc([]Class{FirstWrites, Writes, Loads, Resumes, Acquires, Forwards}, func(class Class) bool {
-		return len(s.classes[class].groups)+len(s.classes[class].blocked.groups) > 0
+		return len(s.classes[class].groups) > 0 || s.HasBlockedWork(class)
 	})
 }
 
@@ -81,9 +81,15 @@ func (s *Scheduler) Admit(work Work, class Class, peers Peers, now time.Duration
 		c.acquireSlot(slot, now)
 		return true
 	default:
-		c.add(work, peers, c.getMaxGroupSize())
+		s.Enqueue(work, class, peers)
 		return false
 	}
+}
+
+// Enqueue makes work wait for a slot of class, in a group with other work for peers.
+func (s *Scheduler) Enqueue(work Work, class Class, peers Peers) {
+	c := &s.classes[class]
+	c.add(work, peers, c.getMaxGroupSize())
 }
 
 // Hold gives slot to work that must not wait, even if the window of class is full.
@@ -94,23 +100,22 @@ func (s *Scheduler) Hold(slot *Slot, class Class, now time.Duration) {
 // Block keeps work out of the queue of class while peers are congested. Slots expire, so
 // windows alone do not bound what a node queues at one slow peer (B5).
 func (s *Scheduler) Block(work Work, class Class, peers Peers) {
-	if c := &s.classes[class]; !c.blocked.contains(work.GetSlot()) {
-		c.blocked.add(work, peers, c.getMaxGroupSize())
+	if c, slot := &s.classes[class], work.GetSlot(); !slot.IsWaiting() || slot.group.queue.blockedIn != &c.blocked {
+		c.blocked.getQueue(peers).add(work, peers, c.getMaxGroupSize())
 	}
 }
 
 // IsBlocked reports whether work waits for congested peers.
 func (s *Scheduler) IsBlocked(work Work) bool {
-	for class := range classCount {
-		if s.classes[class].blocked.contains(work.GetSlot()) {
-			return true
-		}
-	}
-	return false
+	slot := work.GetSlot()
+	return slot.IsWaiting() && slot.group.queue.blockedIn != nil
 }
 
-// Unblock moves each blocked group to the head of its queue, unless isBlocked is true of
-// an awaited member. At the tail, it could be blocked again whenever its turn came.
+// HasBlockedWork reports whether any work of class waits for congested peers.
+func (s *Scheduler) HasBlockedWork(class Class) bool { return len(s.classes[class].blocked.queues) > 0 }
+
+// Unblock moves blocked groups to the head of their queue, unless isBlocked is true of
+// an awaited member. At the tail, they could be blocked again whenever their turn came.
 func (s *Scheduler) Unblock(isBlocked func(Work, Class, Peers) bool) {
 	for class := range classCount {
 		c := &s.classes[class]
@@ -125,11 +130,26 @@ func (s *Scheduler) Unblock(isBlocked func(Work, Class, Peers) bool) {
 // end with unknown outcomes. The window of class adapts to the timeouts that it is shown.
 func (s *Scheduler) CheckDeadline(class Class, remaining, timeout time.Duration) bool {
 	c := &s.classes[class]
-	canFinish := remaining >= min(latencyMargin*c.medianLatency, timeout/2)
+	needed := latencyMargin * c.estimateLatency()
+	if c.memberCount >= c.limit {
+		needed *= 2 // Others can use the slot, so a doubtful start gains nothing.
+	}
+	canFinish := remaining >= min(needed, timeout/2)
 	if canFinish {
 		c.recordTimeout(timeout)
 	}
 	return canFinish
+}
+
+// estimateLatency returns the usual time from a slot of the class to the end of its work.
+// While its successor has work, that includes the wait for a slot there, and the time in it.
+func (c *classState) estimateLatency() time.Duration {
+	next := c.successor
+	if next == nil || next.heldWeight == 0 {
+		return c.medianLatency
+	}
+	limit := time.Duration(next.getLimit())
+	return c.medianLatency + next.medianLatency*(limit+time.Duration(next.memberCount))/limit
 }
 
 // StartWaiting fills the slots that have become free. An abandoned group needs none.

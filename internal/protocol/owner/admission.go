@@ -27,19 +27,15 @@ func (s *scheduled) GetSlot() *admission.Slot { return &s.slot }
 
 func (o *origin) IsAwaited() bool { return o.dropCompletedTasks() }
 
+type keyedWork interface{ getKey() string }
+
+func (o *origin) getKey() string     { return o.key }
+func (w *waitingKey) getKey() string { return w.key }
+
 // IsAwaited is false only for a load. A write may have changed the record already.
 func (p *pipeline) IsAwaited() bool {
 	return !p.isLoading || slices.ContainsFunc(p.queued, func(j job) bool { return !j.isAbandoned() })
 }
-
-// singleTask is a locate, or an acquire that waits for its first slot. It shares no commit,
-// so it needs no origin, which is most of what a waiting request costs under the shard's lock.
-type singleTask struct {
-	scheduled
-	*task
-}
-
-func (s *singleTask) IsAwaited() bool { return !s.isDone() }
 
 // admitter decides whether work starts at once, or in which class and for which peers it waits.
 // It starts nothing itself.
@@ -50,24 +46,59 @@ type admitter struct {
 	entries    *entryTable
 }
 
-// deferAcquire reports whether t waits as a singleTask. Later requests for its key
-// overtake it there, so it must be unordered.
-func (a *admitter) deferAcquire(t *task) bool {
-	if t.request.GetAction() != clientapi.Acquire || !t.request.Unordered || a.scheduler.CountFreeSlots(admission.Acquires) > 0 {
-		return false
+// findFullWindow returns the class in which t needs its first slot, if that has none for it.
+func (a *admitter) findFullWindow(t *task) (class admission.Class, isFull bool) {
+	switch request := t.request; {
+	case t.isAcquire:
+		class = admission.Acquires
+	case a.needsLocalSlot(t):
+		if a.entries.find(request.Key).awaitsFirstWrite(request) {
+			return 0, false
+		}
+		class = admission.Writes
+	case request.GetAction() == clientapi.Execute && request.GetToken() == 0 && !request.IsCleanup() && a.entries.findServing(request.Key) == nil:
+		class = admission.Forwards
+	default:
+		return 0, false
 	}
-	t.isSkipped = !a.scheduler.Admit(&singleTask{task: t}, admission.Acquires, admission.Peers{a.findPartition(t.request.Key).Home}, a.now.Monotonic)
-	return t.isSkipped
+	if isFull = a.scheduler.CountFreeSlots(class) == 0; !isFull && a.scheduler.HasBlockedWork(class) {
+		_, isFull = a.findCongestedPeers(t.request.Key, class)
+	}
+	return class, isFull
+}
+
+// findGroupPeers returns the peers with whose other work that of key waits in class.
+func (a *admitter) findGroupPeers(key string, class admission.Class) admission.Peers {
+	if class == admission.Writes {
+		return getVoterGroup(a.findPartition(key))
+	}
+	return admission.Peers{a.findPartition(key).Home}
+}
+
+// findCongestedPeers returns the peers for which the work of key must wait before it starts in class (B5).
+func (a *admitter) findCongestedPeers(key string, class admission.Class) (congested admission.Peers, isBlocked bool) {
+	if class == admission.Writes {
+		return a.findBlockingVoters(key)
+	}
+	home := a.findPartition(key).Home
+	return admission.Peers{home, home}, a.host.IsCongested(home)
 }
 
 // admitLookup reports whether o may send a lookup of class. If not, o waits.
 func (a *admitter) admitLookup(o *origin, class admission.Class) bool {
-	home := a.findPartition(o.key).Home
-	if !a.scheduler.IsQueued(o, class) && a.host.IsCongested(home) {
-		a.scheduler.Block(o, class, admission.Peers{home, home})
+	if !a.scheduler.IsQueued(o, class) && a.blockOrigin(o, class) {
 		return false
 	}
-	return a.scheduler.Admit(o, class, admission.Peers{home}, a.now.Monotonic)
+	return a.scheduler.Admit(o, class, a.findGroupPeers(o.key, class), a.now.Monotonic)
+}
+
+// blockOrigin reports whether o waits for congested peers.
+func (a *admitter) blockOrigin(o *origin, class admission.Class) bool {
+	peers, isBlocked := a.findCongestedPeers(o.key, class)
+	if isBlocked {
+		a.scheduler.Block(o, class, peers)
+	}
+	return isBlocked
 }
 
 // needsLocalSlot reports whether t would run here and may cause a commit of its
@@ -105,11 +136,8 @@ func (a *admitter) admitLocalTasks(o *origin) bool {
 		return true
 	}
 	// First writes are as few as the acquires before them, which do not wait for voters either.
-	if class == admission.Writes && !a.scheduler.IsQueued(o, class) {
-		if voters, isBlocked := a.findBlockingVoters(o.key); isBlocked {
-			a.scheduler.Block(o, class, voters)
-			return false
-		}
+	if class == admission.Writes && !a.scheduler.IsQueued(o, class) && a.blockOrigin(o, admission.Writes) {
+		return false
 	}
 	return a.scheduler.Admit(o, class, getVoterGroup(a.findPartition(o.key)), a.now.Monotonic)
 }
@@ -117,9 +145,14 @@ func (a *admitter) admitLocalTasks(o *origin) bool {
 // delaysTakeover reports whether a device has no service until the local requests of o have
 // run: its handle has yet to write, or its acquire is queued behind them.
 func (a *admitter) delaysTakeover(o *origin) bool {
-	h, newest := a.entries.find(o.key).handle, o.queue[len(o.queue)-1]
+	newest := o.queue[len(o.queue)-1]
 	return a.scheduler.IsQueued(o, admission.FirstWrites) ||
-		!newest.isDone() && (newest.request.GetAction() == clientapi.Acquire || h != nil && h.awaitsFirstWrite && h.token == newest.request.GetToken())
+		!newest.isDone() && (newest.isAcquire || a.entries.find(o.key).awaitsFirstWrite(newest.request))
+}
+
+// awaitsFirstWrite reports whether request uses the handle of e, and that has yet to write.
+func (e *entry) awaitsFirstWrite(request *Request) bool {
+	return e.handle != nil && e.handle.awaitsFirstWrite && e.handle.token == request.GetToken()
 }
 
 // getVoterGroup returns one voter that stands for all of those of partition.
@@ -146,10 +179,10 @@ func (a *admitter) findBlockingVoters(key string) (congested admission.Peers, is
 	return congested, congested[0] != 0 && responsiveCount < partition.CountRequiredVoters()
 }
 
-// isStillBlocked reports whether work, which is an origin, still needs peers, and they are still congested.
+// isStillBlocked reports whether work, which is an origin or a waitingKey, still needs peers, and they are still congested.
 func (a *admitter) isStillBlocked(work admission.Work, class admission.Class, peers admission.Peers) bool {
 	return a.host.IsCongested(peers[0]) && a.host.IsCongested(peers[1]) &&
-		(class != admission.Writes || !a.replicator.CanLog(work.(*origin).key))
+		(class != admission.Writes || !a.replicator.CanLog(work.(keyedWork).getKey()))
 }
 
 // admitCommit reports whether e may send its load or write now. If not, e waits.
@@ -208,7 +241,6 @@ func (a *admitter) holdUntilDone(t *task, class admission.Class) *task {
 // skipLateTask reports whether t has completed, or is too near its deadline to begin (B3).
 // It then still waits for its deadline, because its caller would only retry sooner.
 func (a *admitter) skipLateTask(t *task, class admission.Class) bool {
-	t.isSkipped = t.isDone() ||
-		t.request.GetAction() != clientapi.Release && !a.scheduler.CheckDeadline(class, t.deadline-a.now.Monotonic, a.config.GetTimeout(t.request))
+	t.isSkipped = t.isDone() || !t.isRelease && !a.scheduler.CheckDeadline(class, t.deadline-a.now.Monotonic, t.timeout)
 	return t.isSkipped
 }

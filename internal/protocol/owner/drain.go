@@ -121,7 +121,7 @@ func (shard *Shard) HasEndedDrainPeriod() bool {
 
 // HasClientRequests reports whether a request of a client is in progress.
 func (shard *Shard) HasClientRequests() bool {
-	return slices.ContainsFunc(shard.tasks.all, func(t *task) bool { return !t.request.isInternal })
+	return slices.ContainsFunc(shard.tasks.all, (*task).isOfClient)
 }
 
 // HasHandle reports whether the handle with token is current or unverified.

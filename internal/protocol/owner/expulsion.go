@@ -19,6 +19,7 @@ func (shard *Shard) Close() []*Request {
 		return nil
 	}
 	shard.closed.Store(true)
+	shard.intake.claimAll()
 	const reason = "the node has left the cluster"
 	shard.tasks.all.VisitAll(func(t *task) {
 		if t.inDoubt || t.hasEndedHandle {

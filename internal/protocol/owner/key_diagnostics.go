@@ -35,11 +35,16 @@ func (tasks *taskTable) diagnose(t *task, err error) {
 	switch failure, duration := findFailure(request, err), now-t.submittedAt; {
 	case request.isInternal:
 	case failure != nil:
-		if d.failures.Add(request.Key, failure, now); d.failureLog.AllowRecord(now) {
-			tasks.config.Logger.Warn("a request failed", "key", request.Key, "error", failure)
-		}
+		tasks.recordFailure(request.Key, failure)
 	case duration >= slowRequestDuration && d.slowLog.AllowRecord(now):
 		tasks.config.Logger.Warn("a request was slow", "key", request.Key, "duration", duration)
+	}
+}
+
+func (tasks *taskTable) recordFailure(key string, failure error) {
+	d, now := &tasks.diagnostics, tasks.now.Monotonic
+	if d.failures.Add(key, failure, now); d.failureLog.AllowRecord(now) {
+		tasks.config.Logger.Warn("a request failed", "key", key, "error", failure)
 	}
 }
 

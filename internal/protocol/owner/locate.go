@@ -13,7 +13,8 @@ import (
 // locateAttempt is the lookup of a Locate. It moves nothing, so it does not hold
 // back other requests for the key.
 type locateAttempt struct {
-	singleTask
+	scheduled
+	task  *task
 	id    uint64
 	timer lookup.RetryTimer
 	// rejoined has the members that may have an unverified handle of the key, and have yet to answer.
@@ -21,6 +22,8 @@ type locateAttempt struct {
 	// awaitsOwner is set until the owner, if there is one, has answered.
 	awaitsOwner bool
 }
+
+func (a *locateAttempt) IsAwaited() bool { return !a.task.isDone() }
 
 // locator runs the requests that ask where a record is.
 type locator struct {
@@ -32,8 +35,8 @@ type locator struct {
 }
 
 func (l *locator) startLocate(t *task) {
-	t.locate = &locateAttempt{singleTask: singleTask{task: t}}
-	if l.scheduler.Admit(&t.locate.singleTask, admission.Locates, admission.Peers{l.findPartition(t.request.Key).Home}, l.now.Monotonic) {
+	t.locate = &locateAttempt{task: t}
+	if l.scheduler.Admit(t.locate, admission.Locates, admission.Peers{l.findPartition(t.request.Key).Home}, l.now.Monotonic) {
 		l.sendLocate(t)
 	}
 }
@@ -51,7 +54,7 @@ func (l *locator) sendLocate(t *task) {
 		}
 	}
 	attempt.timer.Schedule(l.now.Monotonic, l.config.getBackoff())
-	l.tasks.timers[t.Index] = min(t.deadline, attempt.timer.DueAt)
+	l.tasks.setTimer(t, min(t.deadline, attempt.timer.DueAt))
 	l.sendToHome(&lookup.Request{Key: t.request.Key, Purpose: lookup.PurposeLocate, ID: attempt.id, Timeout: attempt.timer.Interval})
 }
 

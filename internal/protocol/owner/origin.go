@@ -338,6 +338,19 @@ func (origins *originTable) dispatch(t *task) {
 		}
 		o = origins.get(key)
 	}
+	origins.enqueue(o, t)
+	origins.advance(o)
+}
+
+// dispatchAll queues tasks, and then starts them together.
+func (origins *originTable) dispatchAll(o *origin, tasks []*task) {
+	for _, t := range tasks {
+		origins.enqueue(o, t)
+	}
+	origins.advance(o)
+}
+
+func (origins *originTable) enqueue(o *origin, t *task) {
 	o.dropCompletedTasks()
 	// An unverified handle has lost its turn, and its calls must stay behind its resume.
 	switch {
@@ -349,5 +362,4 @@ func (origins *originTable) dispatch(t *task) {
 	default:
 		o.queue = append(o.queue, t)
 	}
-	origins.advance(o)
 }

@@ -34,6 +34,8 @@ type Request struct {
 	AttemptCount int
 
 	task *task
+	// ticket, if not nil, becomes the next task.
+	ticket *Ticket
 	// isInternal marks the shard's own requests, which end with it.
 	isInternal bool
 }
@@ -141,6 +143,9 @@ func (r *Request) EndsHandle() bool {
 	}
 	return false
 }
+
+// IsCleanup reports whether the request ends a handle or a turn. No limit refuses it, since others may wait for that.
+func (r *Request) IsCleanup() bool { return r.EndsHandle() || r.GetTurn() == clientapi.EndTurn }
 
 // getResumed returns the handle that the request resumes, or nil.
 func (r *Request) getResumed() *unverifiedHandle {

@@ -69,6 +69,7 @@ type Shard struct {
 
 	// Requests.
 	tasks     taskTable
+	intake    intake
 	origins   originTable
 	locator   locator
 	admitter  admitter
@@ -134,10 +135,14 @@ func (shard *Shard) connectParts(router *events.Router) {
 	}
 	shard.steps = stepRunner{shardState: node, memory: shard.memory, work: &shard.work, sessions: &shard.sessions}
 	shard.sweeper = sweeper{shardState: node, entries: &shard.entries, memory: shard.memory, replicator: shard.replicator, reporter: shard.reporter, owner: shard}
-	shard.tasks = taskTable{shardState: node, locates: map[uint64]*task{}, process: shard.process}
+	shard.tasks = taskTable{shardState: node, locates: map[uint64]*task{}, process: shard.process, stalls: &shard.sessions.stalls}
 	shard.admitter = admitter{shardState: node, scheduler: shard.scheduler, replicator: shard.replicator, entries: &shard.entries}
 	shard.locator = locator{shardState: node, tasks: &shard.tasks, scheduler: shard.scheduler, verifiedMembers: map[clustermap.Incarnation]bool{}}
 	shard.origins = originTable{shardState: node, tasks: &shard.tasks, admitter: &shard.admitter, memory: shard.memory, handles: &shard.handles, owner: shard, byKey: map[string]*origin{}}
+	shard.intake = intake{
+		shardState: node, tasks: &shard.tasks, admitter: &shard.admitter, origins: &shard.origins,
+		byKey: map[string]*waitingKey{}, unorderedAcquires: map[string]*waitingKey{},
+	}
 }
 
 // beginCall starts a call into the shard, and reports whether the shard is open.

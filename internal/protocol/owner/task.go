@@ -14,6 +14,17 @@ type task struct {
 	collections.SetIndex
 	// request is nil once the task has completed.
 	request *Request
+	// waiting is not nil while the task is in the intake. Only a claim then makes request safe to read (B14).
+	waiting *waitingKey
+	claimState
+	hasTicket bool
+	// These copy what the intake needs of request. isTimed marks one that has a latency histogram.
+	isAcquire, isRelease, isTimed bool
+	conditionToken                uint64
+	timeout                       time.Duration
+	// pendingBytes counts towards Config.MaxPendingBytes. It is 0 for an internal request.
+	pendingBytes int32
+	timer        collections.Timer[*task]
 	// serial rises in the order of submission.
 	serial      uint64
 	submittedAt time.Duration
@@ -34,9 +45,13 @@ type task struct {
 
 func (t *task) isDone() bool { return t.request == nil }
 
+func (t *task) isAwaited() bool { return !t.isDone() && !t.isWithdrawn() }
+
+func (t *task) isOfClient() bool { return t.pendingBytes > 0 && t.isAwaited() }
+
 // getFailureTime returns the deadline, or a later time if work has been done for t (B3).
 func (t *task) getFailureTime() time.Duration {
-	if t.inDoubt || t.request.AttemptCount > 0 && t.request.GetAction() == clientapi.Acquire {
+	if t.inDoubt || t.request.AttemptCount > 0 && t.isAcquire {
 		return t.deadline + t.request.FinishTimeout
 	}
 	return t.deadline
@@ -57,10 +72,8 @@ func (shard *Shard) Submit(request *Request) {
 	if acquire != nil {
 		acquire.Trace.BeginStage(clientapi.StageAdmission, shard.now.Monotonic)
 	}
-	if t := shard.tasks.add(request); !shard.admitter.deferAcquire(t) {
-		shard.origins.dispatch(t)
-		shard.admitWaitingWork()
-	}
+	shard.intake.submit(shard.tasks.add(request))
+	shard.admitWaitingWork()
 }
 
 // Cancel completes request now, unless it has completed already.
@@ -76,7 +89,7 @@ func (shard *Shard) FailAcquires(reason string) {
 		return
 	}
 	shard.tasks.all.VisitAll(func(t *task) {
-		if t.request.GetAction() == clientapi.Acquire && !t.request.isInternal {
+		if t.isAcquire && t.isOfClient() {
 			shard.failTask(t, reason)
 		}
 	})
@@ -141,7 +154,7 @@ func newFencedError(request *Request) error {
 
 // failTask completes t with the error class that its progress allows (R3).
 func (shard *Shard) failTask(t *task, reason string) {
-	if t.isDone() {
+	if !shard.intake.claim(t) {
 		return
 	}
 	shard.sessions.stalls.recordFailedTask(t)
@@ -157,8 +170,8 @@ func (shard *Shard) failTask(t *task, reason string) {
 		class = clientapi.ErrOutcomeUnknown
 		shard.stats.UnknownOutcomes++
 		shard.entries.find(t.request.Key).recordAnswer(t)
-	} else if o := shard.origins.byKey[t.request.Key]; t.isSkipped || o != nil && o.slot.IsWaiting() {
-		if class = errOverloaded; o != nil && shard.scheduler.IsBlocked(o) {
+	} else if o := shard.origins.byKey[t.request.Key]; t.isSkipped || t.waiting != nil || o != nil && o.slot.IsWaiting() {
+		if class = errOverloaded; t.waiting != nil && t.waiting.isBlocked.Load() || o != nil && shard.scheduler.IsBlocked(o) {
 			class = errPeersCongested
 		}
 		shard.stats.Refusals++
@@ -176,20 +189,21 @@ func (e *taskError) Error() string { return e.class.Error() + ": " + e.reason }
 
 func (e *taskError) Unwrap() error { return e.class }
 
-// tickTasks reads only the tasks that are due, because most of a backlog is not in the cache.
+// tickTasks visits only the tasks that are due (B16).
 func (shard *Shard) tickTasks() {
-	for index := len(shard.tasks.all) - 1; index >= 0; index = min(index, len(shard.tasks.all)) - 1 {
-		if shard.now.Monotonic < shard.tasks.timers[index] {
-			continue
-		}
-		switch t := shard.tasks.all[index]; {
-		case shard.now.Monotonic >= t.getFailureTime():
+	tasks, now := &shard.tasks, shard.now.Monotonic
+	for t := range tasks.timers.TakeAllDue(now) {
+		switch {
+		case !shard.intake.claim(t):
+		case now >= t.getFailureTime():
 			shard.stats.Timeouts++
 			shard.failTask(t, "the request timed out")
 		case t.locate == nil:
-			shard.tasks.timers[index] = t.getFailureTime()
-		case t.locate.timer.IsDue(shard.now.Monotonic, shard.host, shard.findPartition(t.request.Key).Home):
+			tasks.setTimer(t, t.getFailureTime())
+		case t.locate.timer.IsDue(now, shard.host, shard.findPartition(t.request.Key).Home):
 			shard.locator.sendLocate(t)
+		default:
+			tasks.setTimer(t, now+1)
 		}
 	}
 }

@@ -41,8 +41,14 @@ func (shard *Shard) startWork(work admission.Work, class admission.Class) {
 		shard.origins.start(work, class)
 	case *pipeline:
 		shard.startCommit(work)
-	case *singleTask:
-		shard.startSingleTask(work, class)
+	case *waitingKey:
+		shard.intake.start(work)
+	case *locateAttempt:
+		if shard.admitter.skipLateTask(work.task, class) {
+			work.slot.Release()
+		} else {
+			shard.locator.sendLocate(work.task)
+		}
 	}
 }
 
@@ -55,21 +61,5 @@ func (shard *Shard) startCommit(p *pipeline) {
 		shard.startLoad(e)
 	default:
 		shard.advancePipeline(e)
-	}
-}
-
-func (shard *Shard) startSingleTask(s *singleTask, class admission.Class) {
-	switch {
-	case shard.admitter.skipLateTask(s.task, class):
-		s.slot.Release()
-	case class == admission.Locates:
-		shard.locator.sendLocate(s.task)
-	default:
-		// An origin that waits for a slot takes this one, so that the acquire does not wait twice.
-		if o := shard.origins.get(s.request.Key); o.lookupID == 0 {
-			s.slot.MoveTo(&o.slot)
-		}
-		s.slot.Release()
-		shard.origins.dispatch(s.task)
 	}
 }

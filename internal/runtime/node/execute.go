@@ -29,7 +29,9 @@ func (n *Node) Submit(request *owner.Request) { n.postCommand(command{request: r
 
 // Cancel fails a submitted request, unless it completes first. The cancellation waits behind
 // earlier submissions, so the caller must not reuse request. Like Submit, it needs a Flush.
-func (n *Node) Cancel(request *owner.Request) { n.postCommand(command{request, new(completion)}) }
+func (n *Node) Cancel(request *owner.Request) {
+	n.postCommand(command{request: request, cancelled: new(completion)})
+}
 
 // Detach ends a handle at once, and leaves its token valid for the grace period.
 // Like Submit, it needs a Flush.
@@ -39,19 +41,40 @@ func (n *Node) Detach(key string, token uint64) (hadHandle bool) { return n.core
 // Like Submit, it needs a Flush.
 func (n *Node) DiscardHandle(key string, token uint64) { n.core.DiscardHandle(key, token) }
 
+const (
+	// From floodCallerCount callers in Execute, those with at most maxUnwatchedTimeout left do not
+	// watch their contexts. The core times them out, so a failure wakes its caller once and not twice (B7).
+	floodCallerCount    = 4096
+	maxUnwatchedTimeout = time.Second
+	// Work that has begun may take 1/finishTimeoutDivisor of its timeout more, up to maxFinishTimeout.
+	finishTimeoutDivisor = 4
+	maxFinishTimeout     = time.Second
+)
+
 // completion lets a goroutine wait for a request without allocating.
 type completion struct {
 	done   wakeup.Signal
 	onDone func(*owner.Request)
 	// stepCount is 1 for the request, plus 1 for a cancellation that refers to it.
 	stepCount atomic.Int32
+	// pacer is nil unless the caller waits for done alone. It then raises done after a retryable failure.
+	pacer *failurePacer
+	ctx   context.Context
+	// batch is the one that has held the failure, or nil.
+	batch *failureBatch
 }
 
 var completions = sync.Pool{New: func() any {
 	created := &completion{done: wakeup.NewSignal()}
-	created.onDone = func(*owner.Request) { created.finishStep() }
+	created.onDone = created.handleDone
 	return created
 }}
+
+func (c *completion) handleDone(request *owner.Request) {
+	if c.pacer == nil || !isRetryable(request.Err) || !c.pacer.deferWakeup(c) {
+		c.finishStep()
+	}
+}
 
 func (c *completion) finishStep() {
 	if c.stepCount.Add(-1) == 0 {
@@ -59,22 +82,25 @@ func (c *completion) finishStep() {
 	}
 }
 
-// Execute runs request to completion and returns its error. It overwrites
-// request.Done and request.Unordered, and request.Timeout if ctx has a deadline.
+// Execute runs request to completion and returns its error. It overwrites request.Done,
+// request.Unordered and request.Deadline, and request.Timeout if ctx has a deadline.
 // If ctx ends first, the error also matches ctx.Err().
 func (n *Node) Execute(ctx context.Context, request *owner.Request) error {
 	// A release that fails still ends its handle, so it is always submitted.
 	if err := ctx.Err(); err != nil && request.GetAction() != clientapi.Release {
 		return WrapUnavailable(err)
 	}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+	deadline, hasDeadline := ctx.Deadline()
+	if request.Deadline = 0; hasDeadline {
 		// A Timeout of 0 would select the default.
-		request.Timeout, request.FinishTimeout = max(time.Until(deadline), time.Nanosecond), finishTimeout
+		request.Timeout = max(time.Until(deadline), time.Nanosecond)
+		request.FinishTimeout = min(request.Timeout/finishTimeoutDivisor, maxFinishTimeout)
 	}
-	if acquire := request.AsAcquire(); acquire != nil {
+	acquire := request.AsAcquire()
+	if acquire != nil {
 		acquire.SubmittedAt = n.ReadMonotonicTime()
-		n.acquireCount.Add(1)
-		defer n.acquireCount.Add(-1)
+		n.callers.acquireCount.Add(1)
+		defer n.callers.acquireCount.Add(-1)
 		if trace := clientapi.FindTrace(ctx); trace != nil {
 			acquire.Trace = trace
 			trace.BeginCall(n.clock.getElapsed())
@@ -84,22 +110,17 @@ func (n *Node) Execute(ctx context.Context, request *owner.Request) error {
 	waiter := completions.Get().(*completion)
 	waiter.stepCount.Store(1)
 	request.Done, request.Unordered = waiter.onDone, true
-	if n.postCommand(command{request: request}) {
-		n.flushSoon()
-		n.expediteControl()
-	}
-	isPaced := false
-	select {
-	case <-waiter.done:
-	case <-ctx.Done():
-		// Meanwhile the core finishes the request or times it out, which saves the cancellation.
-		isPaced = true
-		n.failures.waitForPermit(ctx)
-		if waiter.stepCount.CompareAndSwap(1, 2) && n.postCommand(command{request, waiter}) {
-			n.flushSoon()
+	if hasDeadline && request.Timeout <= maxUnwatchedTimeout {
+		defer n.callers.shortTimeoutCount.Add(-1)
+		if n.callers.shortTimeoutCount.Add(1) >= floodCallerCount {
+			waiter.pacer, waiter.ctx = n.failures, ctx
+			if acquire != nil {
+				acquire.IsCancelled = func() bool { return isCancelled(ctx) } // H23
+			}
 		}
-		<-waiter.done
 	}
+	isPaced := n.submitAndWait(ctx, request, waiter)
+	waiter.pacer, waiter.ctx, waiter.batch = nil, nil, nil
 	completions.Put(waiter)
 	if request.Err == nil {
 		n.failures.recordSuccess()
@@ -108,9 +129,44 @@ func (n *Node) Execute(ctx context.Context, request *owner.Request) error {
 	return n.reportFailure(ctx, request.Err, isPaced)
 }
 
+// submitAndWait returns once the node no longer refers to request. It reports whether a failure has had its permit (B7).
+func (n *Node) submitAndWait(ctx context.Context, request *owner.Request, waiter *completion) (isPaced bool) {
+	ticket := request.IssueTicket()
+	if n.postCommand(command{request: request, ticket: ticket}) {
+		n.flushSoon()
+		n.expediteControl()
+	}
+	if waiter.pacer != nil {
+		if <-waiter.done; waiter.batch != nil {
+			waiter.batch.callers.Done()
+		}
+		return true
+	}
+	select {
+	case <-waiter.done:
+		return false
+	case <-ctx.Done():
+	}
+	if err := ticket.Withdraw(); err != nil {
+		request.Err = err
+		return false
+	}
+	// Meanwhile the core finishes the request or times it out, which saves the cancellation.
+	n.failures.waitForPermit(ctx)
+	if waiter.stepCount.CompareAndSwap(1, 2) && n.postCommand(command{request: request, cancelled: waiter}) {
+		n.flushSoon()
+	}
+	<-waiter.done
+	return true
+}
+
+func isRetryable(err error) bool {
+	return errors.Is(err, clientapi.ErrUnavailable) || errors.Is(err, clientapi.ErrOutcomeUnknown)
+}
+
 // reportFailure paces a retryable err, and adds the error of ctx to it.
 func (n *Node) reportFailure(ctx context.Context, err error, isPaced bool) error {
-	if !errors.Is(err, clientapi.ErrUnavailable) && !errors.Is(err, clientapi.ErrOutcomeUnknown) {
+	if !isRetryable(err) {
 		return err
 	}
 	if !isPaced {

@@ -19,20 +19,16 @@ const (
 	overloadFailureBurst = 1 << 11
 	overloadTime         = time.Second
 	// Beyond that they return in batches of failuresPerProcessor.
-	failuresPerProcessor = 100
-	// While they would displace useful work, the next batch waits for as long as the last one
-	// ran, within these limits. A longer wait delays them by seconds, and none at all stops that work.
-	minBatchInterval = time.Millisecond
-	maxBatchInterval = 100 * time.Millisecond
-	// finishTimeout is how long work that has begun continues while its failure would be paced.
-	finishTimeout = time.Second
+	failuresPerProcessor = 300
+	// batchInterval lets the node's own goroutines run between two batches. Without it they get no work done.
+	batchInterval = time.Millisecond
 )
 
 // failurePacer limits the share of the processors that failed calls and their
 // retries take (B7). Tens of thousands of callers with short deadlines would
 // otherwise keep the node's own goroutines from running, and so fail for ever.
 //
-// Failures get half of the time while other calls succeed, and all of it otherwise.
+// A batch must have run before the next begins, which keeps the run queue short.
 // See journal/design/deadlines.md.
 type failurePacer struct {
 	origin time.Time
@@ -50,7 +46,9 @@ type failurePacer struct {
 type failureBatch struct {
 	freeCount int
 	released  chan struct{}
-	callers   sync.WaitGroup
+	// waiters are the callers that do not wait for released.
+	waiters []*completion
+	callers sync.WaitGroup
 }
 
 func newFailurePacer(isBacklogged func() bool) *failurePacer {
@@ -73,7 +71,7 @@ func (p *failurePacer) waitForPermit(ctx context.Context) {
 	if isCancelled(ctx) || p.takeCredit() {
 		return
 	}
-	batch := p.joinBatch()
+	batch := p.joinBatch(nil)
 	select {
 	case <-batch.released:
 	case <-ctx.Done():
@@ -82,6 +80,11 @@ func (p *failurePacer) waitForPermit(ctx context.Context) {
 		}
 	}
 	batch.callers.Done()
+}
+
+// deferWakeup is waitForPermit for a caller that is still asleep. It reports whether a batch will wake it.
+func (p *failurePacer) deferWakeup(waiter *completion) bool {
+	return !isCancelled(waiter.ctx) && !p.takeCredit() && p.joinBatch(waiter) != nil
 }
 
 func isCancelled(ctx context.Context) bool { return errors.Is(ctx.Err(), context.Canceled) }
@@ -106,7 +109,7 @@ func (p *failurePacer) takeCredit() bool {
 	}
 }
 
-func (p *failurePacer) joinBatch() *failureBatch {
+func (p *failurePacer) joinBatch(waiter *completion) *failureBatch {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.batches) == 0 {
@@ -118,27 +121,29 @@ func (p *failurePacer) joinBatch() *failureBatch {
 	last := p.batches[len(p.batches)-1]
 	last.freeCount--
 	last.callers.Add(1)
+	if waiter != nil {
+		waiter.batch, last.waiters = last, append(last.waiters, waiter)
+	}
 	return last
 }
 
 // releaseBatches waits until each batch has run, so it slows down on a starved host.
 func (p *failurePacer) releaseBatches() {
-	var runTime time.Duration
 	for hasMore := true; hasMore; {
-		if p.isOverloaded() {
-			time.Sleep(min(max(runTime, minBatchInterval), maxBatchInterval))
-		} else if !p.hasFullBatch() {
-			time.Sleep(minBatchInterval) // so that a few callers cannot spin on instant refusals
+		// In an outage, the interval only keeps a few callers from spinning on instant refusals.
+		if p.isOverloaded() || !p.hasFullBatch() {
+			time.Sleep(batchInterval)
 		}
 		p.mutex.Lock()
 		first := p.batches[0]
 		p.batches = p.batches[1:]
 		hasMore = len(p.batches) > 0
 		p.mutex.Unlock()
-		releasedAt := time.Now()
 		close(first.released)
+		for _, waiter := range first.waiters {
+			waiter.finishStep()
+		}
 		first.callers.Wait()
-		runTime = time.Since(releasedAt)
 	}
 }
 

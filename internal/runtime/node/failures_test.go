@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
 
 // newExhaustedPacer returns the pacer of a backlogged node, after its burst.
@@ -27,7 +30,7 @@ func TestFailuresArePacedAfterABurst(t *testing.T) {
 		hasSuccess    bool
 		expectedDelay time.Duration
 	}{
-		"overload": {hasSuccess: true, expectedDelay: batchCount * minBatchInterval},
+		"overload": {hasSuccess: true, expectedDelay: batchCount * batchInterval},
 		"outage":   {},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -41,7 +44,7 @@ func TestFailuresArePacedAfterABurst(t *testing.T) {
 				synctest.Wait()
 			}
 			callers.Wait()
-			require.Equal(t, minBatchInterval+test.expectedDelay, time.Since(start), name)
+			require.Equal(t, batchInterval+test.expectedDelay, time.Since(start), name)
 		})
 	}
 }
@@ -55,32 +58,29 @@ func TestCancellationEndsWaitForPermit(t *testing.T) {
 		pacer.waitForPermit(ctx)
 
 		require.Equal(t, time.Microsecond, time.Since(start))
-		time.Sleep(minBatchInterval) // releaseBatches ends
+		time.Sleep(batchInterval) // releaseBatches ends
 	})
 }
 
-func TestFailuresGetHalfOfTheTimeOnlyInBacklog(t *testing.T) {
-	const runTime = 5 * time.Millisecond
-	for isBacklogged, expectedInterval := range map[bool]time.Duration{true: runTime, false: minBatchInterval} {
-		synctest.Test(t, func(t *testing.T) {
-			pacer := newExhaustedPacer(t)
-			pacer.recordSuccess()
-			pacer.isBacklogged = func() bool { return isBacklogged }
-			running := pacer.joinBatch()
-			last := running
-			for last == running {
-				last = pacer.joinBatch()
-				last.callers.Done()
+func TestBatchWakesSleepingCallers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, start := newExhaustedPacer(t), time.Now()
+		cancelled, cancel := context.WithCancel(t.Context())
+		cancel()
+		finish := func(ctx context.Context, err error) time.Duration {
+			waiter := &completion{done: wakeup.NewSignal(), pacer: pacer, ctx: ctx}
+			waiter.stepCount.Store(1)
+			waiter.handleDone(&Request{Err: err})
+			if <-waiter.done; waiter.batch != nil {
+				waiter.batch.callers.Done()
 			}
-			<-running.released
-			time.AfterFunc(runTime, running.callers.Done)
-			start := time.Now()
+			return time.Since(start)
+		}
 
-			<-last.released
-
-			require.Equal(t, runTime+expectedInterval, time.Since(start))
-		})
-	}
+		require.Zero(t, finish(t.Context(), nil))
+		require.Zero(t, finish(cancelled, clientapi.ErrUnavailable))
+		require.Equal(t, batchInterval, finish(t.Context(), clientapi.ErrUnavailable))
+	})
 }
 
 func TestBurstOfFailuresIsSmallerInOverload(t *testing.T) {

@@ -11,22 +11,29 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/owner"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
-func TestCallersDoNotWaitForBusyCore(t *testing.T) {
-	internal := testcluster.Start(t, testcluster.Options{}).Internal(0)
-	// A request that is too large completes inside Submit, under the core's mutex.
-	isBlocking, unblock := make(chan struct{}), make(chan struct{})
+// blockCore holds the core's mutex for key until unblock is called.
+func blockCore(internal *node.Node, key string) (unblock func()) {
+	// A release without a token completes inside Submit.
+	isBlocking, unblocked := make(chan struct{}), make(chan struct{})
 	go internal.Submit(&owner.Request{
-		Key:     string(make([]byte, 1<<20)),
-		Payload: &owner.Execute{},
+		Key:     key,
+		Payload: &owner.Release{},
 		Done: func(*owner.Request) {
 			close(isBlocking)
-			<-unblock
+			<-unblocked
 		},
 	})
 	<-isBlocking
+	return func() { close(unblocked) }
+}
+
+func TestCallersDoNotWaitForBusyCore(t *testing.T) {
+	internal := testcluster.Start(t, testcluster.Options{}).Internal(0)
+	unblock := blockCore(internal, "key")
 
 	requests := make([]owner.Request, 100)
 	var completions sync.WaitGroup
@@ -44,7 +51,7 @@ func TestCallersDoNotWaitForBusyCore(t *testing.T) {
 		isSubmitted.Store(true)
 	}()
 	assert.Eventually(t, isSubmitted.Load, testcluster.Timeout, testcluster.PollInterval)
-	close(unblock)
+	unblock()
 
 	completions.Wait()
 	for index := range requests {

@@ -40,7 +40,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B3 a request begins just before its deadline", "owner.TestWriteNearItsDeadlineNeverRuns",
-		forceTrue("protocol/admission", "remaining >= min(latencyMargin*c.medianLatency, timeout/2)"),
+		forceTrue("protocol/admission", "remaining >= min(needed, timeout/2)"),
 	},
 	{
 		"B2 a window ignores short timeouts", "admission.TestWindowNarrowsForShortTimeouts",
@@ -48,7 +48,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B2 an ordered acquire joins the backlog", "owner.TestOrderedAcquireIsNotOvertaken",
-		replaceText("protocol/owner", " || !t.request.Unordered", ""),
+		replaceText("protocol/owner", "t.isAcquire && request.Unordered", "t.isAcquire"),
 	},
 	{
 		"B3 work that has begun fails at its deadline", "owner.TestFinishTimeoutExtendsOnlyWorkThatHasBegun",
@@ -72,7 +72,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B5 a write stays blocked after a stall", "simulator.TestEndOfStallUnblocksWriteWithCongestedVoters",
-		forceFalse("protocol/owner", "a.replicator.CanLog(work.(*origin).key)"),
+		forceFalse("protocol/owner", "a.replicator.CanLog(work.(keyedWork).getKey())"),
 	},
 	{
 		"B6 a commit has any number of operations", "owner.TestLargeRecordRunsFewOperationsForEachCommit",
@@ -92,10 +92,10 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B7 failures return at once", "node.TestFailuresArePacedAfterABurst",
-		forceTrue("runtime/node", "p.takeCredit()"),
+		forceTrue("runtime/node#waitForPermit", "p.takeCredit()"),
 	},
 	{
-		"B7 failures take all of the time in an overload", "node.TestFailuresGetHalfOfTheTimeOnlyInBacklog",
+		"B7 failures take all of the time in an overload", "node.TestFailuresArePacedAfterABurst",
 		forceFalse("runtime/node", "p.isOverloaded()"),
 	},
 	{
@@ -144,7 +144,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B13 an accept loop never waits", "node.TestWaitForCapacityWaitsOnlyWhileAcquiresAreQueued",
-		forceTrue("runtime/node", "n.acquireCount.Load() < maxPendingAcquires"),
+		forceTrue("runtime/node", "n.callers.acquireCount.Load() < maxPendingAcquires"),
 	},
 	{
 		"B2 a load for a blocked partition keeps its slot", "owner.TestWorkOfBlockedPartitionHoldsNoSlot",

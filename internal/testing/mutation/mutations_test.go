@@ -29,7 +29,7 @@ type mutation struct {
 }
 
 var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, healthMutations, replicationMutations, replicaSetMutations, placementMutations, diskMutations, ownershipMutations, handleMutations, tokenMutations, acquireMutations, noticeMutations,
-	confirmedReadMutations, declarationMutations, exitMutations, backPressureMutations, voterSelectionMutations, homeTermMutations, ownerLogMutations, resumeMutations, queueMutations)
+	confirmedReadMutations, declarationMutations, exitMutations, backPressureMutations, intakeMutations, voterSelectionMutations, homeTermMutations, ownerLogMutations, resumeMutations, queueMutations)
 
 func replaceText(scope, oldText, newText string) []Patch { return []Patch{{scope, oldText, newText}} }
 

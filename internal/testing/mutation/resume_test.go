@@ -20,7 +20,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"B2 a first write waits behind other writes", "owner.TestOnlyFirstWriteAfterAcquirePassesBacklog",
-		forceFalse("protocol/owner", "h.awaitsFirstWrite"),
+		forceFalse("protocol/owner", "e.handle.awaitsFirstWrite && e.handle.token == request.GetToken()"),
 	},
 	{
 		"B2 a read takes the position of a first write", "owner.TestOnlyFirstWriteAfterAcquirePassesBacklog",
@@ -28,11 +28,11 @@ var resumeMutations = []mutation{
 	},
 	{
 		"B2 an acquire waits with an earlier write of its key", "owner.TestAcquirePassesBacklogWithEarlierWriteOfItsKey",
-		forceFalse("protocol/owner", "newest.request.GetAction() == clientapi.Acquire"),
+		forceFalse("protocol/owner", "newest.isAcquire"),
 	},
 	{
 		"B5 a first write waits for congested voters", "owner.TestFirstWriteRunsWhileItsQuorumIsCongested",
-		forceTrue("protocol/owner", "class == admission.Writes"),
+		forceTrue("protocol/owner#admitLocalTasks", "class == admission.Writes"),
 	},
 	{
 		"H7 a call misses the failure of its resume", "owner.TestCallNeedsNoTicksUntilItsResumeFails",

@@ -27,6 +27,8 @@ type attempt struct {
 	operation *operation
 	process   *process
 	request   owner.Request
+	// ticket is that of an unordered request, which stands for a Go caller.
+	ticket *owner.Ticket
 	// firstStep is no later than the step that submitted the request.
 	firstStep int
 	isDone    bool
@@ -66,9 +68,27 @@ func (h *history) submit(p *process, o *operation, timeout time.Duration, then f
 	p.attempts = append(p.attempts, a)
 	p.runStep(func() {
 		p.step.submitted = a
-		p.core.Submit(&a.request)
+		if o.isUnordered {
+			a.ticket = a.request.IssueTicket()
+		}
+		if a.ticket.Claim() {
+			p.core.Submit(&a.request)
+		}
 	})
 	return a
+}
+
+// cancel withdraws the request if it has not started (B14).
+func (a *attempt) cancel() {
+	a.process.runStep(func() {
+		if err := a.ticket.Withdraw(); err != nil {
+			a.history.cluster.counters["withdrawn requests"]++
+			a.request.Err = err
+			a.handleDone(&a.request)
+		} else if !a.isDone {
+			a.process.core.Cancel(&a.request)
+		}
+	})
 }
 
 func readLocally(p *process, o *operation) (record.Record, bool) {

@@ -206,6 +206,7 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	ownership.MaxOtherCommits = drawOne(random, ownership.MaxOtherCommits, 1)
 	ownership.MaxBytesPerCommit = drawOne(random, ownership.MaxBytesPerCommit, ownership.MaxBytesPerCommit, 1)
 	ownership.MaxQueuedBytes = drawOne(random, ownership.MaxQueuedBytes, ownership.MaxQueuedBytes, 1024)
+	ownership.MaxPendingBytes = min(ownership.MaxPendingBytes, 32*int64(ownership.MaxQueuedBytes))
 	ownership.MaxRetriesPerTick = drawOne(random, ownership.MaxRetriesPerTick, ownership.MaxRetriesPerTick, 1)
 	if random.IntN(5) == 0 {
 		ownership.MaxMemoryBytes, ownership.MaxRequestLogBytes = lowMemoryBytes, lowRequestLogBytes

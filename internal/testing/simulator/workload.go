@@ -303,9 +303,7 @@ func (w *workload) runAttempt(p *process, o *operation, attemptNumber int, then 
 		}
 	})
 	if w.drawChance(0.03) {
-		w.schedule(w.drawSkewedDuration(8*w.settings.maxLatency), func() {
-			p.runStep(func() { p.core.Cancel(&pending.request) })
-		})
+		w.schedule(w.drawSkewedDuration(8*w.settings.maxLatency), pending.cancel)
 	}
 }
 

@@ -1,0 +1,86 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
+)
+
+// K25: a call needed the core in order to return.
+func TestCallsReturnAtTheirDeadlinesWhileCoreIsBusy(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	unblock := blockCore(cluster.Internal(0), "key")
+	failures := make(chan error, 2)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	go func() { failures <- cluster.Node(0).Set(ctx, "key", "value") }()
+	go func() {
+		_, err := cluster.Node(0).Acquire(ctx, "key")
+		failures <- err
+	}()
+
+	assert.Eventually(t, func() bool { return len(failures) == cap(failures) }, testcluster.Timeout, time.Millisecond)
+	unblock()
+
+	for range cap(failures) {
+		err := <-failures
+		require.ErrorIs(t, err, roamkv.ErrUnavailable)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	}
+	count, err := cluster.Node(0).Increment(t.Context(), "key", "count", 1)
+	require.NoError(t, err, "the key has a string")
+	require.EqualValues(t, 1, count)
+}
+
+// Enough callers have short deadlines that the later ones do not watch their contexts.
+func TestFloodOfShortDeadlinesReportsOutcomesTruthfully(t *testing.T) {
+	const callerCount, callsPerCaller = 5000, 3
+	embedded := testcluster.Start(t, testcluster.Options{}).Node(0)
+	var callers errgroup.Group
+	successCounts, unknownCounts := make([]int64, callerCount), make([]int64, callerCount)
+	for index := range callerCount {
+		callers.Go(func() error {
+			for callIndex := range callsPerCaller {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(1+callIndex*50)*time.Millisecond)
+				_, err := embedded.Increment(ctx, strconv.Itoa(index%500), "count", 1)
+				switch cancel(); {
+				case err == nil:
+					successCounts[index]++
+				case errors.Is(err, roamkv.ErrOutcomeUnknown):
+					unknownCounts[index]++
+				case !errors.Is(err, roamkv.ErrUnavailable):
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, callers.Wait())
+
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	for keyIndex := range 500 {
+		var minCount, maxCount int64
+		for index := keyIndex; index < callerCount; index += 500 {
+			minCount, maxCount = minCount+successCounts[index], maxCount+successCounts[index]+unknownCounts[index]
+		}
+		callers.Go(func() error {
+			count, err := embedded.Increment(ctx, strconv.Itoa(keyIndex), "count", 0)
+			for err != nil && ctx.Err() == nil {
+				count, err = embedded.Increment(ctx, strconv.Itoa(keyIndex), "count", 0)
+			}
+			assert.True(t, minCount <= count && count <= maxCount, "key %d has the count %d, expected %d to %d", keyIndex, count, minCount, maxCount)
+			return err
+		})
+	}
+	require.NoError(t, callers.Wait())
+}

@@ -1,0 +1,45 @@
+package mutation
+
+// intakeMutations remove rules B14 to B16, and the parts of B3 and B7 that they need.
+var intakeMutations = []mutation{
+	{
+		"B14 a request waits in an origin", "owner.TestBacklogOfEachClassHasNoOrigins",
+		forceFalse("protocol/owner#submit", "mustWait && w == nil"),
+	},
+	{
+		"B14 a withdrawn request starts", "owner.TestWithdrawnRequestIsNeverRead",
+		forceTrue("protocol/owner", "s.value.Load() == claimed"),
+	},
+	{
+		"B14 a caller waits for the core", "node.TestCallsReturnAtTheirDeadlinesWhileCoreIsBusy",
+		replaceText("runtime/node", "ticket := request.IssueTicket()", "var ticket *owner.Ticket"),
+	},
+	{
+		"B14 an acquire overtakes the writes of its key", "owner.TestRequestsOfOneKeyKeepTheirOrderAcrossClasses",
+		skipStatement("protocol/owner", "in.passToOrigin(request.Key)"),
+	},
+	{
+		"B15 any number of requests wait", "owner.TestPendingRequestsAreBounded",
+		forceFalse("protocol/owner", "in.isFull(t, index)"),
+	},
+	{
+		"B15 a full backlog refuses work that could start", "owner.TestFullBacklogOfOneClassRefusesNoWorkThatCanStart",
+		forceTrue("protocol/owner", "in.mayBeHeldUp(request.Key)"),
+	},
+	{
+		"B16 a tick visits all blocked work", "admission.TestUnblockDoesNotVisitBacklogOfCongestedPeer",
+		forceTrue("protocol/admission", "groupCount < 0"),
+	},
+	{
+		"B3 an acquire ignores the time of its load", "admission.TestDeadlineOfAcquireIncludesItsLoad",
+		forceTrue("protocol/admission", "next.heldWeight == 0"),
+	},
+	{
+		"B3 doubtful work starts in a long queue", "admission.TestDeadlineHasLargerMarginInLongQueue",
+		forceFalse("protocol/admission", "c.memberCount >= c.limit"),
+	},
+	{
+		"B7 failures of sleeping callers return at once", "node.TestBatchWakesSleepingCallers",
+		forceFalse("runtime/node", "c.pacer.deferWakeup(c)"),
+	},
+}

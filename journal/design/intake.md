@@ -1,0 +1,44 @@
+# Requests wait in an intake
+
+## Problem
+
+After the crash of a dense node, each survivor had 70,000 to 90,000 acquires in its core. From their first deadline it ran 19,000 cancellations a second and as many resubmissions under the owner's lock.
+The oldest acquire started first, B3 counted its lookup but not its load, and so it expired midway. Ticks visited the backlog, and held the lock 16% to 29% of the time. Calls returned seconds late ([K25](../bugs/k25-calls-return-late-in-overload.md)).
+
+## Options
+
+| Option | Result |
+|---|---|
+| A semaphore in the node, which keeps acquires above 3,072 out of the core and starts the newest first | A prototype. It restored 1.2 lookups for each takeover. But the acquires of a blocked partition fill it, it ignores the groups by peer, and the simulator does not run it |
+| The same for writes | Not built. Writes of one key would no longer share a commit, which is why goodput rises with a backlog |
+| Refusing a request whose expected wait exceeds its timeout | Not built. 100,000 callers with a back-off of 100 ms then fail a million times a second, against 25,000 if they wait for a deadline of 4 s |
+| **A queue by key in front of the shard's tasks, from which a caller withdraws with one compare-and-swap** | Chosen. The windows of B2 pull from it, so their slots expire as before, and a blocked partition holds up no other |
+
+A key keeps its position when its callers give up. So a retry has a whole timeout when its turn comes, and no device starves, as it would if the newest went first.
+
+## The cost of a failure
+
+`GOMAXPROCS=2 go test ./internal/runtime/node -run '^$' -bench DelayAfterDeadline/overload/timeout=250 -benchtime 1x`: three nodes and 25,000 callers in one process, which retry at once after 250 ms.
+Single runs on a busy 32-core guest, unless a cell has two. Each row adds to the one above.
+
+| Change | Thousand calls/s | Median delay, s | Longest, s | Thousand successes/s |
+|---|---|---|---|---|
+| 596ef666 | 50 | 0.23 | 0.85 | 28 |
+| Withdrawal without the core | 53 | 0.00 | 0.93 | 27 |
+| A failed call reuses its memory | 46 | 0.08 | 1.33 | 22 |
+| The core times the call out, and the pacer wakes it: one wake-up | 70 | 0.08 | 0.59 | 33 |
+| Batches pause for 1 ms, and not for as long as the last one ran | 75, 84 | 0.09, 0.05 | 0.60, 0.41 | 27, 32 |
+| 200 failures for each processor in a batch, not 100 | 93, 88 | 0.03, 0.04 | 0.23, 0.27 | 32, 29 |
+| 400 | 99, 96 | 0.02, 0.02 | 0.27, 0.20 | 37, 33 |
+| 1,000 | 97, 88 | 0.02, 0.03 | 0.20, 0.28 | 32, 22 |
+| No store at all | 100 | 0.00 | 0.09 | |
+
+With 75,000 callers, batches of 200, 400 and 1,000 kept 29,000, 19,000 and 8,000 successes a second, and were up to 1.4, 1.2 and 2.3 s late. So a batch has 300.
+
+- **Wrong guess: that the cancellation under the lock was the cost.** Withdrawal alone gained nothing here. Most of a failure is the cache misses of each wake-up, on the caller's stack and context.
+- **The old pause did not give failures half of the time.** A batch's run time included the turns of the node's goroutines, so failures got a fifth.
+- **Without any pacing** the slowest calls were still 0.6 s late, because the scheduler is unfair to a long run queue. Goodput halved, and on one processor fell to 40 a second.
+- **What remains** is the garbage collector. A cycle scans 25,000 stacks, and takes both processors for 0.2 s.
+
+The single wake-up has a price: such a caller does not watch its context, so it notices a cancellation only at its deadline. Hence it applies only from 4,096 callers with at most a second left.
+Polling their contexts would cost 7% of a core for each 25,000 (estimated).
