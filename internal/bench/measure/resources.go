@@ -70,6 +70,7 @@ func (m *ProcessMeter) AddSample(sample worker.Sample) {
 	if sample.Health.IsLeader {
 		share.LeaderCPU = share.CPU
 	}
+	share.IsUnhealthy = sample.Health.IsUnhealthy
 	if sample.Health.IsVoter {
 		share.VoterCPU, share.VoterResidentBytes, share.VoterCount = share.CPU, share.ResidentBytes, 1
 	}

@@ -201,6 +201,8 @@ type Interval struct {
 	// IsDegraded is the view of the highest Epoch that any node had.
 	Epoch      uint64
 	IsDegraded bool
+	// IsUnhealthy is set if any node reported that.
+	IsUnhealthy bool
 }
 
 // AddResources adds the CPU time, memory and process counts of other.
@@ -228,6 +230,7 @@ func (i *Interval) Merge(other *Interval) {
 	i.Completed += other.Completed
 	i.Takeovers += other.Takeovers
 	i.AddResources(other)
+	i.IsUnhealthy = i.IsUnhealthy || other.IsUnhealthy
 	if other.Epoch > i.Epoch {
 		i.Epoch, i.IsDegraded = other.Epoch, other.IsDegraded
 	}

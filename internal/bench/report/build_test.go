@@ -184,6 +184,22 @@ func TestKillOfNodeWithoutCopiesIgnoresLaterDegradation(t *testing.T) {
 	require.Zero(t, events[2].RedundancyRestoredSeconds)
 }
 
+func TestTimeToHealthEndsWithLastUnhealthySample(t *testing.T) {
+	load, err := workload.Parse(strings.NewReader(`{"name": "test", "nodes": 6, "stable_nodes": 3, "records": 6, "duration_s": 30, "ops_per_s": 1, "events": [
+		{"at_s": 1, "action": "kill", "nodes": [3]}, {"at_s": 10, "action": "kill", "nodes": [4]}, {"at_s": 20, "action": "kill", "nodes": [5]}]}`))
+	require.NoError(t, err)
+	totals := measure.NewTotals(load)
+	first, second := measure.NewProcessMeter(load, totals, 0, 0), measure.NewProcessMeter(load, totals, 1, 0)
+	for at := time.Duration(0); at <= 30*time.Second; at += worker.SampleInterval {
+		first.AddSample(worker.Sample{At: at, Health: target.Health{IsUnhealthy: at == 2*time.Second || at > 21*time.Second}})
+		second.AddSample(worker.Sample{At: at, Health: target.Health{IsUnhealthy: at == 4*time.Second}})
+	}
+	events := Build(&target.Plan{Workload: load}, &schedule.Summary{EventKeys: make([][]uint32, 3)}, totals).Events
+	require.EqualValues(t, 3, *events[0].HealthySeconds)
+	require.Zero(t, *events[1].HealthySeconds)
+	require.Equal(t, Never, *events[2].HealthySeconds)
+}
+
 func TestErrorsOtherThanFencingAreCounted(t *testing.T) {
 	var entries []history.Entry
 	for _, outcome := range []history.Outcome{history.OutcomeOK, history.OutcomeFenced, history.OutcomeRefused, history.OutcomeUnknown} {

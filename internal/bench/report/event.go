@@ -33,6 +33,9 @@ func (b *builder) buildEvent(index int) Event {
 	}
 	sum, seconds := b.sumEvent(event, 0)
 	built.GoodputPerSecond, built.TakeoversPerSecond = computeRatio(sum.Completed, seconds), computeRatio(sum.Takeovers, seconds)
+	if b.load.StableNodes > 0 && event.IsFault() {
+		built.HealthySeconds = new(b.measureTimeToHealth(event))
+	}
 	if event.RestartAfter != nil {
 		if built.ReadySeconds = Figure(totals.MaxReadyTime.Seconds()); totals.ReadyCount < len(built.Nodes) {
 			built.ReadySeconds = Never
@@ -112,6 +115,22 @@ func (b *builder) measureRestoration(event *workload.Event) Figure {
 	}
 	if wasDegraded {
 		return Never
+	}
+	return 0
+}
+
+// measureTimeToHealth returns the time from event to the end of the last unhealthy interval before the next fault.
+func (b *builder) measureTimeToHealth(event *workload.Event) Figure {
+	firstIndex := findIntervalIndex(event.At.Duration())
+	endIndex := min(len(b.totals.Timeline), findIntervalIndex(min(b.findNextFault(event), b.load.Duration.Duration())))
+	for index := endIndex - 1; index >= firstIndex; index-- {
+		if !b.totals.Timeline[index].IsUnhealthy {
+			continue
+		}
+		if index == endIndex-1 {
+			return Never
+		}
+		return computeRatio(index+1-firstIndex, intervalsPerSecond)
 	}
 	return 0
 }

@@ -264,6 +264,9 @@ type Event struct {
 	// RedundancyRestoredSeconds ends when every partition has three live copies again, for
 	// which the run waits up to 30 s. Of several kills of all machines, only the last has one.
 	RedundancyRestoredSeconds Figure `json:"redundancy_restored_s"`
+	// HealthySeconds ends when the status of every stable node is healthy, lists no draining member, and stays so until
+	// the next fault. Only a workload with stable_nodes has it.
+	HealthySeconds *Figure `json:"healthy_s,omitempty"`
 	// TakeoversPerSecond counts those that ended during the event's duration.
 	TakeoversPerSecond Figure `json:"takeovers_per_s"`
 	// GoodputPerSecond does the same for all operations that succeeded.

@@ -69,7 +69,7 @@ type generator struct {
 }
 
 // newGenerator returns a generator that calls emit with every step of the schedule of load, in
-// order of time. At the start, device i has rank i and is connected to node i % nodes.
+// order of time. At the start, device i has rank i and is connected to node i % nodes, counted from the first that has devices.
 func newGenerator(load *workload.Workload, emit func(node int, step Step)) *generator {
 	g := &generator{
 		load: load, emit: emit, generation: FirstGeneration,
@@ -82,7 +82,7 @@ func newGenerator(load *workload.Workload, emit func(node int, step Step)) *gene
 		summary:     Summary{KeyCount: load.GetOfflineKey(load.OfflineRecords), EventKeys: make([][]uint32, len(load.Events))},
 	}
 	for rank := range g.devices {
-		node := uint16(rank % load.Nodes)
+		node := uint16(load.StableNodes + rank%load.CountDeviceNodes())
 		g.devices[rank] = device{key: uint32(rank), node: node, previousNode: node}
 	}
 	for node := range load.Nodes {

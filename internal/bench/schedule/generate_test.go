@@ -40,7 +40,7 @@ func replaySchedule(t *testing.T, load *workload.Workload, visit func(node int, 
 	t.Helper()
 	locations, generations, outages := map[uint32]int{}, map[uint32]uint32{}, load.ListOutages()
 	for key := range load.Records {
-		locations[uint32(key)] = key % load.Nodes
+		locations[uint32(key)] = load.StableNodes + key%load.CountDeviceNodes()
 	}
 	var now time.Duration
 	summary := generateSchedule(load, func(node int, step Step) {
@@ -86,6 +86,19 @@ func TestScheduleFollowsRatesAndEvents(t *testing.T) {
 		require.True(t, slices.ContainsFunc(connectedAt[key], func(at time.Duration) bool { return 2*time.Second <= at && at < 3*time.Second }))
 	}
 	require.EqualValues(t, 2000+len(summary.DeletedKeys), summary.KeyCount)
+}
+
+func TestStableNodesBesideEphemeralOnesGetNoDevices(t *testing.T) {
+	load := parseWorkload(t, `{"at_s": 2, "action": "kill", "nodes": [3]}`)
+	load.Nodes, load.StableNodes = 5, 2
+	connectionCount := 0
+	replaySchedule(t, load, func(node int, step Step) {
+		if step.Action == Connect || step.Action == Create || step.Action == Remote {
+			require.True(t, load.IsEphemeral(node), "node %d has the step %+v", node, step)
+			connectionCount++
+		}
+	})
+	require.Positive(t, connectionCount)
 }
 
 func TestDevicesGoOfflineAndReturn(t *testing.T) {

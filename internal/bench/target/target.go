@@ -152,6 +152,8 @@ type Health struct {
 	Epoch uint64
 	// IsDegraded is set while some record has too few live copies.
 	IsDegraded bool
+	// IsUnhealthy is set while the status of one of the workload's StableNodes is not healthy, or lists a draining member.
+	IsUnhealthy bool `json:",omitempty"`
 	// IsLeader is set on the node that decides the membership.
 	IsLeader bool
 	// IsVoter is set on a node that stores copies of records.

@@ -36,8 +36,8 @@ func (w *worker) loadDevices(ctx context.Context) error {
 		return err
 	}
 	var sessions []*session
-	for key := uint32(w.config.Node); int(key) < w.load.Records; key += uint32(w.load.Nodes) {
-		sessions = append(sessions, w.connectDevice(key, key, schedule.FirstGeneration))
+	for key := w.config.Node - w.load.StableNodes; key >= 0 && key < w.load.Records; key += w.load.CountDeviceNodes() {
+		sessions = append(sessions, w.connectDevice(uint32(key), uint32(key), schedule.FirstGeneration))
 	}
 	if hot := &w.load.HotKeys; hot.Holder != nil && *hot.Holder == w.config.Node {
 		for index := range hot.Count {

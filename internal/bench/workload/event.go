@@ -193,6 +193,9 @@ func (o Outage) Contains(at time.Duration) bool { return o.Start <= at && at < o
 // its cause, as if a load balancer had waited for the node's health check.
 func (w *Workload) ListOutages() [][]Outage {
 	outages := make([][]Outage, w.CountAllNodes())
+	for node := range w.StableNodes {
+		outages[node] = []Outage{{Start: 0, End: Forever}}
+	}
 	for index := range w.Events {
 		event := &w.Events[index]
 		end := event.GetEnd()

@@ -29,6 +29,7 @@ func (w *Workload) validate() error {
 	problems := []error{
 		checkRange("nodes", w.Nodes, 1, maxNodeCount),
 		checkRange("nodes_per_zone", w.NodesPerZone, 1, maxNodeCount),
+		checkRange("stable_nodes", w.StableNodes, 0, max(0, w.Nodes-1)),
 		checkRange("records", w.Records, 1, maxRecordCount),
 		checkRange("offline_records", w.OfflineRecords, 0, maxRecordCount),
 		checkRange("value_bytes.min", w.ValueBytes.Min, 1, maxValueBytes),
@@ -67,6 +68,9 @@ func (w *Workload) validate() error {
 	}
 	if w.ClosedLoopCallers > 0 && (w.MovesPerSecond > 0 || w.ChurnPerSecond > 0 || w.DisconnectsPerSecond > 0 || len(w.Events) > 0) {
 		problems = append(problems, errors.New("closed_loop_callers cannot be combined with moves_per_s, churn_per_s, disconnects_per_s or events"))
+	}
+	if w.StableNodes == 1 || w.StableNodes > 0 && (w.ClosedLoopCallers > 0 || w.HotKeys != HotKeys{}) {
+		problems = append(problems, errors.New("stable_nodes must be at least 2, and cannot be combined with closed_loop_callers or hot_keys"))
 	}
 	if w.DisconnectsPerSecond > 0 && w.OfflineRecords == 0 {
 		problems = append(problems, errors.New("disconnects_per_s requires offline_records"))

@@ -4,6 +4,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -44,6 +45,8 @@ type Workload struct {
 	RejoinDelay         Seconds   `json:"rejoin_delay_s"`
 	HotKeys             HotKeys   `json:"hot_keys"`
 	Events              []Event   `json:"events"`
+	// StableNodes, if positive, is the number of first nodes that store the records and get no devices. All others are ephemeral.
+	StableNodes int `json:"stable_nodes,omitempty"`
 	// OfflineRecords are written before the traffic, and belong to no connected device.
 	OfflineRecords int `json:"offline_records,omitempty"`
 	// DisconnectsPerSecond is the rate at which a device goes offline and a random offline one connects.
@@ -179,6 +182,15 @@ func (w *Workload) CountAllNodes() int {
 	}
 	return count
 }
+
+// CountStableNodes returns the number of nodes, from node 0, with which the cluster is created.
+func (w *Workload) CountStableNodes() int { return cmp.Or(w.StableNodes, w.Nodes) }
+
+// IsEphemeral reports whether node stores nothing.
+func (w *Workload) IsEphemeral(node int) bool { return w.StableNodes > 0 && node >= w.StableNodes }
+
+// CountDeviceNodes returns the number of nodes that have devices at the start. They follow StableNodes, and take the devices in turn.
+func (w *Workload) CountDeviceNodes() int { return w.Nodes - w.StableNodes }
 
 // CountZones returns the number of zones before any event adds nodes.
 func (w *Workload) CountZones() int { return (w.Nodes + w.NodesPerZone - 1) / w.NodesPerZone }

@@ -92,6 +92,8 @@ func TestParseNamesTheProblem(t *testing.T) {
 		`"events": [{"action": "poll_status", "nodes": [1], "duration_s": 1}]`: "does not take nodes",
 		partitionFields + `"devices_write":true}]`:                             "devices_write requires devices_wait",
 
+		`"stable_nodes": 4`:                                          "stable_nodes is 4, expected 0 to 3",
+		`"stable_nodes": 1`:                                          "stable_nodes must be at least 2",
 		`"paced_accepts": true`:                                      "requires goroutine_per_device",
 		`"balancer": "roundrobin"`:                                   `balancer is "roundrobin"`,
 		`"events": [{"action":"kill","zones":[4]}]`:                  "zones[0] is 4, expected 0 to 3",

@@ -31,6 +31,12 @@ func (c *embeddedClient) WaitForCapacity(ctx context.Context) error {
 	return c.public.WaitForCapacity(ctx)
 }
 
+func (c *embeddedClient) GetHealth() target.Health {
+	health := c.observer.GetHealth()
+	health.IsUnhealthy = c.isUnhealthy.Load()
+	return health
+}
+
 func (c *embeddedClient) Drain(ctx context.Context) error { return c.public.Drain(ctx) }
 
 func (c *embeddedClient) CountUnheldRecords() int {

@@ -32,7 +32,7 @@ func newObserver(plan *target.Plan, internal *node.Node) *observer {
 	for index := range plan.Workload.CountAllNodes() {
 		nodesByAddress[plan.GetAddress(index, peerPortOffset)] = index
 	}
-	return &observer{internal: internal, nodesByAddress: nodesByAddress, copyCount: min(fullCopyCount, plan.Workload.Nodes)}
+	return &observer{internal: internal, nodesByAddress: nodesByAddress, copyCount: min(fullCopyCount, plan.Workload.CountStableNodes())}
 }
 
 func (o *observer) SetPartition(shouldDrop func(node int, outbound bool) bool) {

@@ -45,7 +45,7 @@ func (Target) Deploy(_ context.Context, plan *target.Plan) (target.Deployment, e
 	}
 	config := buildConfig(plan, 0)
 	config.Logger = slog.New(slog.DiscardHandler)
-	for node := range membership.CountFirstCoordinators(plan.Workload.Nodes) {
+	for node := range membership.CountFirstCoordinators(plan.Workload.CountStableNodes()) {
 		options.Coordinators = append(options.Coordinators, target.FormatNodeName(node))
 	}
 	if err := roamkv.CreateCluster(config, options); err != nil {
@@ -55,7 +55,7 @@ func (Target) Deploy(_ context.Context, plan *target.Plan) (target.Deployment, e
 }
 
 func buildClusterOptions(plan *target.Plan) (roamkv.ClusterOptions, error) {
-	options := roamkv.ClusterOptions{Nodes: plan.Workload.Nodes, Durability: roamkv.Durability(plan.Durability)}
+	options := roamkv.ClusterOptions{Nodes: plan.Workload.CountStableNodes(), Durability: roamkv.Durability(plan.Durability)}
 	for name, value := range plan.Options {
 		var err error
 		if options.NodesPerVoter, err = strconv.Atoi(value); err != nil || name != "nodes-per-voter" {
@@ -89,11 +89,11 @@ func (Target) Connect(plan *target.Plan, node int) (target.Client, error) {
 func buildConfig(plan *target.Plan, node int) roamkv.Config {
 	const maxSeedCount = 7
 	load := plan.Workload
-	seeds := make([]string, min(maxSeedCount, load.Nodes))
+	seeds := make([]string, min(maxSeedCount, load.CountStableNodes()))
 	for index := range seeds {
-		seeds[index] = plan.GetAddress(index*load.Nodes/len(seeds), peerPortOffset)
+		seeds[index] = plan.GetAddress(index*load.CountStableNodes()/len(seeds), peerPortOffset)
 	}
-	return roamkv.Config{
+	config := roamkv.Config{
 		Name:             target.FormatNodeName(node),
 		Zone:             load.GetZone(node),
 		DataDir:          plan.GetNodeDirectory(node),
@@ -108,6 +108,10 @@ func buildConfig(plan *target.Plan, node int) roamkv.Config {
 		// The cap must admit every device, since all but one node may fail.
 		MaxMemoryBytes: 1<<30 + 2*int64(load.Records)*int64(load.ValueBytes.Max),
 	}
+	if load.IsEphemeral(node) {
+		config.Ephemeral, config.Name, config.DataDir = true, "", ""
+	}
+	return config
 }
 
 // deployment is empty because every node lives inside a worker.
