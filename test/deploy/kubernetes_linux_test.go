@@ -27,13 +27,14 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
-// createPods runs the job that creates the cluster, and returns the stopped pods of the StatefulSet.
-func createPods(t *testing.T) (pods []*pod) {
+// createPods runs the job that creates the cluster, and returns the stopped pods of the StatefulSet and of the application.
+func createPods(t *testing.T) (stablePods, applicationPods []*pod) {
 	t.Setenv("PATH", filepath.Dir(buildImage(t))+":"+os.Getenv("PATH"))
-	objects := readManifest(t, "roamkv.yaml")
-	statefulSet := objects["StatefulSet"].Spec
+	objects, applicationObjects := readManifest(t, "roamkv.yaml"), readManifest(t, "sidecar.yaml")
+	statefulSet, deployment := objects["StatefulSet"].Spec, applicationObjects["Deployment"].Spec
+	var pods []*pod
 	var addresses, dnsRecords []string
-	for index := range statefulSet.Replicas {
+	for index := range statefulSet.Replicas + deployment.Replicas {
 		// The process ID keeps concurrent runs apart.
 		addresses = append(addresses, fmt.Sprintf("127.%d.%d.%d", byte(os.Getpid()>>8), byte(os.Getpid()), 100+index))
 		dnsRecords = append(dnsRecords, fmt.Sprintf("roamkv-%d.roamkv-peers:", index), addresses[index]+":")
@@ -52,8 +53,15 @@ func createPods(t *testing.T) (pods []*pod) {
 			_, err := p.execCommand(p.spec.Containers[0].Args...)
 			require.NoError(t, err)
 		}
-		p.spec = statefulSet.Template.Spec
-		p.mountVolumes(objects["ConfigMap"].Data, secrets)
+		if index < statefulSet.Replicas {
+			p.spec = statefulSet.Template.Spec
+			p.mountVolumes(objects["ConfigMap"].Data, secrets)
+		} else {
+			// The node takes the place of the application, which has no image.
+			p.spec = deployment.Template.Spec
+			p.spec.Sidecars, p.spec.Containers = p.spec.Sidecars[:1], p.spec.Sidecars[1:]
+			p.mountVolumes(applicationObjects["ConfigMap"].Data, secrets)
+		}
 		t.Cleanup(func() {
 			for len(p.processes) > 0 {
 				_ = p.stopLastContainer(syscall.SIGKILL)
@@ -61,7 +69,7 @@ func createPods(t *testing.T) (pods []*pod) {
 		})
 		pods = append(pods, p)
 	}
-	return pods
+	return pods[:statefulSet.Replicas], pods[statefulSet.Replicas:]
 }
 
 func countReady(pods []*pod) (count int) {
@@ -156,7 +164,7 @@ func requireVerifiableNodes(t *testing.T, pods []*pod) {
 }
 
 func TestManifestsCreateRestartAndRollCluster(t *testing.T) {
-	pods := createPods(t)
+	pods, applicationPods := createPods(t)
 	pods[0].startContainers()
 	require.Eventually(t, pods[0].isLive, timeout, pollInterval)
 	require.False(t, pods[0].isReady(), "a pod is ready although no other has started")
@@ -171,8 +179,38 @@ func TestManifestsCreateRestartAndRollCluster(t *testing.T) {
 	require.Error(t, pods[1].stopLastContainer(syscall.SIGKILL))
 	pods[1].startContainer(pods[1].spec.Containers[0])
 
+	// The roll needs nothing of the ephemeral nodes, which keep running.
+	for _, p := range applicationPods {
+		p.startContainers()
+	}
+	for _, p := range applicationPods {
+		require.Eventually(t, func() bool { return p.isLive() && p.isReady() }, timeout, pollInterval)
+	}
 	require.Equal(t, []string{"roamkv-2", "roamkv-1", "roamkv-0"}, runRollScript(t, pods))
-	for _, p := range pods {
+	for _, p := range slices.Concat(pods, applicationPods) {
 		require.Equal(t, "value\n", p.retryCommand("get", "key"))
+	}
+	requireScaleToZero(t, pods[0], applicationPods)
+}
+
+// requireScaleToZero stops one of applicationPods and kills the others, each after a write.
+func requireScaleToZero(t *testing.T, stablePod *pod, applicationPods []*pod) {
+	require.Contains(t, stablePod.retryCommand("status", "--check"), "ephemeral")
+	for index, p := range applicationPods {
+		p.retryCommand("set", p.name, "value")
+		if index == 0 {
+			require.NoError(t, p.stopLastContainer(syscall.SIGTERM))
+		} else {
+			require.Error(t, p.stopLastContainer(syscall.SIGKILL))
+		}
+		// The image names a data directory, which is read-only in the pod.
+		require.NoDirExists(t, filepath.Join(p.rootDirectory, "var/lib/roamkv/data/control"))
+	}
+	require.Eventually(t, func() bool {
+		output, err := stablePod.execCommand("status", "--check")
+		return err == nil && !strings.Contains(output, "ephemeral")
+	}, timeout, pollInterval)
+	for _, p := range applicationPods {
+		require.Equal(t, "value\n", stablePod.retryCommand("get", p.name))
 	}
 }
