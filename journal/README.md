@@ -133,6 +133,7 @@ Each file `bugs/kN-TITLE.md` has one bug that was known at 54dce99 or found late
 - [The upgrade is tested against the released commit](design/upgrade-test.md)
 - [Pauses of the test binary expose intermittent failures](design/intermittent-failures.md)
 - [How the benchmark generates load and checks it](design/benchmark.md)
+- [The benchmark at 500,000 devices per node](design/dense-benchmark.md)
 - [Refusals, locks and request ids need a cause in the history](design/benchmark-can-fail.md)
 - [The targets for one machine, and what was measured](measurements/measurements.md)
 - [The figures that the second release published](measurements/second-release-figures.md)
