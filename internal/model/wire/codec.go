@@ -56,6 +56,11 @@ func Append(buffer []byte, value Codable) []byte {
 // Decode fills value from input, which must hold exactly one encoding.
 func Decode(input []byte, value Codable) error { return decode(input, Version, value, false) }
 
+// DecodeString is Decode without the copy that converting input would make.
+func DecodeString(input string, value Codable) error {
+	return Decode(unsafe.Slice(unsafe.StringData(input), len(input)), value)
+}
+
 func decode(input []byte, version uint32, value Codable, isAliasing bool) error {
 	codec := borrowCodec(input, version, true)
 	defer codec.release()
@@ -72,6 +77,14 @@ func (c *Codec) Decoding() bool { return c.decoding }
 
 // HasInput reports whether a decoder has input left.
 func (c *Codec) HasInput() bool { return c.decoding && len(c.buffer) > 0 }
+
+// SharePayloads makes the remaining payloads of a decoder refer to one copy of its input, in place of one allocation each.
+// Any of them keeps that copy in memory.
+func (c *Codec) SharePayloads() {
+	if c.decoding && !c.isAliasing {
+		c.buffer, c.isAliasing = slices.Clone(c.buffer), true
+	}
+}
 
 // Fail rejects the input of a decoder. It does nothing in an encoder.
 func (c *Codec) Fail(format string, arguments ...any) {

@@ -26,8 +26,10 @@ type directory struct {
 
 // lookupQueue is the state of a key that cannot be served at once.
 type lookupQueue struct {
-	transfer *pendingTransfer
-	waiting  []waitingLookup
+	// transfer is nil, or points to transferBuffer.
+	transfer       *pendingTransfer
+	transferBuffer pendingTransfer
+	waiting        []waitingLookup
 	// generation is the highest that has been served from the queue.
 	generation uint64
 }

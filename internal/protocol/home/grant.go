@@ -29,7 +29,8 @@ func (h *Home) awaitsTail(d *directory, lastOwner clustermap.Incarnation) bool {
 }
 
 func (h *Home) sendGrant(received lookup.Attempt, key string, sequence uint64) {
-	lookup.SendAnswer(h.network, received, lookup.Answer{Key: key, AnswerKind: lookup.AnswerGranted, Sequence: sequence, Entries: h.tails.EncodeEntries(key)})
+	h.grant = lookup.Answer{Key: key, Attempt: received.AddHop(), AnswerKind: lookup.AnswerGranted, Sequence: sequence, Entries: h.tails.EncodeEntries(key)}
+	h.network.Send(received.Origin, &h.grant)
 }
 
 // ResumeGrants serves the lookups that waited for the tails of partitions.

@@ -46,11 +46,15 @@ type Home struct {
 	refusalCount      uint64
 	// acquires are counted here, because no other node sees all of a key's.
 	acquires    keycount.Counter
+	recentKeys  recentKeys
 	flappingLog keycount.LogLimiter
 	// endingTerms lists the terms that have used half of their sequences (M24). It is replaced, never modified.
 	endingTerms []clustermap.HomeTermID
 	// rebuildStartedAt is when the latest directory was created.
 	rebuildStartedAt time.Duration
+	// grant is reused, because a message passed to Send escapes.
+	grant      lookup.Answer
+	freeQueues collections.FreeList[lookupQueue]
 }
 
 // New returns the Home of self, which has no directory before its first map.

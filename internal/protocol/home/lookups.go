@@ -41,10 +41,10 @@ func (h *Home) isResolved(d *directory, key string) bool {
 	return h.clusterMap.IsMember(owner) || (owner != 0 || len(d.unreported) == 0) && !h.awaitsTail(d, owner)
 }
 
-func (d *directory) getQueue(key string) *lookupQueue {
+func (h *Home) getQueue(d *directory, key string) *lookupQueue {
 	queue := d.queues[key]
 	if queue == nil {
-		queue = new(lookupQueue)
+		queue = h.freeQueues.Take()
 		d.queues[key] = queue
 	}
 	return queue
@@ -58,7 +58,7 @@ func (h *Home) enqueueLookup(d *directory, request waitingLookup) {
 		return
 	}
 	h.queuedBytes += request.estimateSize()
-	queue := d.getQueue(request.message.Key)
+	queue := h.getQueue(d, request.message.Key)
 	isLocate := request.message.Purpose == lookup.PurposeLocate
 	index := slices.IndexFunc(queue.waiting, func(w waitingLookup) bool {
 		return w.from == request.from && (w.message.Purpose == lookup.PurposeLocate) == isLocate
@@ -86,6 +86,7 @@ func (h *Home) serveQueue(d *directory, key string) {
 	}
 	if queue.transfer == nil {
 		delete(d.queues, key)
+		h.freeQueues.Put(queue)
 	}
 }
 
@@ -112,13 +113,13 @@ func (h *Home) serveLookup(d *directory, request waitingLookup) {
 			Claim: current.makeClaim(message.Key), Attempt: received.AddHop(), Serial: h.lastForwardSerial, Batch: message.Batch,
 		})
 	default:
-		pending := &pendingTransfer{directory: d, owner: current.owner, message: lookup.Transfer{
+		queue := h.getQueue(d, message.Key)
+		queue.transfer, queue.transferBuffer = &queue.transferBuffer, pendingTransfer{directory: d, owner: current.owner, message: lookup.Transfer{
 			Claim: current.makeClaim(message.Key), Attempt: received.AddHop(), Purpose: message.Purpose,
 			NewSequence: h.allocateSequence(d), Generation: message.Generation, Condition: message.Condition, ArrivalCutoff: message.ArrivalCutoff,
 		}}
-		d.getQueue(message.Key).transfer = pending
-		h.transfers.Add(pending)
-		h.sendTransfer(pending)
+		h.transfers.Add(queue.transfer)
+		h.sendTransfer(queue.transfer)
 	}
 }
 

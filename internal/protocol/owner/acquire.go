@@ -53,15 +53,15 @@ func (shard *Shard) checkTransfer(e *entry, message *lookup.Transfer) lookup.Ref
 		}
 		return lookup.Refusal{}
 	}
-	committed := newState(new(e.getCommitted()))
-	refused := committed.getMetadata().CheckAcquire(message.Condition, message.Generation)
-	if committed.getMetadata().IsRevocable {
+	committed := e.getCommittedMetadata()
+	refused := committed.CheckAcquire(message.Condition, message.Generation)
+	if committed.IsRevocable {
 		return lookup.Refusal{} // The next owner decides, since the refusal might not be final (H21).
 	}
-	if refused.Cause == lookup.NotRefused && shard.isLateTransfer(&committed, message) {
+	if refused.Cause == lookup.NotRefused && shard.isLateTransfer(committed, message) {
 		return lookup.Refusal{Cause: lookup.RefusedForLateness}
 	}
-	if refused.Cause == lookup.RefusedForToken && committed.getToken().Token < message.Condition.Token && !shard.verifyTokenIsUnissued(e, message.Condition.Token) {
+	if refused.Cause == lookup.RefusedForToken && committed.Token.Token < message.Condition.Token && !shard.verifyTokenIsUnissued(e, message.Condition.Token) {
 		return lookup.Refusal{Cause: lookup.RefusedWithoutLease}
 	}
 	return refused

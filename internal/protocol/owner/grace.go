@@ -55,7 +55,8 @@ func (s *sessionEditor) expireToken(p *pipeline) {
 		}
 		s.startGracePeriod(p)
 	}
-	if session.IsAttached(p.latest.holder) {
+	// An acquire is about to replace the token. If it is refused, the voters still hint (N5).
+	if session.IsAttached(p.latest.holder) && !p.hasAcquirer() {
 		s.resetEventTimer(p)
 		s.finishPreload(p)
 	}

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
@@ -31,7 +32,8 @@ func (shard *Shard) handleTransfer(message *lookup.Transfer) {
 
 func (shard *Shard) answerTransfer(message *lookup.Transfer, result lookup.TransferResult) {
 	key := message.Claim.Key
-	answered := &lookup.TransferAnswer{Key: key, NewSequence: message.NewSequence, Result: result, Hops: message.Attempt.Hops + 1}
+	answered := &shard.outgoing.transferAnswer
+	*answered = lookup.TransferAnswer{Key: key, NewSequence: message.NewSequence, Result: result, Hops: message.Attempt.Hops + 1}
 	if result == lookup.TransferRefused {
 		// The home awaits no earlier transfer than the last that was refused.
 		answered.Refusal = shard.entries.find(key).contention.refusal
@@ -100,10 +102,12 @@ func (shard *Shard) releaseOwnership(e *entry) {
 		shard.answerTransfer(message, lookup.TransferReleased)
 	case isIdle:
 		shard.stats.MovesOut++
-		shard.host.Send(message.Attempt.Origin, &lookup.Handover{
+		shard.outgoing.handover = lookup.Handover{
 			Key: e.key, Attempt: message.Attempt.AddHop(), Sequence: message.NewSequence,
 			Copy: committed, RecentMoves: e.countMove(message.Purpose), IsUndelivered: isUndelivered, IsDelivered: isDelivered,
-		})
+		}
+		shard.host.Send(message.Attempt.Origin, &shard.outgoing.handover)
+		shard.outgoing.handover.Copy = versioned.Copy{}
 		shard.answerTransfer(message, lookup.TransferHandedOver)
 	default:
 		shard.answerTransfer(message, lookup.TransferReleased)

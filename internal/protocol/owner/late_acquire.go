@@ -61,11 +61,11 @@ func (shard *Shard) isLateAcquire(p *pipeline, t *task) bool {
 }
 
 // isLateTransfer is the check of the current owner, which keeps the refusal from disturbing the holder.
-func (shard *Shard) isLateTransfer(committed *state, message *lookup.Transfer) bool {
-	if !committed.getMetadata().IsAcquiredAfter(message.ArrivalCutoff, message.Generation, shard.now.UnixMilli()) {
+func (shard *Shard) isLateTransfer(committed *recordMetadata, message *lookup.Transfer) bool {
+	if !committed.IsAcquiredAfter(message.ArrivalCutoff, message.Generation, shard.now.UnixMilli()) {
 		return false
 	}
 	o := shard.origins.findOutstanding(message.Claim.Key, message.Attempt.ID)
 	isLocal := message.Attempt.Origin == shard.self && o != nil && !o.acquirer.isDone()
-	return !isLocal || !shard.handles.followsOwnAcquire(o.acquirer.request, committed.getToken().Token)
+	return !isLocal || !shard.handles.followsOwnAcquire(o.acquirer.request, committed.Token.Token)
 }

@@ -57,22 +57,23 @@ func (m *recordMetadata) getLastExpiry() int64 {
 	return last
 }
 
-func parseMetadata(metadata string) (*recordMetadata, error) {
-	decoded := new(recordMetadata)
-	if metadata == "" {
-		return decoded, nil
+// parse overwrites m.
+func (m *recordMetadata) parse(metadata string) error {
+	if *m = (recordMetadata{}); metadata == "" {
+		return nil
 	}
-	if err := wire.Decode([]byte(metadata), decoded); err != nil {
-		return nil, fmt.Errorf("decode the metadata: %w", err)
+	if err := wire.DecodeString(metadata, m); err != nil {
+		return fmt.Errorf("decode the metadata: %w", err)
 	}
-	return decoded, nil
+	return nil
 }
 
-// decodeMetadata is for an owned record, whose load has passed validateCopy.
-func decodeMetadata(metadata string) *recordMetadata {
-	decoded, err := parseMetadata(metadata)
-	if err != nil {
+// mustParse is for an owned record, whose load has passed state.validate.
+func (m *recordMetadata) mustParse(metadata string) *recordMetadata {
+	if err := m.parse(metadata); err != nil {
 		panic(fmt.Sprintf("owner: an owned record is invalid: %v", err))
 	}
-	return decoded
+	return m
 }
+
+func decodeMetadata(metadata string) *recordMetadata { return new(recordMetadata).mustParse(metadata) }

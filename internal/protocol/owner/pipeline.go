@@ -61,8 +61,9 @@ type pipeline struct {
 	// sent is the write in flight, or nil. It points to sentBuffer.
 	sent       *versioned.Copy
 	sentBuffer versioned.Copy
-	// loaded is the result of the load, if there was one.
-	loaded *versioned.Copy
+	// loaded is the result of the load, if there was one. It points to loadedBuffer.
+	loaded       *versioned.Copy
+	loadedBuffer versioned.Copy
 	// grantedEntries are the entries of sealed logs that the load applies (L11).
 	grantedEntries string
 
@@ -72,6 +73,8 @@ type pipeline struct {
 	unconfirmed []job // waiting for a confirmation to be sent
 	confirming  []job // waiting for confirmation confirmID
 	confirmID   uint64
+	// queuedBuffer saves an allocation for the usual one job of a load.
+	queuedBuffer [1]job
 	// unconfirmedToken and confirmingToken are unknown tokens that wait likewise, or 0 (H4).
 	unconfirmedToken, confirmingToken uint64
 
@@ -125,7 +128,7 @@ func (shard *Shard) startPipeline(e *entry) *pipeline {
 	}
 	e.pipeline.entry = e
 	if e.hasCommitted() {
-		e.pipeline.latest = newState(new(e.getCommitted()))
+		e.pipeline.latest.reset(new(e.getCommitted()))
 	}
 	shard.pipelines.Add(e.pipeline)
 	return e.pipeline
@@ -193,6 +196,9 @@ func (p *pipeline) enqueue(j job) {
 			p.queued[index] = j
 			return
 		}
+	}
+	if cap(p.queued) == 0 {
+		p.queued = p.queuedBuffer[:0]
 	}
 	p.queued = append(p.queued, j)
 }
@@ -329,13 +335,13 @@ func (shard *Shard) OnLoaded(key string, sequence uint64, copied versioned.Copy,
 	if p == nil || !p.isLoading || p.entry.sequence != sequence {
 		return
 	}
-	if err := validateCopy(&copied); err != nil {
+	if err := p.latest.validate(&copied); err != nil {
 		shard.OnInvalidLoad(key, sequence, err)
 		return
 	}
 	shard.tasks.traceStage(p.acquirer, clientapi.StageCommit)
 	shard.sessions.stalls.recordSlowLoad(p)
-	p.isLoading, p.loaded, p.latest = false, &copied, newState(&copied)
+	p.isLoading, p.loaded, p.loadedBuffer = false, &p.loadedBuffer, copied
 	p.entry.requests = requestlog.Open(copied.Log)
 	p.unreportedProcess, p.unreportedLimit = session.DecodeAttachment(copied.Holder)
 	if !found && shard.answerMiss(p) {
@@ -378,7 +384,7 @@ func (shard *Shard) OnCommitted(key string, version versioned.Version) {
 	}
 	p.notifyHolder()
 	shard.tokenReporter.reportToken(p)
-	p.sent, p.loaded, p.committing = nil, nil, clearJobs(p.committing)
+	p.sent, p.loaded, p.loadedBuffer, p.committing = nil, nil, versioned.Copy{}, clearJobs(p.committing)
 	p.slot.Complete(shard.now.Monotonic)
 	shard.advancePipeline(p.entry)
 	shard.admitWaitingWork()

@@ -17,13 +17,16 @@ type sessionEditor struct {
 	router  *events.Router
 	timers  eventTimers
 	stalls  stallTable
+	context session.Context
 }
 
+// buildSessionContext returns a context that is valid until the next call.
 func (s *sessionEditor) buildSessionContext(p *pipeline) *session.Context {
-	return &session.Context{
+	s.context = session.Context{
 		Now: s.addMilliseconds(0), Timeline: s.host.GetTimeline(), Partition: p.entry.partition,
 		DefaultGracePeriod: s.config.GracePeriod, IdleDelay: s.config.IdleDelay,
 	}
+	return &s.context
 }
 
 // hasHolder reports whether the latest token has a handle here, or gets one when it commits.

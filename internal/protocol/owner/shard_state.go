@@ -21,6 +21,12 @@ type shardState struct {
 	lastID uint64
 	// scratch is the buffer of each encoding.
 	scratch []byte
+	// outgoing is reused, because a message passed to Send escapes.
+	outgoing struct {
+		request        lookup.Request
+		handover       lookup.Handover
+		transferAnswer lookup.TransferAnswer
+	}
 }
 
 // findPartition returns the placement of key in the installed map.
@@ -40,8 +46,11 @@ func (n *shardState) allocateID() uint64 {
 
 func (n *shardState) sendToHome(message *lookup.Request) {
 	if partition := n.findPartition(message.Key); partition.Home != 0 {
-		message.Term = partition.HomeTerm
-		n.host.Send(partition.Home, message)
+		sent := &n.outgoing.request
+		*sent = *message
+		sent.Term = partition.HomeTerm
+		n.host.Send(partition.Home, sent)
+		sent.Batch = lookup.Batch{}
 	}
 }
 

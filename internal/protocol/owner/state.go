@@ -13,27 +13,38 @@ type state struct {
 	record  record.Record
 	// holder is versioned.Header.Holder.
 	holder uint64
-	// decoded is set on first use, and then supersedes metadata.
-	metadata string
-	decoded  *recordMetadata
+	// decoded is filled on first use, and then supersedes metadata.
+	metadata  string
+	decoded   recordMetadata
+	isDecoded bool
 	// watchedUntil is for how long a client may still require the revision of a tombstone (O23).
 	// It is stored only as part of the Deadline.
 	watchedUntil int64
 }
 
-func newState(copied *versioned.Copy) state {
-	s := state{version: copied.Version, record: record.Record(copied.Value), holder: copied.Holder, metadata: copied.Metadata}
+// reset makes s the state of copied.
+func (s *state) reset(copied *versioned.Copy) {
+	s.version, s.record, s.holder, s.metadata = copied.Version, record.Record(copied.Value), copied.Holder, copied.Metadata
+	s.isDecoded, s.watchedUntil = false, 0
 	if copied.Tombstone {
 		s.watchedUntil = copied.Deadline
 	}
-	return s
 }
 
 func (s *state) getMetadata() *recordMetadata {
-	if s.decoded == nil {
-		s.decoded = decodeMetadata(s.metadata)
+	if !s.isDecoded {
+		s.decoded.mustParse(s.metadata)
+		s.isDecoded = true
 	}
-	return s.decoded
+	return &s.decoded
+}
+
+// getCommittedMetadata returns metadata that the caller must not change.
+func (e *entry) getCommittedMetadata() *recordMetadata {
+	if p := e.pipeline; p != nil && p.latest.version == e.version {
+		return p.latest.getMetadata()
+	}
+	return decodeMetadata(e.metadata)
 }
 
 func (s *state) getToken() *session.Token { return &s.getMetadata().Token }
@@ -65,15 +76,15 @@ func (shard *Shard) encodeState(p *pipeline) versioned.Copy {
 		s.holder = s.getMetadata().UpdateHolderDeadline(s.holder, s.record)
 	}
 	// Neither the token nor the events have changed unless the metadata is decoded.
-	if s.decoded != nil {
+	if s.isDecoded {
 		s.holder = s.decoded.UpdateHolderEventsBit(s.holder)
 	}
 	// Metadata this short is not worth decoding to look for expired batches.
 	const maxUntrimmedBytes = 64
 	isTombstone := !s.record.Exists()
-	if s.decoded != nil || isTombstone || len(s.metadata) > maxUntrimmedBytes {
+	if s.isDecoded || isTombstone || len(s.metadata) > maxUntrimmedBytes {
 		s.getMetadata().dropExpired(shard.now.UnixMilli())
-		s.metadata = shard.encodeString(s.decoded)
+		s.metadata = shard.encodeString(&s.decoded)
 	}
 	copied := versioned.Copy{
 		Header:   versioned.Header{Version: s.version, Deadline: s.record.ExpiresAt(), Holder: s.holder, Tombstone: isTombstone},

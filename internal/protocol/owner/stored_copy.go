@@ -12,10 +12,14 @@ import (
 // This file keeps an invalid copy from reaching the decoders, which trust an owned record.
 // Checksums exclude damage on the way, but not a bug of the owner that wrote it.
 
-// validateCopy reports whether the value, the metadata and the request log of copied can be decoded.
-func validateCopy(copied *versioned.Copy) error {
-	_, err := parseMetadata(copied.Metadata)
-	return cmp.Or(record.Record(copied.Value).Validate(), err, requestlog.Validate(copied.Log))
+// validate is reset, unless the value, the metadata or the request log of copied cannot be decoded.
+func (s *state) validate(copied *versioned.Copy) error {
+	err := cmp.Or(record.Record(copied.Value).Validate(), s.decoded.parse(copied.Metadata), requestlog.Validate(copied.Log))
+	if err == nil {
+		s.reset(copied)
+	}
+	s.isDecoded = err == nil
+	return err
 }
 
 // OnInvalidLoad fails the requests that wait for the load of key, and gives the record up.

@@ -36,9 +36,9 @@ func (m *tokenReport) Code(c *wire.Codec) {
 	}
 }
 
-func newTokenReport(e *entry) *tokenReport {
-	token := &decodeMetadata(e.metadata).Token
-	return &tokenReport{Key: e.key, Sequence: e.sequence, Token: token.Token, EndReason: token.EndReason, DeliveredToken: token.GetDeliveredToken()}
+func makeTokenReport(e *entry) tokenReport {
+	token := &e.getCommittedMetadata().Token
+	return tokenReport{Key: e.key, Sequence: e.sequence, Token: token.Token, EndReason: token.EndReason, DeliveredToken: token.GetDeliveredToken()}
 }
 
 // tokenReporter is the owner's side of the reports.
@@ -47,6 +47,13 @@ type tokenReporter struct {
 	// repeats has the records whose holders have yet to resume, ordered by dueAt.
 	repeats  []repeatedReport
 	backlogs []*reportBacklog
+	// sent is reused, because a message passed to Send escapes.
+	sent tokenReport
+}
+
+func (r *tokenReporter) send(to clustermap.Incarnation, report tokenReport) {
+	r.sent = report
+	r.host.Send(to, &r.sent)
 }
 
 type repeatedReport struct {
@@ -59,7 +66,7 @@ type repeatedReport struct {
 // absence exceeds the limits of their tokens, so it would resume those handles at once (H17).
 type reportBacklog struct {
 	process           clustermap.Incarnation
-	reports           []*tokenReport
+	reports           []tokenReport
 	sentAt, expiresAt time.Duration
 }
 
@@ -72,7 +79,7 @@ func (r *tokenReporter) reportToken(p *pipeline) {
 	if !r.sendReport(e, process) {
 		backlog := r.getBacklog(process)
 		backlog.expiresAt = max(backlog.expiresAt, r.now.Monotonic+r.config.addDrift(p.unreportedLimit))
-		backlog.reports = append(backlog.reports, newTokenReport(e))
+		backlog.reports = append(backlog.reports, makeTokenReport(e))
 	}
 }
 
@@ -83,7 +90,7 @@ func (r *tokenReporter) sendReport(e *entry, process clustermap.Incarnation) boo
 	}
 	member := r.clusterMap.FindMemberByProcess(process)
 	if member != nil {
-		r.host.Send(member.Incarnation, newTokenReport(e))
+		r.send(member.Incarnation, makeTokenReport(e))
 	}
 	return member != nil
 }
@@ -122,7 +129,7 @@ func (r *tokenReporter) advanceBacklog(b *reportBacklog) (isFinished bool) {
 	if r.host.HasConsumed(member.Incarnation, b.sentAt) {
 		b.sentAt = r.now.Monotonic
 		for range min(len(b.reports), r.config.MaxKeysPerMessage) {
-			r.host.Send(member.Incarnation, collections.TakeFirst(&b.reports))
+			r.send(member.Incarnation, collections.TakeFirst(&b.reports))
 		}
 	}
 	return len(b.reports) == 0

@@ -34,8 +34,7 @@ func makeConditionalAcquire(h *Handle) Request {
 }
 
 func (c *testCluster) getStoredToken() session.Token {
-	stored := newState(new(c.stored[testKey]))
-	return *stored.getToken()
+	return decodeMetadata(c.stored[testKey].Metadata).Token
 }
 
 // hint stands in for a voter.

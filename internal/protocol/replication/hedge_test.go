@@ -67,6 +67,7 @@ func TestLoadAsksOneSourceAndSpreadsReads(t *testing.T) {
 
 func TestLoadIsNotAnsweredByItsOwnNodeAlone(t *testing.T) {
 	c := startSetCluster(t, DefaultConfig(), clustermap.Settings{})
+	c.setHome("a")
 	c.write("abc", "key", makeCopy(1, 1, "value"))
 	owner := c.getNode("a")
 	owner.client.Load("key", 3, nil)
@@ -75,6 +76,25 @@ func TestLoadIsNotAnsweredByItsOwnNodeAlone(t *testing.T) {
 
 	c.runFor(2*DefaultConfig().MaxRetransmitTimeout, matchNodes("ab"))
 	require.Equal(t, "value", owner.loaded["key"].copied.Value)
+}
+
+func (c *testCluster) setHome(name string) {
+	c.changePartitions(func(p *clustermap.Partition) { p.Home = c.getNode(name).member.Incarnation })
+	c.installEverywhere()
+}
+
+func TestLoadThatAnotherNodeHasGrantedUsesOwnCopy(t *testing.T) {
+	c := startSetCluster(t, DefaultConfig(), clustermap.Settings{})
+	c.setHome("b")
+	c.write("abc", "key", makeCopy(1, 1, "value"))
+	owner := c.getNode("a")
+	for sequence := range uint64(3) {
+		clear(owner.loaded)
+		owner.client.Load("key", 3+sequence, nil)
+		c.deliver(matchNodes("a"))
+		require.Equal(t, "value", owner.loaded["key"].copied.Value)
+	}
+	require.Equal(t, 3, c.sentCounts[KindLoadRequest])
 }
 
 func TestLoadAvoidsNewDrainingAndDemotedMembers(t *testing.T) {

@@ -13,8 +13,8 @@ func (c *Client) Load(key string, sequence uint64, kept *versioned.Copy) {
 	c.startKeyRequest(c.writesAndLoads, request{kind: loadKind, key: key, sequence: sequence, kept: kept})
 }
 
-// chooseSoleSource returns a voter other than excluded and this node whose answer would suffice for load, or 0 if it should ask
-// all sources. It prefers the most responsive. Otherwise the sequence spreads the reads.
+// chooseSoleSource returns a voter other than excluded whose answer would suffice for load, or 0 if it should ask
+// all sources. It prefers the most responsive, and then this node. Otherwise the sequence spreads the reads.
 func (c *Client) chooseSoleSource(load *request, excluded clustermap.Incarnation) (chosen clustermap.Incarnation) {
 	configuration := c.getConfiguration(load)
 	if c.config.HedgeTimeout == 0 || !isServing(configuration) {
@@ -23,10 +23,10 @@ func (c *Client) chooseSoleSource(load *request, excluded clustermap.Incarnation
 	voters, chosenDelay := configuration.Voters, demotedVoter
 	for offset := range uint64(len(voters)) {
 		member := c.clusterMap.FindMember(voters[(load.sequence+offset)%uint64(len(voters))].Incarnation)
-		if member == nil || member.Incarnation == excluded || member.Incarnation == c.self || !configuration.IsSoleSource(member) {
+		if member == nil || member.Incarnation == excluded || member.Incarnation == c.self && !c.hasOtherHome(load) || !configuration.IsSoleSource(member) {
 			continue
 		}
-		if delay := c.classifyVoter(member); chosen == 0 || delay < chosenDelay {
+		if delay := c.classifyVoter(member); chosen == 0 || delay < chosenDelay || delay == chosenDelay && member.Incarnation == c.self {
 			chosen, chosenDelay = member.Incarnation, delay
 		}
 	}
@@ -59,8 +59,8 @@ func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) 
 	c.listener.OnLoaded(reply.Key, reply.Sequence, copied, found)
 }
 
-func (r *request) makeLoadRequest() *LoadRequest {
-	message := &LoadRequest{Claim: r.makeClaim(), OmitsValue: r.kind == reloadKind}
+func (r *request) makeLoadRequest() LoadRequest {
+	message := LoadRequest{Claim: r.makeClaim(), OmitsValue: r.kind == reloadKind}
 	if r.kept != nil {
 		message.Kept = r.kept.Version
 	}
@@ -78,10 +78,16 @@ func (r *request) restoreKeptValue(reply *LoadReply) bool {
 	return r.kept != nil && r.kept.Version == reply.Kept
 }
 
-// awaitsOtherNode reports whether only this node has answered load, although there are other sources.
+// hasOtherHome reports whether the grant that precedes load has come from another node.
+func (c *Client) hasOtherHome(load *request) bool {
+	home := c.getConfiguration(load).Home
+	return home != 0 && home != c.self
+}
+
+// awaitsOtherNode reports whether only this node has granted and answered load, although there are other sources.
 // It may have been expelled or cut off, and the requests in its write-back would then have an unknown outcome (H8).
 func (c *Client) awaitsOtherNode(load *request) bool {
-	return len(load.sources) == 1 && load.sources[0].Member.Incarnation == c.self && len(c.appendTargets(nil, load)) > 0
+	return len(load.sources) == 1 && load.sources[0].Member.Incarnation == c.self && !c.hasOtherHome(load) && len(c.appendTargets(nil, load)) > 0
 }
 
 // handleLoad answers with every accepted write, synced or not (R1). It runs again

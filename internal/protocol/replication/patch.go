@@ -40,6 +40,23 @@ func drawAllowedCost(version versioned.Version, meanChainCost int) int {
 	return int(cost)
 }
 
+// maxPredictedWholeBytes is about the size whose transfer costs as much as a refusal and its round trip.
+const maxPredictedWholeBytes = 8 << 10
+
+// predictMissingBases returns the voters that have yet to copy the partition, if write is small. In a large
+// data set most writes during that copy are the first of their key, and so would be refused.
+func predictMissingBases(write *request, configuration *clustermap.Partition) (missing tally) {
+	if len(configuration.ClosedSets) == 0 || write.patch.IsZero() || write.copied.CountBytes() > maxPredictedWholeBytes {
+		return missing
+	}
+	for index := range configuration.Voters {
+		if !namesNode(configuration.GetCopiedSet(), configuration.Voters[index].Name) {
+			missing.voters |= 1 << index
+		}
+	}
+	return missing
+}
+
 func (r *request) makeWriteRequest(isWhole bool) WriteRequest {
 	if isWhole {
 		return WriteRequest{ConfigNumber: r.number, Entry: Entry{Key: r.key, Copy: r.copied}, Options: r.options}

@@ -65,6 +65,21 @@ func TestNewMemberGetsOneWholeValueAlthoughEachRefusalIsLate(t *testing.T) {
 	require.Less(t, c.sentBytes, 2*largeValueBytes)
 }
 
+func TestNewMemberGetsSmallValueWithoutRefusal(t *testing.T) {
+	c := newSetCluster(t)
+	base, next := makeCopy(1, 1, "1"+kilobyteValue), makeCopy(1, 2, "2"+kilobyteValue)
+	c.write("abc", "key", base)
+	c.switchSet("abd")
+	c.sentBytes = 0
+
+	c.getNode("o").overwrite("key", base, next)
+	c.runUntilIdle(allPackets)
+
+	c.requireHeld("abd", "key", next)
+	require.Zero(t, c.sentCounts[KindBaseMissing])
+	require.Less(t, c.sentBytes, 2*len(kilobyteValue), "the other members get the patch")
+}
+
 func TestRaceRefusedPatchDoesNotCountAsAcceptedWrite(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	c.write("abc", "key", makeLargeCopy(1, 1))

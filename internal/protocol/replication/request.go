@@ -35,7 +35,7 @@ type request struct {
 	// patch, if not zero, is sent in place of copied.Value.
 	patch   versioned.Patch
 	options WriteOptions
-	// sentWhole has the replicas that have refused a patch, and have been sent copied.
+	// sentWhole has the replicas that get copied, because they have refused the patch or probably would.
 	sentWhole tally
 	// reloaded is the highest header in the replies to a reload.
 	reloaded versioned.Header
@@ -45,7 +45,8 @@ type request struct {
 	number  uint64
 	replied tally
 	// sources has the nodes that have answered a load, a reload or a scan.
-	sources []clustermap.Source
+	sources      []clustermap.Source
+	sourceBuffer [1]clustermap.Source
 	// soleSource is the one node that a load has asked at first, or 0 if it has asked all.
 	soleSource clustermap.Incarnation
 	// awaitsHedge is set while retransmitAt is the time at which a voter counts as late.
@@ -91,28 +92,4 @@ func (q *requestQueue) Pop() any {
 	removed := (*q)[last]
 	(*q)[last], *q = nil, (*q)[:last]
 	return removed
-}
-
-// maxPooledRequests limits the memory that a burst leaves in a requestPool.
-const maxPooledRequests = 1024
-
-// requestPool recycles requests, so that a write allocates nothing. It is used
-// instead of sync.Pool because the Client is single-threaded.
-type requestPool []*request
-
-func (p *requestPool) get() *request {
-	last := len(*p) - 1
-	if last < 0 {
-		return new(request)
-	}
-	recycled := (*p)[last]
-	*p = (*p)[:last]
-	return recycled
-}
-
-func (p *requestPool) put(finished *request) {
-	if len(*p) < maxPooledRequests {
-		*finished = request{}
-		*p = append(*p, finished)
-	}
 }

@@ -20,7 +20,7 @@ var acquireMutations = []mutation{
 	},
 	{
 		"H21 an owner refuses a transfer for a token that format 5 may undo", "owner.TestRevocableTokenBecomesFinalBeforeAnyAnswer",
-		forceFalse("protocol/owner", "committed.getMetadata().IsRevocable"),
+		forceFalse("protocol/owner", "committed.IsRevocable"),
 	},
 	{
 		"H22 an acquire inherits no event", "owner.TestFailedAcquireFencesHolderAndCausesItsEvent",
@@ -100,7 +100,7 @@ var acquireMutations = []mutation{
 	},
 	{
 		"H24 a late acquire moves the record", "owner.TestAcquireFromOldInputDoesNotFenceItsRetry",
-		forceFalse("protocol/owner", "shard.isLateTransfer(&committed, message)"),
+		forceFalse("protocol/owner", "shard.isLateTransfer(committed, message)"),
 	},
 	{
 		"H24 a repeated lookup is no stall", "owner.TestAcquireWhoseLookupIsDelayedDoesNotFenceItsRetry",

@@ -44,7 +44,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H4 the owner refuses on uncommitted state", "owner.TestRaceReleaseCommitsBetweenTransferAndHandover",
-		replaceText("protocol/owner#checkTransfer", "newState(new(e.getCommitted()))", "e.pipeline.latest"),
+		replaceText("protocol/owner#checkTransfer", "e.getCommittedMetadata()", "e.pipeline.latest.getMetadata()"),
 	},
 	{
 		"H4 an owner without a lease fences a newer token", "owner.TestRaceOwnerWithoutLeaseSeesNewerToken",
