@@ -275,6 +275,7 @@ func (v *Voter) handleFetchReply(from clustermap.Incarnation, reply *FetchReply)
 		return
 	}
 	task.overdue = overdueExchanges{}
+	v.copies.pace.recordFetch(reply)
 	for index := range reply.Entries {
 		entry, fetched := &reply.Entries[index], task.page.fetches[index]
 		// Both the source and this node may have accepted writes since the comparison.

@@ -7,14 +7,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// Copies get a fraction of their budget during a burst of loads, because devices wait for
-// those. A crash starts both on the same voters. See journal/measurements/resume-trace.md.
-const (
-	minBurstLoadsPerTick = 16
-	maxBurstTickCount    = 200
-	burstBudgetDivisor   = 32
-)
-
 // copyScheduler throttles the copies of a Voter (R5).
 type copyScheduler struct {
 	// active holds at most CopyWindow tasks, and waiting the others.
@@ -25,8 +17,7 @@ type copyScheduler struct {
 	lastExchangeID uint64
 	// indexes serve this node's own copies, and those for which it is a source.
 	indexes map[clustermap.PartitionID]*hashIndex
-	// loadCount counts the values read for loads since the last tick.
-	loadCount, burstTickCount int
+	pace    copyPace
 }
 
 type unsyncedMark struct {
@@ -48,20 +39,20 @@ func (v *Voter) updateCopy(partition clustermap.PartitionID) {
 	}
 }
 
-// sortCopies drops abandoned tasks, and moves first those that block writes.
+// sortCopies drops abandoned tasks, and moves first those that are urgent.
 func (v *Voter) sortCopies() {
 	v.copies.active = slices.DeleteFunc(v.copies.active, v.isCopyOver)
-	var blocking, others []*copyTask
+	var urgent, others []*copyTask
 	for _, task := range v.copies.waiting {
 		switch {
 		case v.isCopyOver(task):
-		case v.canCommit(task.configuration):
+		case !v.isCopyUrgent(task):
 			others = append(others, task)
 		default:
-			blocking = append(blocking, task)
+			urgent = append(urgent, task)
 		}
 	}
-	v.copies.waiting = slices.Concat(blocking, others)
+	v.copies.waiting = slices.Concat(urgent, others)
 }
 
 func (v *Voter) isCopyOver(task *copyTask) bool { return v.partitions[task.partition].copy != task }
@@ -69,23 +60,6 @@ func (v *Voter) isCopyOver(task *copyTask) bool { return v.partitions[task.parti
 // canCommit reports whether writes commit during the copy.
 func (v *Voter) canCommit(configuration *clustermap.Partition) bool {
 	return v.clusterMap.CanCommit(v.zoneRule, configuration, v.clusterMap.IsWritable)
-}
-
-// refillCopyBudget slows the present copies for at most maxBurstTickCount ticks, and not
-// while one of them blocks writes.
-func (v *Voter) refillCopyBudget() {
-	copies, work := &v.copies, v.config.WorkPerTick
-	blocksWrites := func(task *copyTask) bool { return !v.canCommit(task.configuration) }
-	switch {
-	case len(copies.waiting) == 0:
-		copies.burstTickCount = 0
-	case blocksWrites(copies.waiting[0]) || slices.ContainsFunc(copies.active, blocksWrites):
-	case copies.loadCount >= minBurstLoadsPerTick && copies.burstTickCount < maxBurstTickCount:
-		copies.burstTickCount++
-		work = max(work/burstBudgetDivisor, 1)
-	}
-	copies.loadCount = 0
-	copies.budget.refill(work)
 }
 
 // advanceCopies steps tasks until all in the window await a reply, the budget

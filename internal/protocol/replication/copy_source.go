@@ -79,7 +79,7 @@ func (v *Voter) handleFetch(from clustermap.Incarnation, message *FetchRequest) 
 		needsValue:   func(versioned.Header) bool { return true },
 		checkRequest: func() bool { return v.checkSource(from, message.Exchange) },
 		sendReply: func(entries []Entry) {
-			v.host.Send(from, wire.BulkLane, &FetchReply{Exchange: message.Exchange, Entries: entries})
+			v.host.Send(from, wire.BulkLane, &FetchReply{Exchange: message.Exchange, Entries: entries, IsSourceBusy: v.copies.pace.isBusy()})
 		},
 	})
 }

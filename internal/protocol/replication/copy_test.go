@@ -99,30 +99,6 @@ func TestCopiesAreThrottled(t *testing.T) {
 	require.Equal(t, uint64(8000), joiner.Stats().FetchedCopies)
 }
 
-func TestBurstOfLoadsSlowsCopiesForLimitedTime(t *testing.T) {
-	config := DefaultConfig()
-	config.WorkPerTick = 128
-	c := newEmptyCluster(t, config, clustermap.Settings{PartitionCount: 256}, "abcp")
-	c.reconfigure("abc")
-	c.fillVoters(1000)
-	c.expel("c")
-	c.setNext("ab")
-	c.installEverywhere()
-	runBurst := func(tickCount int) {
-		for range tickCount {
-			for index := range 2 * minBurstLoadsPerTick {
-				c.getNode("p").client.Load(fmt.Sprint("device:", index), uint64(10+index), nil)
-			}
-			c.runFor(tickInterval, allPackets)
-		}
-	}
-
-	runBurst(maxBurstTickCount)
-	require.False(t, c.canCommit())
-	runBurst(maxBurstTickCount / 4)
-	require.True(t, c.canCommit())
-}
-
 func TestCopyContinuesFromAnotherSource(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	c.fillVoters(10)

@@ -103,6 +103,9 @@ func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, re
 	if held.Version.Sequence < message.Sequence {
 		v.trackLoad(partition, message.Claim, found)
 	}
+	if readCopy == nil {
+		v.copies.pace.recordLoad(held)
+	}
 	switch {
 	case !v.checkSequence(from, message.Claim, held):
 	case !found || message.OmitsValue || held.Version == message.Kept:
@@ -110,7 +113,6 @@ func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, re
 	case readCopy != nil && readCopy.Version == held.Version:
 		v.host.Send(from, wire.DataLane, &LoadReply{LoadRequest: *message, Found: true, Copy: *readCopy, Marks: v.getMarks(partition)})
 	default:
-		v.copies.loadCount++
 		v.queueRead(&Read{
 			Partition: uint32(partition), Key: message.Key,
 			request: requestID{from: from, kind: KindLoadRequest, claim: message.Claim},

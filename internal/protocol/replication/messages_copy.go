@@ -79,6 +79,8 @@ func (m *FetchRequest) Code(c *wire.Codec) {
 type FetchReply struct {
 	Exchange
 	Entries []Entry
+	// IsSourceBusy asks the copy to yield to takeovers (B12).
+	IsSourceBusy bool
 }
 
 // Kind implements wire.Message.
@@ -87,7 +89,9 @@ func (*FetchReply) Kind() wire.Kind { return KindFetchReply }
 // Code implements wire.Codable.
 func (m *FetchReply) Code(c *wire.Codec) {
 	m.Exchange.Code(c)
-	wire.Slice(c, &m.Entries, wire.Struct)
+	if wire.Slice(c, &m.Entries, wire.Struct); c.Version() >= 6 {
+		wire.Bool(c, &m.IsSourceBusy)
+	}
 }
 
 // TombstoneList names tombstones that the sender held when it wrote the sync

@@ -131,14 +131,6 @@ var backPressureMutations = []mutation{
 		skipStatement("frontend/resp", "c.server.throttle.activateIfBacklogged()"),
 	},
 	{
-		"B12 copies ignore a burst of loads", "replication.TestBurstOfLoadsSlowsCopiesForLimitedTime",
-		skipStatement("protocol/replication", "v.copies.loadCount++"),
-	},
-	{
-		"B12 loads slow copies for ever", "replication.TestBurstOfLoadsSlowsCopiesForLimitedTime",
-		skipStatement("protocol/replication", "copies.burstTickCount++"),
-	},
-	{
 		"B12 hints ignore waiting acquires", "owner.TestWaitingAcquiresSlowHints",
 		forceFalse("protocol/owner", "shard.scheduler.CountWaiting(admission.Acquires)+shard.scheduler.CountWaiting(admission.Loads) > 0"),
 	},

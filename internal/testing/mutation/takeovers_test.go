@@ -14,4 +14,20 @@ var takeoverMutations = []mutation{
 		"R11 a new voter gets a patch first", "replication.TestNewMemberGetsSmallValueWithoutRefusal",
 		skipStatement("protocol/replication", "outstanding.sentWhole = predictMissingBases(outstanding, configuration)"),
 	},
+	{
+		"B12 copies ignore takeovers", "replication.TestCopyYieldsForAsLongAsItsSourcesServeTakeovers",
+		skipStatement("protocol/replication", "v.copies.pace.recordLoad(held)"),
+	},
+	{
+		"B12 a new voter ignores the takeovers of its sources", "replication.TestCopyYieldsForAsLongAsItsSourcesServeTakeovers",
+		skipStatement("protocol/replication", "v.copies.pace.recordFetch(reply)"),
+	},
+	{
+		"B12 takeovers slow copies for ever", "replication.TestCopyDoesNotYieldWithoutNeedOrAtRisk",
+		forceFalse("protocol/replication", "pace.yieldTickCount >= maxYieldTickCount"),
+	},
+	{
+		"B12 the copy of a last disk yields", "replication.TestCopyDoesNotYieldWithoutNeedOrAtRisk",
+		forceFalse("protocol/replication", "runningCount < 2"),
+	},
 }

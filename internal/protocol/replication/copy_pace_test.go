@@ -1,0 +1,78 @@
+package replication
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// pacedCopy is a cluster in which d copies the set abc, after a crash of the named nodes.
+type pacedCopy struct{ *testCluster }
+
+const pacedKeyCount = 4000
+
+func startPacedCopy(t *testing.T, crashed, nextSet string, holder uint64) pacedCopy {
+	config := DefaultConfig()
+	config.WorkPerTick, config.CopyWindow = 64, 1
+	c := newEmptyCluster(t, config, clustermap.Settings{PartitionCount: 128, FormatVersion: wire.Version}, "abcdep")
+	c.openSet("abc")
+	c.finishReconfiguration()
+	for index := range pacedKeyCount {
+		key, copied := fmt.Sprint("device:", index), makeCopy(1, 1, "value")
+		copied.Holder = holder
+		for _, name := range []string{"a", "b", "c"} {
+			c.getNode(name).store.Put(uint32(c.getMap().HashKey(key)), key, copied)
+		}
+	}
+	c.crash(crashed)
+	c.switchSet(nextSet)
+	c.changeSets((*clustermap.Partition).StartCopy)
+	c.installEverywhere()
+	return pacedCopy{c}
+}
+
+// countCopiesDuring returns how many copies d fetches in tickCount ticks, which each have loadCount loads.
+func (c pacedCopy) countCopiesDuring(tickCount, loadCount int) uint64 {
+	fetchedCount := c.getNode("d").voter.Stats().FetchedCopies
+	for range tickCount {
+		for index := range loadCount {
+			c.getNode("p").client.Load(fmt.Sprint("device:", index), uint64(10+index), nil)
+		}
+		c.runFor(tickInterval, allPackets)
+	}
+	return c.getNode("d").voter.Stats().FetchedCopies - fetchedCount
+}
+
+var attachedHolder = versioned.EncodeHolderProcess(3, 30_000)
+
+func TestCopyYieldsForAsLongAsItsSourcesServeTakeovers(t *testing.T) {
+	const tickCount = 300
+	fullCount := startPacedCopy(t, "c", "abd", attachedHolder).countCopiesDuring(tickCount, 0)
+	c := startPacedCopy(t, "c", "abd", attachedHolder)
+	c.countCopiesDuring(tickCount, 4)
+
+	yieldingCount := c.countCopiesDuring(tickCount, 4)
+	require.Positive(t, yieldingCount)
+	require.Less(t, yieldingCount, fullCount/4)
+
+	require.Greater(t, c.countCopiesDuring(tickCount, 0), fullCount/2, "the takeovers have ended")
+}
+
+func TestCopyDoesNotYieldWithoutNeedOrAtRisk(t *testing.T) {
+	const tickCount = 300
+	fullCount := startPacedCopy(t, "c", "abd", attachedHolder).countCopiesDuring(tickCount, 0)
+	overdue := startPacedCopy(t, "c", "abd", attachedHolder)
+	overdue.getNode("d").voter.copies.pace.yieldTickCount = maxYieldTickCount
+	for name, c := range map[string]pacedCopy{
+		"loads of offline devices": startPacedCopy(t, "c", "abd", 0),
+		"one running node":         startPacedCopy(t, "bc", "ade", attachedHolder),
+		"past the limit":           overdue,
+	} {
+		require.Greater(t, c.countCopiesDuring(tickCount, 4), fullCount/2, name)
+	}
+}
