@@ -26,6 +26,8 @@ const (
 	DepartureSilent = "silent"
 	// DepartureUnreachable means that its peers could not reach the node. It may return too.
 	DepartureUnreachable = "unreachable"
+	// DepartureSlow means that the node was too slow to hand its records over. It rejoins at once, with its handles.
+	DepartureSlow = "slow"
 	// DepartureUnknown means that this node was too far behind to learn the reason.
 	DepartureUnknown = "unknown"
 

@@ -1,19 +1,34 @@
 # K34: working nodes are expelled
 
-State: open
+State: fixed
 
-Resignations behind a narrow link are open. The other reproduced cases are fixed, including [expulsions for silence](k502-narrow-zone-is-expelled.md) behind such a link. Earlier runs also expelled nodes in a new cluster and in a CPU overload. Those were never traced and do not repeat, so the gaps below may or may not explain them.
+All reproduced cases are fixed, including [expulsions for silence](k502-narrow-zone-is-expelled.md) behind a narrow link. Earlier runs also expelled nodes in a new cluster and in a CPU overload. Those were never traced and do not repeat, so the gaps below may or may not explain them.
 
 - **Found by:** the simulator, which a model ran.
 
-## Resignations behind a narrow link (open)
+## Resignations behind a narrow link
 
 - **Found by:** a model, in the runs for K502: six processes, one zone behind 1 Mbit/s with a queue of 10 packets, and values of 4 KB.
 - **Symptom:** in one of three runs of 40 s, both nodes of that zone resigned (M8), after 37 and 41 s. No write of the other zones failed.
 - **Cause:** retransmission timeouts stall most of a node's data connections for over 1.5 s, so they count as broken.
 - **Failed:** a longer timeout for the links of a member that is demoted as slow. With 10 s or 5 s, nine runs expelled nobody. But broken links cause that demotion too.
   With 10 s, a node that had lost most links stayed for 15 to 19 s, beyond the stated 14 s, and with either, one that rejoined without links resigned too late for the simulator's check of M8. With 5 s for relayed links only, one of three runs still had a resignation.
-- **Test:** `TestSlowMemberDoesNotResignWhileRetransmissionsStallItsLinks` is an expected failure.
+- **Fix:** the longer timeout applies only if all of the member's links have worked at some time during its demotion. A demotion that broken links cause never meets that.
+- **Tests:** `TestSlowMemberDoesNotResignWhileRetransmissionsStallItsLinks`, `TestDemotionThatBrokenLinksCauseDelaysNoResignation`.
+
+## Resignations behind a queue
+
+- **Symptom:** dense runs on separate machines expelled running nodes as `unreachable`. On one machine, a node with a quarter of a CPU said that it was in a minority 0.7 s after the overload signal had ended, and one with a twentieth did so for 11 s.
+- **Causes:** a silence that had begun in an overload was judged by the short timeout as soon as the signal ended. A relay that bypassed a queue counted as a broken link after 1.5 s even in an overload. And a peer counted as unreachable while its replies to earlier markers kept arriving.
+- **Fix:** each of the three now counts as a queue (M8).
+- **Tests:** `stale_evidence_test.go` in package health, and `TestOverloadOfAllNodesExpelsNobody`.
+
+## A resignation after the repair
+
+- **Symptom:** a node whose links to the coordinators were cut for 2.5 s was expelled 0.9 s after their repair.
+- **Cause:** a relayed link counted as broken until five direct replies had ended the relay, and the first test could be 0.7 s away. The leader then waited for the lease, and could not take its decision back.
+- **Fix:** one direct reply suffices, a resigning member tests without a back-off, and it can withdraw while its lease runs out.
+- **Tests:** `TestRepairEndsResignationWithinOneLease`, `TestResignationIsWithdrawnOnlyWhileLeaseRunsOut`.
 
 ## All data links break
 

@@ -11,6 +11,7 @@ const (
 	ReasonUnreachable                   // its peers could not reach it (M8)
 	ReasonLeft                          // it relinquished its lease (M9)
 	ReasonExited                        // its exit watcher reported the end of its process (M13)
+	ReasonSlow                          // it answered too late to hand its records over (D7)
 )
 
 // String returns the reason as one lowercase word.
@@ -24,6 +25,8 @@ func (r Reason) String() string {
 		return "left"
 	case ReasonExited:
 		return "exited"
+	case ReasonSlow:
+		return "slow"
 	default:
 		return "unknown"
 	}

@@ -78,6 +78,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		}
 	}
 	d.updateSaturation(observations, usualRoundTrip, now, lease)
+	d.recordHandoverDelays(observations, max(usualRoundTrip, overallRoundTrip), now, lease)
 	for _, state := range d.members {
 		state.lateness.recordSignal(signals[state.incarnation] != 0, now)
 	}

@@ -22,12 +22,14 @@ type Config struct {
 	// MaxSilence limits every excuse of a member that does not renew (M14). Takeovers
 	// of its records wait meanwhile.
 	MaxSilence time.Duration
+	// MaxRoundTrip is the round trip above which a member is expelled after MaxSilence, unless the others are slow too (D7).
+	MaxRoundTrip time.Duration
 	// A member is slow only if its round trips exceed SlowRoundTrip, or its syncs
 	// SlowSync, however fast the others are (D2).
 	SlowRoundTrip, SlowSync time.Duration
 	// A member sheds work once its round trips have been late for SaturationDelay, and until
-	// they have not for SaturationHold (B10). It may be prompt only because it sheds, so
-	// the hold should outlast a usual burst.
+	// they have not for SaturationHold, or longer after a relapse (B10). It may be prompt
+	// only because it sheds, so the hold should outlast a usual burst.
 	SaturationDelay, SaturationHold time.Duration
 	// A member leaves its replica sets once a fault signal has lasted LatenessDelay, and returns
 	// when it has had no fault signal for LatenessHold, or longer after a relapse (D6).
@@ -46,6 +48,7 @@ func DefaultConfig() Config {
 		PeerTimeout:       1500 * time.Millisecond,
 		ConnectionTimeout: 10 * time.Second,
 		MaxSilence:        10 * time.Second,
+		MaxRoundTrip:      time.Second,
 		SlowRoundTrip:     20 * time.Millisecond,
 		SlowSync:          150 * time.Millisecond,
 		SaturationDelay:   250 * time.Millisecond,

@@ -30,7 +30,7 @@ type Detector struct {
 	members, stableMembers []*memberState
 	byIncarnation          map[clustermap.Incarnation]*memberState
 
-	overloadedUntil, usualSyncDelay time.Duration
+	overloadedUntil, usualSyncDelay, comparedAt time.Duration
 	// connectedAt estimates when the members that have joined will have connected to each other.
 	connectedAt time.Duration
 	// canSpareDemotedMembers is set if the others can form full replica sets, in as many zones as all can.
@@ -64,8 +64,10 @@ type memberState struct {
 	// resignedAt is when its present resignation began to count, and starvedUntil
 	// follows a starvation notice.
 	resignedAt, starvedUntil time.Duration
-	saturation               saturation
-	lateness                 lateness
+	// blockingTime rises while it is too slow to hand its records over, and otherwise falls (D7).
+	blockingTime time.Duration
+	saturation   saturation
+	lateness     lateness
 }
 
 // NewDetector returns a detector without members.
@@ -83,7 +85,7 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 			state = &memberState{incarnation: member.Incarnation, confirmedAt: now + gracePeriod, report: Report{IsDiskFailed: member.Demotion.Has(clustermap.FailedDisk)}}
 			state.isInherited = gracePeriod == 0
 			if member.Demotion.Has(clustermap.Saturated) {
-				state.saturation.endsAt = now + d.config.SaturationHold // An earlier leader's hold begins anew.
+				state.saturation.begin(d.config.SaturationHold, now) // An earlier leader's hold begins anew.
 			}
 			if member.Demotion.Has(clustermap.Late) {
 				state.lateness.begin(d.config.LatenessHold, now)
@@ -230,7 +232,7 @@ type Failure struct {
 }
 
 // ListFailures returns the members that have been silent for timeout, which is a lease and
-// its margin, and those whose resignations count. It skips those for which isLeaving is true.
+// its margin, the slow owners, and those whose resignations count. It skips those for which isLeaving is true.
 func (d *Detector) ListFailures(now, timeout time.Duration, isLeaving func(clustermap.Incarnation) bool) []Failure {
 	var silent []*memberState
 	isSettled := true
@@ -252,7 +254,7 @@ func (d *Detector) ListFailures(now, timeout time.Duration, isLeaving func(clust
 			d.excuseSilence(state, min(now, state.confirmedAt+unverifiedDelayLeases*timeout))
 		}
 	}
-	return append(listSilentMembers(silent, now, timeout), d.listResignations(isSettled, now, timeout)...)
+	return slices.Concat(d.listSlowOwners(isLeaving), listSilentMembers(silent, now, timeout), d.listResignations(isSettled, now, timeout))
 }
 
 func countStable(members []*memberState) (stableCount int) {

@@ -14,8 +14,6 @@ import (
 const (
 	// At most one in latenessDivisor members is out of its sets for lateness, so that one zone of three can be.
 	latenessDivisor = 3
-	// Each relapse multiplies the hold by latenessRelapseFactor, up to maxLatenessHoldFactor times LatenessHold.
-	latenessRelapseFactor, maxLatenessHoldFactor = 4, 16
 	// A report of an overdue sync counts after this fraction of OverdueSync.
 	overdueDelayDivisor = 5
 	// Overdue syncs count while at most one in overdueSyncDivisor members reports one.
@@ -28,8 +26,7 @@ type lateness struct {
 	signalSince, comparedAt time.Duration
 	// overdueSince is 0 unless every renewal since then has reported an overdue sync.
 	overdueSince time.Duration
-	// It is late up to endsAt, which is hold after its last fault signal.
-	endsAt, hold time.Duration
+	hold
 }
 
 func (l *lateness) recordSignal(isShown bool, now time.Duration) {
@@ -54,9 +51,9 @@ func (d *Detector) UpdateLateness(now, lease time.Duration) {
 		switch {
 		case state.demotion.Has(clustermap.Slow | clustermap.SlowDisk | clustermap.FailedDisk | clustermap.Saturated):
 			freeCount-- // It has left its sets for that reason.
-		case now < current.endsAt:
+		case current.isActive(now):
 			if freeCount--; isLate {
-				current.endsAt = now + current.hold
+				current.prolong(now)
 			}
 		case isLate:
 			candidates = append(candidates, state)
@@ -92,18 +89,8 @@ func (d *Detector) showsLateness(state *memberState, countsOverdueSyncs bool, no
 		countsOverdueSyncs && current.overdueSince != 0 && now >= current.overdueSince+d.config.OverdueSync/overdueDelayDivisor
 }
 
-// begin lengthens the hold if the last one ended less than the longest hold ago.
-func (l *lateness) begin(minHold, now time.Duration) {
-	maxHold := maxLatenessHoldFactor * minHold
-	if now > l.endsAt+maxHold {
-		l.hold = 0
-	}
-	l.hold = min(max(minHold, latenessRelapseFactor*l.hold), maxHold)
-	l.endsAt = now + l.hold
-}
-
 // IsLate reports whether the member should be in no open replica set (D6).
 func (d *Detector) IsLate(incarnation clustermap.Incarnation, now time.Duration) bool {
 	state := d.byIncarnation[incarnation]
-	return state != nil && now < state.lateness.endsAt
+	return state != nil && state.lateness.isActive(now)
 }

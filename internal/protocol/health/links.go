@@ -17,6 +17,11 @@ type linkSurvey struct {
 	counts      linkCounts
 	// isInMinority lasts from a resignation until the node may join again.
 	isInMinority bool
+	// overloadedAt is the last check in an overload.
+	overloadedAt time.Duration
+	// isSlow is set if the node is demoted for its round trips, and all of its links have worked since.
+	// Broken links cause that demotion too, and must not delay a resignation by it.
+	isSlow bool
 }
 
 // checkLinks searches the paths that have been silent for PingInterval, and times the relayed
@@ -25,7 +30,7 @@ func (m *Monitor) checkLinks(now time.Duration) {
 	current, survey := m.directory.Load(), &m.links
 	interval := m.config.PingInterval / 2 * time.Duration(current.sizeFactor)
 	if m.isOverloaded.Load() {
-		interval *= maxBackoffFactor
+		interval, survey.overloadedAt = maxBackoffFactor*interval, now
 	}
 	wasExpelled := survey.directory.self != 0 && current.self == 0
 	survey.nextCheckAt = now + interval
@@ -38,6 +43,9 @@ func (m *Monitor) checkLinks(now time.Duration) {
 			m.checkPacketLoss(peer, now)
 		} else if survey.isInMinority && (wasExpelled || now-peer.dataPath.repliedAt.load() > m.config.PeerTimeout) {
 			m.testLinkOutsideCluster(peer, wasExpelled, now)
+		}
+		if survey.isInMinority && current.self != 0 {
+			m.retestFailingLink(peer, 2*m.testTimeout.load(), now) // A repair must end the resignation before it counts.
 		}
 		if link := &peer.dataPath; link.relay.Load() != nil {
 			link.relayedDuration += interval
@@ -79,6 +87,8 @@ func (m *Monitor) surveyLinks(current *directory) {
 	if isInMinority != survey.isInMinority {
 		m.logger.Warn("reach of the direct links changed", "is_in_minority", isInMinority, "broken_links", counts.broken, "links", counts.total)
 	}
+	isDemoted := current.self != 0 && m.self.getMember().Demotion.Has(clustermap.Slow|clustermap.Saturated)
+	survey.isSlow = isDemoted && (survey.isSlow || counts.failing == 0 && counts.permitsJoin())
 	survey.directory, survey.unreachable, survey.counts, survey.isInMinority = current, unreachable, counts, isInMinority
 }
 
@@ -148,17 +158,32 @@ func (m *Monitor) retestDirectLink(peer *Peer) {
 	}
 	m.dataRouter.mutex.Lock()
 	defer m.dataRouter.mutex.Unlock()
-	link, now := &peer.dataPath, m.readClock()
-	if link.relay.Load() == nil && link.isFailing() && now >= link.lastTestAt+m.testTimeout.load() {
+	if peer.dataPath.relay.Load() == nil {
+		m.retestFailingLink(peer, m.testTimeout.load(), m.readClock())
+	}
+}
+
+// retestFailingLink tests the direct link ahead of its back-off, at most once in minInterval.
+func (m *Monitor) retestFailingLink(peer *Peer, minInterval, now time.Duration) {
+	if link := &peer.dataPath; link.isFailing() && now >= link.lastTestAt+minInterval {
 		link.lastTestAt = now
 		peer.sendPing(nil, &Ping{Lane: wire.DataLane, TestedAt: now})
 	}
 }
 
+// isUnreachable is false while replies arrive, however old their pings are, because those show a queue.
 func (m *Monitor) isUnreachable(peer *Peer) bool {
+	if !peer.dataPath.isSearching() {
+		return false
+	}
 	s := &peer.dataPath.search
-	mayBeWaiting := !peer.hasDirectLinkWorked.Load() && !peer.wasHeard.Load() || peer.controlPath.repliedAt.load() > s.startedAt || m.isOverloaded.Load()
-	return peer.dataPath.isSearching() && s.waited >= m.getLinkTimeout(mayBeWaiting)
+	mayBeWaiting := !peer.hasDirectLinkWorked.Load() && !peer.wasHeard.Load() || peer.controlPath.repliedAt.load() > s.startedAt || m.mayBeQueued(s.startedAt)
+	return min(s.waited, m.readClock()-peer.answeredAt.load()) >= m.getLinkTimeout(mayBeWaiting)
+}
+
+// mayBeQueued reports whether a queue can explain a silence that began at since. The end of an overload does not turn it into a break.
+func (m *Monitor) mayBeQueued(since time.Duration) bool {
+	return m.links.isSlow || m.isOverloaded.Load() || m.links.overloadedAt > since
 }
 
 // isRelayedOnlyForLoss reports whether the direct link still answers, and the relayed path too. Counting such
@@ -168,9 +193,10 @@ func (m *Monitor) isRelayedOnlyForLoss(peer *Peer) bool {
 	return link.relay.Load() != nil && link.relayCheck.isEnabled && link.relayedDuration < m.getLinkTimeout(false) && link.search.roundCount <= 1
 }
 
-// isLastinglyRelayed excludes a relay that only bypasses a handshake, as when a large cluster starts.
+// isLastinglyRelayed excludes a relay that only bypasses a queue, or a handshake, as when a large cluster starts.
 func (m *Monitor) isLastinglyRelayed(peer *Peer) bool {
-	return peer.dataPath.relayedDuration >= m.getLinkTimeout(!peer.hasDirectLinkWorked.Load())
+	duration := peer.dataPath.relayedDuration
+	return duration > 0 && duration >= m.getLinkTimeout(!peer.hasDirectLinkWorked.Load() || m.mayBeQueued(m.readClock()-duration))
 }
 
 // getLinkTimeout is longer if a connection may only be waiting for a handshake or a reader.

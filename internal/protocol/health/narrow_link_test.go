@@ -8,7 +8,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // findExpulsionTime returns when the detector gives up member 3, which is demoted as slow at demotedAt, or 0.
@@ -93,5 +92,6 @@ func TestSlowMemberDoesNotResignWhileRetransmissionsStallItsLinks(t *testing.T) 
 		return false
 	}
 	require.False(t, hasResigned(time.Second))
-	knownissue.ExpectFailure(t, "K34", func(t knownissue.T) { require.False(t, hasResigned(4*time.Second)) })
+	require.False(t, hasResigned(4*time.Second))
+	require.True(t, hasResigned(13*time.Second))
 }

@@ -333,15 +333,18 @@ func (r *router) handleDirectReply(peer *Peer, testedAt, now time.Duration) {
 		return
 	}
 	current.answeredTestAt, current.nextTestAt = testedAt, testedAt+2*timeout
-	current.replyCount++
+	// The link still delivers, so it is no reason to resign, even while its path stays relayed (M8).
+	current.replyCount, current.relayedDuration = current.replyCount+1, 0
+	if r.lane != wire.ControlLane {
+		peer.answeredAt.store(now)
+	}
 	if current.relay.Load() != nil && current.relayCheck.isOverdue(now, timeout) {
 		r.setRelay(peer, nil, now)
 		return
 	}
 	isLate := now-testedAt > timeout
 	if r.avoidsPacketLoss(peer, isLate) {
-		// The link still delivers, so it is no reason to resign (M8).
-		current.replyCount, current.queueingUntil, current.relayedDuration = 0, 0, 0
+		current.replyCount, current.queueingUntil = 0, 0
 		current.relayCheck.isEnabled = current.relay.Load() != nil
 		s := &current.search
 		if s.waited = 0; current.relay.Load() == nil && (s.causes&causePacketLoss == 0 || s.roundCount > maxLossRounds) {

@@ -24,8 +24,7 @@ const (
 type saturation struct {
 	// lateSince is 0 unless its round trips have been late in every comparison since then.
 	lateSince time.Duration
-	// It sheds work up to endsAt.
-	endsAt time.Duration
+	hold
 }
 
 // updateSaturation marks the members whose round trips have been far above usualRoundTrip
@@ -44,11 +43,11 @@ func (d *Detector) updateSaturation(observations map[clustermap.Incarnation]obse
 		isLate := current.lateSince != 0 && now >= current.lateSince+d.config.SaturationDelay
 		switch {
 		case state.demotion.Has(clustermap.Slow): // It has shed the same roles, and more.
-			current.endsAt = 0
+			current.endsAt = min(current.endsAt, now)
 			freeCount--
-		case now < current.endsAt:
+		case current.isActive(now):
 			if freeCount--; isLate {
-				current.endsAt = now + d.config.SaturationHold
+				current.prolong(now)
 			}
 		case isLate && now-state.confirmedAt < lease/2: // The expulsion of a silent member must not wait for another map.
 			candidates = append(candidates, state)
@@ -58,12 +57,12 @@ func (d *Detector) updateSaturation(observations map[clustermap.Incarnation]obse
 		return cmp.Compare(observations[b.incarnation].delays[0], observations[a.incarnation].delays[0])
 	})
 	for _, state := range candidates[:min(len(candidates), max(freeCount, 0))] {
-		state.saturation.endsAt = now + d.config.SaturationHold
+		state.saturation.begin(d.config.SaturationHold, now)
 	}
 }
 
 // IsSaturated reports whether the member should shed work (B10).
 func (d *Detector) IsSaturated(incarnation clustermap.Incarnation, now time.Duration) bool {
 	state := d.byIncarnation[incarnation]
-	return state != nil && now < state.saturation.endsAt
+	return state != nil && state.saturation.isActive(now)
 }

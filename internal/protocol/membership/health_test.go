@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/health"
@@ -175,6 +176,28 @@ func TestMemberInMinorityResignsOnceAndRejoinsPromptly(t *testing.T) {
 
 	resigning.layer.SetHealth(health.Report{})
 	require.Less(t, c.waitUntilStable(), DefaultConfig().LeaseDuration)
+}
+
+// The harness fails a test in which an expelled member holds a lease.
+func TestResignationIsWithdrawnOnlyWhileLeaseRunsOut(t *testing.T) {
+	for delay, expectedCount := range map[time.Duration]int{100 * time.Millisecond: 0, 350 * time.Millisecond: 1} {
+		c := startCluster(t, 8)
+		c.waitUntilPlacedAndStable()
+		resigning, observer := c.listPlainMembers()[0], c.listPlainMembers()[1]
+		resigning.layer.SetHealth(health.Report{IsInMinority: true})
+		isRefused := false
+		c.shouldDrop = func(sent *packet) bool {
+			isRefused = isRefused || sent.to == resigning && sent.kind == messages.LeaseReplyKind && sent.decode(t).(*LeaseReply).Duration == 0
+			return isRefused && c.isRaftMessage(sent, raftpb.MsgApp)
+		}
+		c.waitUntil("the leader has stopped granting", func() bool { return isRefused })
+		c.run(delay)
+		resigning.layer.SetHealth(health.Report{})
+		c.run(200 * time.Millisecond)
+		c.heal()
+		c.run(2 * time.Second)
+		require.EqualValues(t, expectedCount, observer.layer.Stats().Expulsions, delay)
+	}
 }
 
 func TestResignationsThatAreBriefOrWidespreadExpelNobody(t *testing.T) {

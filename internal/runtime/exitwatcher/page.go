@@ -41,8 +41,9 @@ type page struct {
 	// in its low half.
 	planHeader atomic.Uint64
 	plan       [pageBytes - 128]byte
-	// heartbeatRate is last, so that a node and a watcher of different releases can share a page.
+	// These are last, so that a node and a watcher of different releases can share a page.
 	heartbeatRate atomic.Uint32
+	isStarved     atomic.Bool
 }
 
 // plan is all that a watcher needs to report an exit.

@@ -22,8 +22,10 @@ const (
 	starvedPollCount = 2
 )
 
-// RecordTick shows the watcher that membership has run and has sent its messages.
-func (l *Link) RecordTick(rate health.HeartbeatRate) {
+// RecordTick shows the watcher that membership has run and has sent its messages. isStarved
+// says that they, or their replies, may still be waiting for a goroutine that gets no processor.
+func (l *Link) RecordTick(rate health.HeartbeatRate, isStarved bool) {
+	l.page.isStarved.Store(isStarved)
 	l.page.heartbeatRate.Store(uint32(rate))
 	l.page.tickCount.Add(1)
 	runtime.KeepAlive(l)
@@ -58,6 +60,10 @@ func (d *starvationDetector) selectNotice(current *plan, shared *page) []byte {
 		return current.StarvationNotice
 	}
 	rate := health.HeartbeatRate(shared.heartbeatRate.Load())
+	// After one poll without a tick, the process may be frozen. The next poll shows whether it uses the CPU.
+	if isGrantOverdue := rate != health.RareHeartbeats; isGrantOverdue && shared.isStarved.Load() && d.stalledPollCount < starvedPollCount && current.Process.isVisible() {
+		return current.StarvationNotice
+	}
 	isDue := rate == health.FrequentHeartbeats || rate == health.RareHeartbeats && time.Since(d.heartbeatAt) >= health.HeartbeatInterval
 	if !isDue || d.stalledPollCount > 0 || !current.Process.isVisible() {
 		return nil

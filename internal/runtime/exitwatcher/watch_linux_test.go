@@ -332,17 +332,30 @@ func TestHeartbeatsNeedTicksAndFollowTheirRate(t *testing.T) {
 	current := &plan{ExitPlan: membership.ExitPlan{Heartbeat: []byte("heartbeat")}, Process: getOwnProcessID()}
 	require.LessOrEqual(t, int(unsafe.Sizeof(page{})), pageBytes)
 
-	link.RecordTick(health.RareHeartbeats)
+	link.RecordTick(health.RareHeartbeats, false)
 	require.Equal(t, current.Heartbeat, detector.selectNotice(current, link.page))
 	detector.heartbeatAt = time.Now().Add(time.Hour)
-	link.RecordTick(health.RareHeartbeats)
+	link.RecordTick(health.RareHeartbeats, false)
 	require.Nil(t, detector.selectNotice(current, link.page))
-	link.RecordTick(health.FrequentHeartbeats)
+	link.RecordTick(health.FrequentHeartbeats, false)
 	require.Equal(t, current.Heartbeat, detector.selectNotice(current, link.page))
 	require.Nil(t, detector.selectNotice(current, link.page), "the node has not ticked")
 	detector.heartbeatAt = time.Time{}
-	link.RecordTick(health.NoHeartbeats)
+	link.RecordTick(health.NoHeartbeats, false)
 	require.Nil(t, detector.selectNotice(current, link.page))
+}
+
+func TestStarvedNodeThatTicksGetsNoticesWhileItsGrantIsOverdue(t *testing.T) {
+	var detector starvationDetector
+	link := &Link{page: new(page)}
+	current := &plan{ExitPlan: membership.ExitPlan{Heartbeat: []byte("heartbeat"), StarvationNotice: []byte("starved")}, Process: getOwnProcessID()}
+	link.RecordTick(health.RareHeartbeats, true)
+	require.Equal(t, current.Heartbeat, detector.selectNotice(current, link.page))
+	for _, rate := range []health.HeartbeatRate{health.FrequentHeartbeats, health.NoHeartbeats} {
+		link.RecordTick(rate, true)
+		require.Equal(t, current.StarvationNotice, detector.selectNotice(current, link.page))
+		require.Equal(t, current.StarvationNotice, detector.selectNotice(current, link.page), "its ticks may be two polls apart")
+	}
 }
 
 func TestForeignFileIsRefusedAndUnchanged(t *testing.T) {

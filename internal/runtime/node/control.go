@@ -67,7 +67,7 @@ func (n *Node) tickControl() {
 	}
 	n.flushControl()
 	if n.exitWatcher != nil {
-		n.exitWatcher.RecordTick(n.core.GetHeartbeatRate())
+		n.exitWatcher.RecordTick(n.core.GetHeartbeatRate(), n.watchdog.IsStarved())
 	}
 }
 

@@ -46,6 +46,7 @@ type Watchdog struct {
 	clock     runningClock
 	reads     readTimer
 	isolation isolationDetector
+	runQueue  runQueueProbe
 	// syncError and holderError are the results of the latest commits of the two data logs.
 	syncError, holderError, diskError atomicError
 	isDataPathStuck                   atomic.Bool

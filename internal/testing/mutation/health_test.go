@@ -76,7 +76,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"M8 a node joins before most links work", "health.TestIdleNodeThatIsSuspectedResignsUntilMostLinksWork",
-		forceTrue("protocol/health", "counts.permitsJoin()"),
+		forceFalse("protocol/health", "!counts.permitsJoin()"),
 	},
 	{
 		"M8 a suspected node tests no link", "health.TestIdleNodeThatIsSuspectedResignsUntilMostLinksWork",
@@ -100,7 +100,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"M8 a relay around a handshake counts as a broken link", "health.TestRelaysAroundFirstHandshakesCauseNoResignation",
-		replaceText("protocol/health", "getLinkTimeout(!peer.hasDirectLinkWorked.Load())", "getLinkTimeout(false)"),
+		replaceText("protocol/health", "getLinkTimeout(!peer.hasDirectLinkWorked.Load() || ", "getLinkTimeout("),
 	},
 	{
 		"M8 a rejoin forgets which links have worked", "health.TestNodeThatRejoinsFindsItsBrokenLinksAtOnce",

@@ -28,7 +28,7 @@ type mutation struct {
 	patches []Patch
 }
 
-var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, healthMutations, replicationMutations, replicaSetMutations, placementMutations, diskMutations, ownershipMutations, handleMutations, tokenMutations, acquireMutations, takeoverMutations, noticeMutations,
+var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, healthMutations, slowMachineMutations, replicationMutations, replicaSetMutations, placementMutations, diskMutations, ownershipMutations, handleMutations, tokenMutations, acquireMutations, takeoverMutations, noticeMutations,
 	confirmedReadMutations, declarationMutations, exitMutations, backPressureMutations, intakeMutations, voterSelectionMutations, homeTermMutations, ownerLogMutations, ephemeralMutations, resumeMutations, queueMutations)
 
 func replaceText(scope, oldText, newText string) []Patch { return []Patch{{scope, oldText, newText}} }

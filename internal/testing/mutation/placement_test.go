@@ -189,7 +189,7 @@ var placementMutations = []mutation{
 	},
 	{
 		"D6 the hold does not grow", "health.TestLatenessLastsLongerAfterEachRelapse",
-		replaceText("protocol/health", "latenessRelapseFactor*l.hold", "l.hold"),
+		replaceText("protocol/health", "holdRelapseFactor*h.duration", "h.duration"),
 	},
 	{
 		"D6 any number of members is late", "health.TestAtMostOneThirdOfMembersIsLate",

@@ -58,12 +58,14 @@ func (e *experiment) countVotersAmong(key string, nodes ...*node) (count int) {
 }
 
 // restartAllButOne expects every partition to serve, although another node may have an old or empty
-// disk. Only a set that is then left with one current disk waits for the missing node (R8, L8).
+// disk. Only a set that is then left with one current disk waits for the missing node (R8, L8),
+// and so do three coordinators of which one is empty (M29).
 func restartAllButOne(e *experiment) {
 	missing := e.shuffleNodes(e.isCoordinator)[0]
 	others := e.shuffleNodes(func(n *node) bool { return n == missing })
 	oldDisk := others[0].disk.clone(0)
 	_, keys := e.writeEveryPartition(e.nodes)
+	isOneOfThreeCoordinators := e.isCoordinator(others[0]) && len(e.listCoordinators(e.findLeader().process)) == clustermap.BaseCoordinatorCount
 	e.expellable, e.demotable = e.nodes, e.nodes
 	for _, n := range e.nodes {
 		e.stopNode(n, true)
@@ -79,7 +81,10 @@ func restartAllButOne(e *experiment) {
 	for _, n := range others {
 		e.startNode(n)
 	}
-	if lacksSecondDisk {
+	if others[0].disk == emptyDisk && isOneOfThreeCoordinators && e.invariants.newest.FindMemberByName(missing.name).IsStable() {
+		e.expectThroughout(20*e.lease, "M29: the wait for the absent member", func() bool { return e.findLeader() == nil })
+		e.startNode(missing)
+	} else if lacksSecondDisk {
 		e.runFor(20 * e.lease)
 		if e.invariants.newest.CountBlockedLogs() == 0 {
 			e.fail("L8: a log was recovered from one disk while %s was absent", missing.name)

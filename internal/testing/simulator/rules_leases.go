@@ -75,7 +75,7 @@ func (r *leaseRules) checkGrant(grant *membership.LeaseReply) {
 // waited for every granted lease (M3, M11).
 func (v *invariants) checkExpulsionTimes(p *process, epoch uint64) {
 	for _, expulsion := range p.core.ListExpulsions(epoch) {
-		hadLease := expulsion.Reason == clustermap.ReasonSilent || expulsion.Reason == clustermap.ReasonUnreachable
+		hadLease := expulsion.Reason == clustermap.ReasonSilent || expulsion.Reason == clustermap.ReasonUnreachable || expulsion.Reason == clustermap.ReasonSlow
 		if earliest := v.protectedUntil[expulsion.Incarnation]; hadLease && v.cluster.now < earliest {
 			p.failRule("M3", "expelled %s %v too early", expulsion.Name, earliest-v.cluster.now)
 		}

@@ -26,6 +26,12 @@ func (l *Leader) selectFailedMembers() {
 	}
 }
 
+// withdrawsResignation reports whether the links of a member work again while its lease runs out (M8).
+// Until it has, the leader has not proposed the removal, and may grant again.
+func (l *Leader) withdrawsResignation(entry *lease, request *messages.LeaseRequest) bool {
+	return entry.removalReason == clustermap.ReasonUnreachable && !request.Health.IsInMinority && entry.renewedAt > l.getExpiryCutoff()
+}
+
 // IsOverloaded reports whether the cluster is overloaded (D4).
 func (l *Leader) IsOverloaded() bool { return l.leases.detector.IsOverloaded(l.getTableTime()) }
 

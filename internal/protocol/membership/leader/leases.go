@@ -134,6 +134,9 @@ func (l *Leader) handleLeaseRequest(fromAddress string, request *messages.LeaseR
 	if entry != nil && request.Leaving {
 		entry.removalReason, entry.relinquished = clustermap.ReasonLeft, true
 	}
+	if entry != nil && l.withdrawsResignation(entry, request) {
+		entry.removalReason = 0
+	}
 	if entry == nil || entry.removalReason != 0 {
 		l.sendLeaseReply(&grant, 0)
 		return

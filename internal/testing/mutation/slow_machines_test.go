@@ -1,0 +1,45 @@
+package mutation
+
+// slowMachineMutations remove the rules that keep slow machines and their repairs from setting the cluster's pace.
+var slowMachineMutations = []mutation{
+	{
+		"D7 a slow owner stays", "simulator.TestSlowOwnerIsExpelledWithinStatedTime",
+		forceFalse("protocol/health", "state.blockingTime >= d.config.MaxSilence"),
+	},
+	{
+		"D7 an overload expels its slowest member", "health.TestOnlyOwnerThatIsFarSlowerThanOthersIsExpelled",
+		replaceText("protocol/health", "max(d.config.MaxRoundTrip, overloadDelayFactor*usualRoundTrip)", "d.config.MaxRoundTrip+0*usualRoundTrip"),
+	},
+	{
+		"D7 one prompt reply resets the time", "health.TestOnlyOwnerThatIsFarSlowerThanOthersIsExpelled",
+		replaceText("protocol/health", "max(state.blockingTime-interval, 0)", "0"),
+	},
+	{
+		"M8 the stalls of a slow member are broken links", "health.TestSlowMemberDoesNotResignWhileRetransmissionsStallItsLinks",
+		forceFalse("protocol/health", "m.links.isSlow"),
+	},
+	{
+		"M8 a demotion for broken links delays the resignation", "health.TestDemotionThatBrokenLinksCauseDelaysNoResignation",
+		forceTrue("protocol/health", "counts.failing == 0 && counts.permitsJoin()"),
+	},
+	{
+		"M8 the end of an overload breaks the links", "health.TestEndOfOverloadTurnsNoQueueIntoBrokenLink",
+		forceFalse("protocol/health", "m.links.overloadedAt > since"),
+	},
+	{
+		"M8 a peer whose replies arrive is unreachable", "health.TestPeerWhoseOldRepliesArriveIsNotUnreachable",
+		replaceText("protocol/health", "min(s.waited, m.readClock()-peer.answeredAt.load())", "s.waited"),
+	},
+	{
+		"M8 a resignation outlasts the repair by a back-off", "health.TestRepairEndsResignationWithinOneLease",
+		forceFalse("protocol/health", "survey.isInMinority && current.self != 0"),
+	},
+	{
+		"M8 a resignation cannot be withdrawn", "membership.TestResignationIsWithdrawnOnlyWhileLeaseRunsOut",
+		forceFalse("protocol/membership/leader", "l.withdrawsResignation(entry, request)"),
+	},
+	{
+		"M8 a resignation is withdrawn after its removal was proposed", "membership.TestResignationIsWithdrawnOnlyWhileLeaseRunsOut",
+		forceTrue("protocol/membership/leader", "entry.renewedAt > l.getExpiryCutoff()"),
+	},
+}
