@@ -77,7 +77,7 @@ func BenchmarkLog(b *testing.B) {
 		}
 		require.NoError(b, d.Close())
 		heapBytes := readHeapBytes()
-		d.replicas.index.partitions = nil
+		clear(d.replicas.index.chunks[:])
 		b.ReportMetric((heapBytes-readHeapBytes())/benchmarkKeyCount, "index-bytes/key")
 	})
 	require.NoError(b, d.Close())

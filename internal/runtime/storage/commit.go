@@ -72,13 +72,13 @@ func (l *Log) commitPending() (uint64, error) {
 
 // swapBuffers ends the pending batch and begins the next one.
 func (l *Log) swapBuffers() {
-	l.index.assertIsConsistent()
+	l.totals.assertIsConsistent()
 	l.writing, l.pending = l.pending, l.writing
 	l.averageBatchBytes += (int64(len(l.writing.data)) - l.averageBatchBytes) / 8
 	l.active.end += int64(len(l.writing.data))
 	l.active.size = max(l.active.size, l.active.end)
 	l.beginBatch()
-	if l.needsPreallocation() || l.needsCompaction() {
+	if l.needsPreallocation() || l.needsCompaction() || l.needsCheckpoint() {
 		l.maintenanceSignal.Raise()
 	}
 }
@@ -99,7 +99,7 @@ func (l *Log) beginBatch() {
 // a second sync alone would succeed and store nothing.
 func (l *Log) writeBatch() error {
 	l.mutex.Lock()
-	batch, previousEnd, err := l.writing, l.durableEnd, l.failures.permanent
+	batch, previousEnd, err := l.writing, l.getDurableEnd(), l.failures.permanent
 	target := l.findSegment(batch.start.getSegment())
 	l.mutex.Unlock()
 	if len(batch.data) == 0 || err != nil {
@@ -122,7 +122,8 @@ func (l *Log) writeBatch() error {
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.durableEnd, l.writing.data = batch.getEnd(), batch.data[:0]
+	l.durableEnd.Store(uint64(batch.getEnd()))
+	l.writing.data = batch.data[:0]
 	l.peakBatchBytes = max(len(batch.data), l.peakBatchBytes-l.peakBatchBytes/peakDecayBatches)
 	if cap(batch.data) > max(maxIdleBufferBytes, 4*l.peakBatchBytes) {
 		l.writing.data = nil

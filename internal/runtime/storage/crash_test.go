@@ -16,7 +16,7 @@ const testPath = "/var/data"
 
 // openWithoutMaintenance lets a test call runMaintenance itself, so that a seed reproduces a run.
 func openWithoutMaintenance(fileSystem FileSystem) (*Directory, error) {
-	d := &Directory{path: testPath, options: Options{FileSystem: fileSystem, MinSegmentBytes: 2048}.applyDefaults()}
+	d := &Directory{path: testPath, options: Options{FileSystem: fileSystem, MinSegmentBytes: 2048, MinCheckpointBytes: 4096}.applyDefaults()}
 	return d, d.open()
 }
 
@@ -43,17 +43,29 @@ type crashTest struct {
 	log *Log
 	// hasLongLogs selects appendToLongLog instead of mutateRandomly.
 	hasLongLogs bool
+	// hasCheckpoints allows the newest format, and adds keys that stay unchanged for long.
+	hasCheckpoints bool
 }
 
 func newCrashTest(t *testing.T, random *rand.Rand) *crashTest {
 	return &crashTest{T: t, random: random, fileSystem: newCrashFileSystem(random), logStates: []logState{newLogState()}, controlStates: [][]string{nil}}
 }
 
+func (c *crashTest) useLog(d *Directory) {
+	c.checkRecovered(d)
+	if c.log = d.Replicas(); c.hasCheckpoints {
+		d.AllowNewestFormat()
+	}
+}
+
 func (c *crashTest) mutateLog() {
 	state := c.logStates[len(c.logStates)-1].clone()
-	if c.hasLongLogs {
+	switch {
+	case c.hasLongLogs:
 		state.appendToLongLog(c.random, c.log)
-	} else {
+	case c.hasCheckpoints && c.random.IntN(4) == 0:
+		state.mutateRandomly(c.random, c.log, 60)
+	default:
 		state.mutateRandomly(c.random, c.log, 12)
 	}
 	c.logStates = append(c.logStates, state)
@@ -120,8 +132,7 @@ func (c *crashTest) runUntilCrash() {
 	d, err := openWithoutMaintenance(c.fileSystem)
 	if err == nil {
 		requireDurable(c, c.fileSystem.root)
-		c.checkRecovered(d)
-		c.log = d.Replicas()
+		c.useLog(d)
 	}
 	for err == nil {
 		choice := c.random.IntN(stepChoiceCount)
@@ -154,15 +165,16 @@ func (c *crashTest) runStep(d *Directory, choice int) error {
 
 func TestCrashKeepsPrefixThatCoversLastSync(t *testing.T) {
 	t.Parallel()
-	var compactedSegments uint64
-	for seed := range uint64(75) {
+	var compactedSegments, checkpoints, movedBytes uint64
+	for seed := range uint64(105) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			c := newCrashTest(t, random)
-			c.hasLongLogs = seed >= 60
+			c.hasLongLogs, c.hasCheckpoints = 60 <= seed && seed < 80, seed >= 75
 			for range 30 {
 				if c.runUntilCrash(); c.log != nil {
-					compactedSegments += c.log.Stats().CompactedSegments
+					stats := c.log.Stats()
+					compactedSegments, checkpoints, movedBytes = compactedSegments+stats.CompactedSegments, checkpoints+stats.Checkpoints, movedBytes+stats.MovedBytes
 				}
 				if random.IntN(3) > 0 { // Otherwise only the process dies.
 					c.fileSystem.root.losePower()
@@ -171,6 +183,8 @@ func TestCrashKeepsPrefixThatCoversLastSync(t *testing.T) {
 		})
 	}
 	require.Positive(t, compactedSegments)
+	require.Positive(t, checkpoints)
+	require.Positive(t, movedBytes)
 }
 
 // fillDirectory returns a directory with several segments, some of them recycled.
@@ -188,6 +202,26 @@ func fillDirectory(t testing.TB, random *rand.Rand) (*crashFileSystem, *Director
 	return fileSystem, d, state
 }
 
+// damageRandomFile returns the name of the file in the directory at path that it has damaged.
+func damageRandomFile(t *testing.T, random *rand.Rand, fileSystem *crashFileSystem, path string) string {
+	names, err := fileSystem.List(path)
+	require.NoError(t, err)
+	name := names[random.IntN(len(names))]
+	damaged, err := fileSystem.findInode(path + "/" + name)
+	require.NoError(t, err)
+	switch min(random.IntN(4), len(damaged.data)) {
+	case 0:
+		require.NoError(t, fileSystem.Remove(path+"/"+name))
+	case 1:
+		damaged.data = damaged.data[:random.IntN(len(damaged.data))]
+	case 2:
+		clear(damaged.data[random.IntN(len(damaged.data)):])
+	default:
+		damaged.data[random.IntN(len(damaged.data))] ^= 1 << random.IntN(8)
+	}
+	return name
+}
+
 func TestDamageIsDetectedOrHarmless(t *testing.T) {
 	t.Parallel()
 	quarantineCount := 0
@@ -197,21 +231,7 @@ func TestDamageIsDetectedOrHarmless(t *testing.T) {
 		if seed%2 == 0 {
 			require.NoError(t, d.Close())
 		}
-		names, err := fileSystem.List(d.replicas.path)
-		require.NoError(t, err)
-		name := names[random.IntN(len(names))]
-		damaged, err := fileSystem.findInode(d.replicas.path + "/" + name)
-		require.NoError(t, err)
-		switch random.IntN(4) {
-		case 0:
-			require.NoError(t, fileSystem.Remove(d.replicas.path+"/"+name))
-		case 1:
-			damaged.data = damaged.data[:random.IntN(len(damaged.data))]
-		case 2:
-			clear(damaged.data[random.IntN(len(damaged.data)):])
-		default:
-			damaged.data[random.IntN(len(damaged.data))] ^= 1 << random.IntN(8)
-		}
+		name := damageRandomFile(t, random, fileSystem, d.replicas.path)
 		actual := readState(t, mustOpen(t, fileSystem).Replicas())
 		if isQuarantined(t, fileSystem) {
 			expected = newLogState()

@@ -1,14 +1,16 @@
 // Package storage keeps a node's data on disk: the replica log, which holds
 // the copies of records, and the control log, which holds the membership state.
 //
-//	identity.json            format version, cluster ID and node name
-//	lock                     held by the process that has the directory open
-//	last-lease               written by package node
-//	*/end                    see end_marker.go
-//	control/log              see control.go
-//	owner-logs/even, odd     see holder_log.go
-//	replicas/manifest        see manifest.go
-//	replicas/NUMBER.segment  batches (batch.go) of entries (entry.go)
+//	identity.json               format version, cluster ID and node name
+//	lock                        held by the process that has the directory open
+//	last-lease                  written by package node
+//	*/end                       see end_marker.go
+//	control/log                 see control.go
+//	owner-logs/even, odd        see holder_log.go
+//	replicas/manifest           see manifest.go
+//	replicas/NUMBER.segment     batches (batch.go) of entries (entry.go)
+//	replicas/NUMBER.checkpoint  see checkpoint.go
+//	replicas/damaged            see scrub.go
 //
 // docs/protocol/storage.md explains the design.
 package storage
@@ -51,6 +53,8 @@ type Options struct {
 	FileSystem FileSystem
 	// MinSegmentBytes is the segment size of a small replica log. 0 means 1 MiB.
 	MinSegmentBytes int64
+	// MinCheckpointBytes is the live data from which the replica log has a checkpoint. 0 means 256 MiB.
+	MinCheckpointBytes int64
 	// MaxUnsyncedBytes is the threshold of Log.IsBacklogged. 0 means 16 MiB.
 	MaxUnsyncedBytes int64
 	// CheckUpgrade, if not nil, can refuse a directory of an earlier release before it is changed.
@@ -64,6 +68,7 @@ func (o Options) applyDefaults() Options {
 		o.FileSystem = OSFileSystem{}
 	}
 	o.MinSegmentBytes = cmp.Or(o.MinSegmentBytes, 1<<20)
+	o.MinCheckpointBytes = cmp.Or(o.MinCheckpointBytes, 256<<20)
 	o.MaxUnsyncedBytes = cmp.Or(o.MaxUnsyncedBytes, 16<<20)
 	return o
 }
@@ -72,6 +77,8 @@ func (o Options) applyDefaults() Options {
 type Directory struct {
 	path    string
 	options Options
+	// format belongs to the maintenance goroutine of replicas while that runs.
+	format int
 
 	lock           io.Closer
 	replicas       *Log
@@ -108,7 +115,7 @@ func (d *Directory) open() (err error) {
 	if d.lock, err = fileSystem.Lock(filepath.Join(d.path, lockFileName)); err != nil {
 		return err
 	}
-	identityPath, owner := filepath.Join(d.path, identityFileName), newIdentity(d.options.ClusterID, d.options.NodeName)
+	identityPath, owner := filepath.Join(d.path, identityFileName), newIdentity(baseFormatVersion, d.options.ClusterID, d.options.NodeName)
 	format, err := d.establishIdentity(identityPath, owner)
 	if err != nil {
 		return err
@@ -128,7 +135,7 @@ func (d *Directory) open() (err error) {
 		return err
 	}
 	err = d.openSubdirectory(replicaDirectoryName, func(path string) (err error) {
-		d.replicas, err = openLog(path, d.options)
+		d.replicas, err = openLog(path, d.options, func() error { return d.raiseFormat(FormatVersion) })
 		return err
 	})
 	if err != nil {
@@ -139,19 +146,38 @@ func (d *Directory) open() (err error) {
 			return fmt.Errorf("it keeps format %d, so its release can still use it: %w", format, err)
 		}
 	}
-	if format == FormatVersion {
-		return nil
-	}
 	// Until now the previous release could still open the directory. It must
 	// refuse it before either log gets an entry of the new format.
-	d.options.Logger.Info("raising the format of the data directory; earlier releases will refuse it", "from", format, "to", FormatVersion)
-	return writeIdentity(fileSystem, identityPath, owner)
+	d.format = format
+	d.replicas.mayCheckpoint.Store(format == FormatVersion)
+	return d.raiseFormat(baseFormatVersion)
 }
 
-// makeDurableDirectory creates path and its missing parents, and syncs their names.
+func (d *Directory) raiseFormat(format int) error {
+	if d.format >= format {
+		return nil
+	}
+	d.options.Logger.Info("raising the format of the data directory; earlier releases will refuse it", "from", d.format, "to", format)
+	err := writeIdentity(d.options.FileSystem, filepath.Join(d.path, identityFileName), newIdentity(format, d.options.ClusterID, d.options.NodeName))
+	if err == nil {
+		d.format = format
+	}
+	return err
+}
+
+// AllowNewestFormat says that the node can no longer roll back to a release that lacks FormatVersion.
+func (d *Directory) AllowNewestFormat() {
+	if l := d.replicas; !l.mayCheckpoint.Load() {
+		l.mayCheckpoint.Store(true)
+		l.maintenanceSignal.Raise()
+	}
+}
+
+// makeDurableDirectory creates path and its missing parents, and syncs their names. It also syncs
+// the name of the first parent that exists, which a killed process may have just created.
 func makeDurableDirectory(fileSystem FileSystem, path string) error {
 	parent := filepath.Dir(path)
-	if _, err := fileSystem.List(parent); errors.Is(err, fs.ErrNotExist) && parent != path {
+	if _, err := fileSystem.List(path); errors.Is(err, fs.ErrNotExist) && parent != path {
 		if err := makeDurableDirectory(fileSystem, parent); err != nil {
 			return err
 		}
@@ -180,7 +206,7 @@ func (d *Directory) establishIdentity(path string, expected identity) (int, erro
 			return 0, err
 		}
 	}
-	return FormatVersion, writeIdentity(d.options.FileSystem, path, expected)
+	return expected.Format, writeIdentity(d.options.FileSystem, path, expected)
 }
 
 // openSubdirectory calls open, and again on an empty subdirectory if it reports corruption.

@@ -94,7 +94,7 @@ func TestOldestFormatIsRaisedOnlyAfterBothLogsOpen(t *testing.T) {
 
 	for range 2 {
 		requireContents(t, path, true, true)
-		requireFormat(FormatVersion)
+		requireFormat(baseFormatVersion)
 	}
 }
 

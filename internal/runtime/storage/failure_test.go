@@ -54,14 +54,14 @@ func TestFailedCommitIsRepeated(t *testing.T) {
 // continues, or is restarted with or without its page cache.
 func TestIOErrorsLoseNothingAndEndWithoutRestart(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(40) {
+	for seed := range uint64(56) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			c := newCrashTest(t, random)
+			c.hasCheckpoints = seed >= 40
 			for range 30 {
 				d := mustOpen(t, c.fileSystem)
-				c.checkRecovered(d)
-				c.log = d.Replicas()
+				c.useLog(d)
 				c.runWithIOErrors(d)
 				if random.IntN(2) == 0 {
 					require.NoError(t, c.syncLog())

@@ -205,3 +205,12 @@ func (n *inode) losePower() {
 		n.children[name].losePower()
 	}
 }
+
+// copyFrom makes n an unsynced copy of source and of everything below it.
+func (n *inode) copyFrom(source *inode) {
+	n.data = slices.Clone(source.data)
+	for name, child := range source.children {
+		n.children[name] = n.fileSystem.newInode()
+		n.children[name].copyFrom(child)
+	}
+}

@@ -6,9 +6,12 @@ import (
 )
 
 const (
-	// FormatVersion covers everything that a data directory stores. Format 3 has the
-	// files of format 2, with new fields in records' metadata and control log entries.
-	FormatVersion = 3
+	// FormatVersion covers everything that a data directory stores. Format 4 adds checkpoints and
+	// archive segments to the replica log, and a directory takes it only with its first checkpoint.
+	FormatVersion = 4
+	// baseFormatVersion is what every directory has once it is open. Format 3 has the files
+	// of format 2, with new fields in records' metadata and control log entries.
+	baseFormatVersion = 3
 	// OldestFormatVersion is the lowest format that Open accepts.
 	OldestFormatVersion = 2
 )
@@ -28,8 +31,8 @@ type identity struct {
 	Checksum uint32 `json:"checksum"`
 }
 
-func newIdentity(clusterID, nodeName string) identity {
-	return identity{FormatVersion, clusterID, nodeName, computeChecksum([]byte(clusterID + "\x00" + nodeName))}
+func newIdentity(format int, clusterID, nodeName string) identity {
+	return identity{format, clusterID, nodeName, computeChecksum([]byte(clusterID + "\x00" + nodeName))}
 }
 
 // checkIdentity returns the format of a directory that belongs to expected.
@@ -45,11 +48,11 @@ func checkIdentity(fileSystem FileSystem, path string, expected identity) (forma
 	}
 	var stored identity
 	err = json.Unmarshal(contents, &stored)
-	format, stored.Format = stored.Format, FormatVersion
+	format, stored.Format = stored.Format, expected.Format
 	switch {
 	case format > FormatVersion:
 		return 0, fmt.Errorf("%w: it has format %d and this release supports up to %d; upgrade roamkv", ErrNewerFormat, format, FormatVersion)
-	case err != nil || format <= 0 || stored != newIdentity(stored.ClusterID, stored.NodeName):
+	case err != nil || format <= 0 || stored != newIdentity(expected.Format, stored.ClusterID, stored.NodeName):
 		return 0, fmt.Errorf("%w in %s", ErrCorrupt, identityFileName)
 	case format < OldestFormatVersion:
 		return 0, fmt.Errorf("it has format %d and this release supports %d to %d", format, OldestFormatVersion, FormatVersion)

@@ -1,6 +1,9 @@
 package storage
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // These assertions run in production, and stop a defect in memory before it
 // reaches the disk. Damaged files are errors instead, so replay asserts nothing.
@@ -13,18 +16,25 @@ func (b *batchBuffer) assertFollows(previousEnd location) {
 }
 
 // assertIsConsistent requires possible totals, and a base for every patch.
-func (x *logIndex) assertIsConsistent() {
-	if x.keyCount < 0 || x.liveBytes < 0 || x.brokenChainCount != 0 {
-		panic(fmt.Sprintf("storage: the index has keyCount %d, liveBytes %d and brokenChainCount %d", x.keyCount, x.liveBytes, x.brokenChainCount))
+func (t *indexTotals) assertIsConsistent() {
+	if t.keyCount < 0 || t.liveBytes < 0 || t.brokenChainCount != 0 {
+		panic(fmt.Sprintf("storage: the index has keyCount %d, liveBytes %d and brokenChainCount %d", t.keyCount, t.liveBytes, t.brokenChainCount))
 	}
 }
 
-// assertCanRetire requires the oldest segment, since compaction drops removals,
-// and one that receives no more batches.
-func (l *Log) assertCanRetire(retired *segment) {
+// assertCanRetire requires segments without current entries that receive no more batches.
+// They must be the oldest unless a checkpoint follows them, since compaction drops removals.
+func (l *Log) assertCanRetire(victims []*segment) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if retired != l.segments[0] || retired == l.active {
-		panic(fmt.Sprintf("storage: segment %d is retired, but %d is the oldest and %d is active", retired.number, l.segments[0].number, l.active.number))
+	for index, victim := range victims {
+		isEligible := slices.Contains(l.checkpointed, victim) && victim != l.archive
+		if !l.hasCheckpoint() {
+			isEligible = victim == l.segments[index] && victim.number < l.active.number
+		}
+		if liveBytes := l.totals.wholeBytes[victim.number]; !isEligible || liveBytes != 0 {
+			panic(fmt.Sprintf("storage: segment %d is retired with liveBytes %d, while replay begins at %d and %d is active",
+				victim.number, liveBytes, l.segments[0].number, l.active.number))
+		}
 	}
 }

@@ -14,11 +14,13 @@ const (
 	maxActiveBytes = maxFileBytes / 2
 )
 
-// startMaintenance starts the goroutine that prepares and compacts segments.
+// startMaintenance starts the goroutine that prepares, compacts and scrubs segments, and writes checkpoints.
 func (l *Log) startMaintenance() {
 	l.stop, l.stopped = make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(l.stopped)
+		scrubs := time.NewTicker(scrubInterval)
+		defer scrubs.Stop()
 		for retryDelay := time.Duration(0); ; {
 			err := l.runMaintenance()
 			if errors.Is(err, ErrClosed) {
@@ -28,6 +30,7 @@ func (l *Log) startMaintenance() {
 			signal, retry := l.maintenanceSignal, (<-chan time.Time)(nil)
 			switch {
 			case isPermanent(err):
+				l.recordDamage()
 				l.options.Logger.Error("replica log maintenance has stopped", "error", err)
 				return
 			case err != nil:
@@ -45,6 +48,8 @@ func (l *Log) startMaintenance() {
 				return
 			case <-signal:
 			case <-retry:
+			case <-scrubs.C:
+				l.isScrubDue = true
 			}
 		}
 	}()
@@ -77,14 +82,31 @@ func (l *Log) runMaintenance() error {
 		if err := l.serveUrgentWork(); err != nil {
 			return err
 		}
-		l.mutex.Lock()
-		needsCompaction, pace := l.needsCompaction(), newThrottle(l.countExcessBytes(), l.computeSegmentSize())
-		l.mutex.Unlock()
-		if !needsCompaction {
-			return l.preallocationErr
-		}
-		if err := l.compactOldest(&scanner, pace); err != nil {
+		if err := l.writeDueCheckpoint(); isResourceShortage(err) {
+			l.preallocationErr = err
+		} else if err != nil {
 			return err
+		}
+		if l.isScrubDue {
+			if err := l.scrubNextSegment(); err != nil {
+				return err
+			}
+			l.isScrubDue = false
+		}
+		l.mutex.Lock()
+		victim, excessBytes := l.chooseVictim()
+		pace, needsCheckpoint := newThrottle(excessBytes, l.computeSegmentSize()), l.needsCheckpoint()
+		var victims []*segment
+		if excessBytes > 0 {
+			victims = l.listVictims(victim, excessBytes)
+		}
+		l.mutex.Unlock()
+		if victims != nil {
+			if err := l.compactSegments(victims, &scanner, pace); err != nil {
+				return err
+			}
+		} else if !needsCheckpoint || l.preallocationErr != nil {
+			return l.preallocationErr
 		}
 		// Under load there may always be another segment to compact.
 		l.recordMaintenanceResult(l.preallocationErr)

@@ -5,8 +5,8 @@ import (
 	"fmt"
 )
 
-// The manifest lists the segments that must exist. It fits in one sector, so
-// it is overwritten in place.
+// The manifest lists the segments that a restart replays. It fits in one sector, so it is
+// overwritten in place. Its checksum is inverted if a checkpoint precedes those segments.
 //
 //	0          4       8      12     20            28
 //	+----------+-------+------+------+-------------+
@@ -22,7 +22,8 @@ type manifest struct {
 	first, last uint32
 	salt        uint64
 	// durableEnd is a location that the log is known to have reached.
-	durableEnd location
+	durableEnd    location
+	hasCheckpoint bool
 }
 
 // computeTag returns the tag of a segment's batches.
@@ -36,28 +37,34 @@ func (m *manifest) encode() []byte {
 	binary.LittleEndian.PutUint32(encoded[8:], m.last)
 	binary.LittleEndian.PutUint64(encoded[12:], m.salt)
 	binary.LittleEndian.PutUint64(encoded[20:], uint64(m.durableEnd))
-	binary.LittleEndian.PutUint32(encoded, computeChecksum(encoded[4:]))
+	checksum := computeChecksum(encoded[4:])
+	if m.hasCheckpoint {
+		checksum = ^checksum
+	}
+	binary.LittleEndian.PutUint32(encoded, checksum)
 	return encoded
 }
 
 func decodeManifest(encoded []byte) (manifest, error) {
-	if len(encoded) != manifestBytes || binary.LittleEndian.Uint32(encoded) != computeChecksum(encoded[4:]) {
+	if len(encoded) != manifestBytes {
+		return manifest{}, fmt.Errorf("%w: the manifest has %d bytes, expected %d", ErrCorrupt, len(encoded), manifestBytes)
+	}
+	stored, computed := binary.LittleEndian.Uint32(encoded), computeChecksum(encoded[4:])
+	if stored != computed && stored != ^computed {
 		return manifest{}, fmt.Errorf("%w in the manifest", ErrCorrupt)
 	}
 	return manifest{
-		first:      binary.LittleEndian.Uint32(encoded[4:]),
-		last:       binary.LittleEndian.Uint32(encoded[8:]),
-		salt:       binary.LittleEndian.Uint64(encoded[12:]),
-		durableEnd: location(binary.LittleEndian.Uint64(encoded[20:])),
+		first:         binary.LittleEndian.Uint32(encoded[4:]),
+		last:          binary.LittleEndian.Uint32(encoded[8:]),
+		salt:          binary.LittleEndian.Uint64(encoded[12:]),
+		durableEnd:    location(binary.LittleEndian.Uint64(encoded[20:])),
+		hasCheckpoint: stored != computed,
 	}, nil
 }
 
 // updateManifest durably records a new range of segments.
-func (l *Log) updateManifest(first, last uint32) error {
-	updated := manifest{first: first, last: last, salt: l.manifest.salt}
-	l.mutex.Lock()
-	updated.durableEnd = l.durableEnd
-	l.mutex.Unlock()
+func (l *Log) updateManifest(first, last uint32, hasCheckpoint bool) error {
+	updated := manifest{first: first, last: last, salt: l.manifest.salt, durableEnd: l.getDurableEnd(), hasCheckpoint: hasCheckpoint}
 	l.isManifestInDoubt = true
 	if err := writeAndSync(l.manifestFile, updated.encode(), 0); err != nil {
 		return fmt.Errorf("update the manifest: %w", err)
@@ -67,4 +74,6 @@ func (l *Log) updateManifest(first, last uint32) error {
 }
 
 // rewriteManifest durably records the current range of segments and end of the log.
-func (l *Log) rewriteManifest() error { return l.updateManifest(l.manifest.first, l.manifest.last) }
+func (l *Log) rewriteManifest() error {
+	return l.updateManifest(l.manifest.first, l.manifest.last, l.manifest.hasCheckpoint)
+}

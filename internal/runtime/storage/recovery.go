@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,9 +14,10 @@ import (
 )
 
 // openLog recovers the replica log in the directory at path, or creates it.
-func openLog(path string, options Options) (*Log, error) {
+func openLog(path string, options Options, raiseFormat func() error) (*Log, error) {
 	l := &Log{
-		path: path, options: options,
+		path: path, options: options, raiseFormat: raiseFormat,
+		totals: indexTotals{wholeBytes: map[uint32]int64{}}, scrubCursor: uint(rand.Uint32()),
 		maintenanceSignal: wakeup.NewSignal(),
 	}
 	if err := l.recoverState(); err != nil {
@@ -28,25 +31,21 @@ func (l *Log) recoverState() error {
 	if err != nil {
 		return err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, segmentSuffix) })
+	segmentNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, segmentSuffix) })
 	if err := l.marker.open(l.options.FileSystem, l.path); err != nil {
 		return err
 	}
-	if err := l.openManifest(len(names) > 0 || l.marker.end != 0); err != nil {
+	if err := l.openManifest(len(segmentNames) > 0 || l.marker.end != 0); err != nil {
 		return err
 	}
-	if err := l.replaySegments(); err != nil {
+	if err := l.recoverIndex(names); err != nil {
 		return err
 	}
 	if err := l.syncRecoveredFiles(); err != nil {
 		return err
 	}
-	for _, name := range names {
-		if name < formatSegmentName(l.manifest.first) || name > formatSegmentName(l.manifest.last) {
-			if err := l.options.FileSystem.Remove(filepath.Join(l.path, name)); err != nil {
-				return err
-			}
-		}
+	if err := l.removeUnlistedFiles(segmentNames); err != nil {
+		return err
 	}
 	if len(l.segments) == 0 {
 		// The first segment is not prewritten, so that a new node starts quickly.
@@ -61,6 +60,83 @@ func (l *Log) recoverState() error {
 	}
 	l.beginBatch()
 	return nil
+}
+
+// recoverIndex takes the names in the log's directory.
+func (l *Log) recoverIndex(names []string) error {
+	var scanner batchScanner
+	state := replayState{starts: map[uint32]location{}, earlier: map[uint32]*segment{}}
+	if l.manifest.hasCheckpoint {
+		if err := l.readCheckpoint(&scanner, &state); err != nil {
+			return err
+		}
+	}
+	if err := l.replaySegments(&scanner, &state); err != nil {
+		return err
+	}
+	if err := l.openCheckpointedSegments(&state); err != nil {
+		return err
+	}
+	l.appendedEnd = l.getDurableEnd()
+	l.publishSegments()
+	for number, liveBytes := range l.totals.wholeBytes {
+		if liveBytes == 0 {
+			delete(l.totals.wholeBytes, number)
+		} else if l.findReadableSegment(number) == nil {
+			return fmt.Errorf("%w: segment %d has live entries, and is not listed", ErrCorrupt, number)
+		}
+	}
+	return l.verifyAfterDamage(names, &scanner)
+}
+
+func (l *Log) openCheckpointedSegments(state *replayState) error {
+	for _, number := range slices.Sorted(maps.Keys(state.earlier)) {
+		s := state.earlier[number]
+		if isArchive(number) {
+			l.lastArchiveNumber = number
+		}
+		if s.end == 0 {
+			continue
+		}
+		if err := l.openSegment(s); err != nil {
+			return err
+		}
+		if l.checkpointed = append(l.checkpointed, s); s.size < s.end {
+			return fmt.Errorf("%w: segment %d has %d bytes, expected at least %d", ErrCorrupt, number, s.size, s.end)
+		}
+	}
+	l.markColdSegments()
+	return nil
+}
+
+// openSegment sets the file, the tag and the size of s.
+func (l *Log) openSegment(s *segment) error {
+	file, err := l.options.FileSystem.Open(l.getSegmentPath(s.number))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: segment %d is missing", ErrCorrupt, s.number)
+	} else if err != nil {
+		return err
+	}
+	s.file, s.tag = file, l.manifest.computeTag(s.number)
+	if s.size, err = file.Size(); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return nil
+}
+
+func (l *Log) removeUnlistedFiles(segmentNames []string) error {
+	isListed := map[string]bool{}
+	for number := range *l.readable.Load() {
+		isListed[formatSegmentName(number)] = true
+	}
+	for _, name := range segmentNames {
+		if !isListed[name] {
+			if err := l.options.FileSystem.Remove(filepath.Join(l.path, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return l.removeOtherCheckpoints()
 }
 
 func (l *Log) openManifest(hasSegments bool) (err error) {
@@ -85,18 +161,14 @@ func (l *Log) openManifest(hasSegments bool) (err error) {
 }
 
 // replaySegments builds the index. The last segment with a batch becomes the active one.
-func (l *Log) replaySegments() error {
-	var scanner batchScanner
+func (l *Log) replaySegments(scanner *batchScanner, state *replayState) error {
 	for number := l.manifest.first; number <= l.manifest.last; number++ {
-		file, err := l.options.FileSystem.Open(l.getSegmentPath(number))
-		if errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%w: segment %d is missing", ErrCorrupt, number)
-		} else if err != nil {
+		s := &segment{number: number}
+		if err := l.openSegment(s); err != nil {
 			return err
 		}
-		s := &segment{number: number, tag: l.manifest.computeTag(number), file: file}
 		l.segments = append(l.segments, s)
-		if err := l.replaySegment(s, &scanner); err != nil {
+		if err := l.replaySegment(s, scanner, state); err != nil {
 			return fmt.Errorf("segment %d: %w", number, err)
 		}
 		if s.end > 0 || l.active == nil {
@@ -107,38 +179,60 @@ func (l *Log) replaySegments() error {
 	if l.marker.tag == l.manifest.computeTag(l.marker.end.getSegment()) {
 		expected = max(expected, l.marker.end)
 	}
-	if l.durableEnd < expected && expected.getSegment() >= l.manifest.first {
+	if l.getDurableEnd() < expected && expected.getSegment() >= l.manifest.first {
 		return fmt.Errorf("%w: the log ends before offset %d of segment %d", ErrCorrupt, expected.getOffset(), expected.getSegment())
 	}
-	if count := l.index.brokenChainCount; count > 0 {
+	if count := l.totals.brokenChainCount; count > 0 {
 		return fmt.Errorf("%w: the bases of %d patched copies are missing", ErrCorrupt, count)
 	}
-	if l.durableEnd == 0 {
+	if l.getDurableEnd() == 0 {
 		return nil
 	}
 	return scanner.rewriteLastBatch(l.active.file, l.active.end)
 }
 
-func (l *Log) replaySegment(s *segment, scanner *batchScanner) (err error) {
-	if s.size, err = s.file.Size(); err != nil {
-		return err
-	}
-	applyEntry := func(e *entry, encoded []byte, at location) error {
-		l.index.applyEntry(e, at, int64(len(encoded)))
+// replayEntry runs before the log is shared, and so takes no lock.
+func (l *Log) replayEntry(e *entry, stored extent, state *replayState) error {
+	if e.kind == segmentEndKind {
+		number := e.target.getSegment()
+		state.earlier[number] = &segment{number: number, end: e.target.getOffset(), isCold: true}
 		return nil
+	}
+	if stored.location < state.starts[e.partition] {
+		return nil
+	}
+	p := l.index.getPartition(e.partition)
+	change := p.beginChange(e)
+	if e.kind == moveKind && (change.previous.length == 0 || change.previous.chain.cost > 0) {
+		return fmt.Errorf("%w: a move at offset %d has no whole copy", ErrCorrupt, stored.location.getOffset())
+	}
+	change.setLength(stored.length)
+	change.setLocation(stored.location)
+	l.applyLoaded(p, &change)
+	return nil
+}
+
+func (l *Log) applyLoaded(p *partitionIndex, change *indexChange) {
+	l.totals.apply(change)
+	p.apply(change)
+}
+
+func (l *Log) replaySegment(s *segment, scanner *batchScanner, state *replayState) error {
+	applyEntry := func(e *entry, encoded []byte, at location) error {
+		return l.replayEntry(e, extent{at, int64(len(encoded))}, state)
 	}
 	for scanner.reset(s.file, s.size, s.tag); scanner.scanBatch(); s.end = scanner.end {
 		previousEnd := scanner.getPreviousEnd()
 		if previousEnd.getSegment() < l.manifest.first {
 			previousEnd = 0 // The preceding batch was compacted.
 		}
-		if previousEnd != l.durableEnd {
+		if previousEnd != l.getDurableEnd() {
 			return fmt.Errorf("%w: batches are missing before offset %d", ErrCorrupt, s.end)
 		}
 		if err := visitEntries(scanner, s.number, applyEntry); err != nil {
 			return err
 		}
-		l.durableEnd = makeLocation(s.number, scanner.end)
+		l.durableEnd.Store(uint64(makeLocation(s.number, scanner.end)))
 	}
 	return scanner.checkTail()
 }
@@ -147,9 +241,9 @@ func (l *Log) replaySegment(s *segment, scanner *batchScanner) (err error) {
 // may have left in the page cache (R1). Sealed segments are synced too, because
 // the directory may be a fresh copy.
 func (l *Log) syncRecoveredFiles() error {
-	for _, s := range l.segments {
+	for _, s := range slices.Concat(l.checkpointed, l.segments) {
 		var err error
-		if s.number >= l.active.number {
+		if s.number >= l.active.number && !isArchive(s.number) {
 			err = truncateTail(s.file, s.end, s.size)
 		} else {
 			err = s.file.Sync()

@@ -1,18 +1,16 @@
 package storage
 
-import "slices"
+import (
+	"errors"
+	"slices"
+)
 
 // Removals need space in the log too, so on a full disk no compaction could ever free the space of
 // what they removed. Once nothing is left, the log instead drops its batches and all of its segments.
 
-// isEmpty reports whether the index has no copy and no sync mark.
-func (x *logIndex) isEmpty() bool {
-	return x.keyCount == 0 && !slices.ContainsFunc(x.partitions, func(p *partitionIndex) bool { return p != nil && p.syncMark != 0 })
-}
-
 // needsReset requires l.mutex. It is false if no batch takes space, since a reset would only hide the failure.
 func (l *Log) needsReset() bool {
-	return l.failures.permanent == nil && l.durableEnd != 0 && isResourceShortage(l.failures.transient[committing]) && l.index.isEmpty()
+	return l.failures.permanent == nil && l.getDurableEnd() != 0 && isResourceShortage(l.failures.transient[committing]) && l.totals.liveBytes == 0
 }
 
 // resetIfEmpty needs no free block. One update of the manifest takes the log from its last
@@ -31,7 +29,7 @@ func (l *Log) resetIfEmpty() error {
 			return err
 		}
 	}
-	if err := l.updateManifest(l.manifest.last, l.manifest.last); err != nil {
+	if err := l.updateManifest(l.manifest.last, l.manifest.last, false); err != nil {
 		return err
 	}
 	l.setRetired(append(l.retired, l.droppedSegments...))
@@ -40,7 +38,7 @@ func (l *Log) resetIfEmpty() error {
 	_ = l.recordResultLocked(committing, nil)
 	l.mutex.Unlock()
 	l.options.Logger.Warn("the disk is full and the replica log has no copy left, so its segments are deleted")
-	return l.removeRetired(func(*segment) bool { return true })
+	return errors.Join(l.removeRetired(func(*segment) bool { return true }), l.removeOtherCheckpoints())
 }
 
 // switchToEmptySegment sets l.droppedSegments, unless a mutation or a commit has come first.
@@ -57,11 +55,15 @@ func (l *Log) switchToEmptySegment() error {
 	if !l.needsReset() {
 		return nil
 	}
-	l.droppedSegments = l.segments[:len(l.segments)-1]
+	l.droppedSegments = slices.Concat(l.checkpointed, l.segments[:len(l.segments)-1])
 	for _, dropped := range l.droppedSegments {
 		dropped.isRetired.Store(true)
 	}
-	l.segments, l.active, l.durableEnd = []*segment{empty}, empty, 0
+	l.segments, l.active, l.appendedEnd = []*segment{empty}, empty, 0
+	l.checkpointed, l.archive, l.checkpointBytes = nil, nil, 0
+	l.durableEnd.Store(0)
+	l.publishSegments()
+	clear(l.totals.wholeBytes)
 	l.pending, l.writing = batchBuffer{}, batchBuffer{}
 	l.beginBatch()
 	return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 )
 
@@ -12,6 +13,8 @@ const (
 	maxSegmentBytes = 64 << 20
 	// segmentsPerLiveData sets the size of new segments relative to the live data.
 	segmentsPerLiveData = 8
+	// minBatchesPerSegment leaves time for the syncs that add the next segment and retire an earlier one.
+	minBatchesPerSegment = 8
 	// bulkBatchBytes is the average batch size from which writing a segment
 	// twice costs more than the metadata updates of a growing file.
 	bulkBatchBytes = 64 << 10
@@ -28,6 +31,8 @@ type segment struct {
 	file   File
 	// size is the size of the file, and end the offset after its last batch.
 	size, end int64
+	// isCold is set for an archive segment, and for one that was mostly current when a checkpoint passed it.
+	isCold bool
 	// isRetired is set before the file is closed or recycled.
 	isRetired atomic.Bool
 }
@@ -38,7 +43,7 @@ func (l *Log) getSegmentPath(number uint32) string {
 	return filepath.Join(l.path, formatSegmentName(number))
 }
 
-// findSegment returns the segment with the given number, or nil.
+// findSegment returns the one of l.segments with the given number, or nil.
 func (l *Log) findSegment(number uint32) *segment {
 	if index := int64(number) - int64(l.segments[0].number); index >= 0 && index < int64(len(l.segments)) {
 		return l.segments[index]
@@ -46,8 +51,38 @@ func (l *Log) findSegment(number uint32) *segment {
 	return nil
 }
 
+// listSegmentsBefore returns those of l.segments whose number is lower.
+func (l *Log) listSegmentsBefore(number uint32) []*segment {
+	return l.segments[:max(number, l.segments[0].number)-l.segments[0].number]
+}
+
+func sumSizes(segments []*segment) (byteCount int64) {
+	for _, s := range segments {
+		byteCount += s.size
+	}
+	return byteCount
+}
+
+// publishSegments follows each change of the set of segments.
+func (l *Log) publishSegments() {
+	readable := make(map[uint32]*segment, len(l.segments)+len(l.checkpointed))
+	for _, s := range slices.Concat(l.segments, l.checkpointed) {
+		readable[s.number] = s
+	}
+	l.readable.Store(&readable)
+}
+
+// findReadableSegment takes no lock, and returns nil if the segment has been retired.
+func (l *Log) findReadableSegment(number uint32) *segment { return (*l.readable.Load())[number] }
+
+func (l *Log) syncNames() error { return l.options.FileSystem.SyncDirectory(l.path) }
+
 func (l *Log) computeSegmentSize() int64 {
-	return max(l.options.MinSegmentBytes, min(l.index.liveBytes/segmentsPerLiveData, maxSegmentBytes))
+	size := l.totals.liveBytes / segmentsPerLiveData
+	if l.isBulkLoad() {
+		size = max(size, l.averageBatchBytes*minBatchesPerSegment)
+	}
+	return max(l.options.MinSegmentBytes, min(size, maxSegmentBytes))
 }
 
 func (l *Log) isBulkLoad() bool { return l.averageBatchBytes >= bulkBatchBytes }
@@ -98,9 +133,9 @@ func (l *Log) preallocateSegment() error {
 
 // appendSegment records a segment in the manifest, before any batch goes there.
 func (l *Log) appendSegment(added *segment) error {
-	err := l.options.FileSystem.SyncDirectory(l.path)
+	err := l.syncNames()
 	if err == nil {
-		err = l.updateManifest(l.manifest.first, added.number)
+		err = l.updateManifest(l.manifest.first, added.number, l.manifest.hasCheckpoint)
 	}
 	if err != nil {
 		return errors.Join(err, added.file.Close())
@@ -109,6 +144,7 @@ func (l *Log) appendSegment(added *segment) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.segments = append(l.segments, added)
+	l.publishSegments()
 	return nil
 }
 
@@ -161,8 +197,5 @@ func (l *Log) removeRetired(shouldRemove func(*segment) bool) (err error) {
 func (l *Log) setRetired(retired []*segment) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.retired, l.counters.DiskBytes = retired, 0
-	for _, s := range retired {
-		l.counters.DiskBytes += s.size
-	}
+	l.retired, l.counters.DiskBytes = retired, sumSizes(retired)
 }

@@ -10,6 +10,8 @@ import (
 	"math/bits"
 	"slices"
 	"unsafe"
+
+	"github.com/roamkv/roamkv/internal/support/prefetch"
 )
 
 // Rows are consecutive in one array, and each is a multiple of rowAlignment.
@@ -47,10 +49,17 @@ type Row []byte
 
 // Decode fills fields. Those beyond the stored ones are 0.
 func (r Row) Decode(fields []uint64) {
-	for index := range fields {
-		var length int
-		fields[index], length = binary.Uvarint(r)
-		r = r[length:]
+	index, shift := 0, 0
+	clear(fields)
+	for _, part := range r {
+		if index == len(fields) {
+			return
+		}
+		if fields[index] |= uint64(part&0x7f) << (shift & 63); part < 0x80 {
+			index, shift = index+1, 0
+		} else {
+			shift += 7
+		}
 	}
 }
 
@@ -58,6 +67,16 @@ var hashSeed = maphash.MakeSeed()
 
 // Len returns the number of keys.
 func (t *Table) Len() int { return t.keyCount }
+
+// CountRowBytes returns the size of the rows, for Grow.
+func (t *Table) CountRowBytes() int { return len(t.rows) - t.deletedBytes }
+
+// Grow makes space for keyCount more keys, whose rows have rowBytes.
+func (t *Table) Grow(keyCount, rowBytes int) {
+	if keyCount > 0 {
+		t.rebuild(keyCount, rowBytes)
+	}
+}
 
 // Get returns the row of key, or else a row whose fields are all 0.
 func (t *Table) Get(key string) (row Row, found bool) {
@@ -69,6 +88,30 @@ func (t *Table) Get(key string) (row Row, found bool) {
 		return nil, false
 	}
 	return tail[1:], true
+}
+
+// PrefetchSlot starts the first cache miss of a lookup of key, and PrefetchRow, some time later, the second.
+func (t *Table) PrefetchSlot(key string) {
+	if t.keyCount > 0 {
+		slot, _ := t.hashKey(key)
+		prefetch.Object(&t.slots[slot])
+	}
+}
+
+// PrefetchRow follows PrefetchSlot.
+func (t *Table) PrefetchRow(key string) {
+	if t.keyCount == 0 {
+		return
+	}
+	const typicalFieldBytes = 32
+	slot, tag := t.hashKey(key)
+	for offsetMask := t.getOffsetMask(); t.slots[slot] != 0; slot = (slot + 1) & (len(t.slots) - 1) {
+		if t.slots[slot]&^offsetMask == tag {
+			rows := t.getRowsFrom(slot)
+			prefetch.Slice(rows[:min(len(rows), len(key)+typicalFieldBytes)])
+			return
+		}
+	}
 }
 
 // Put sets the fields of key, of which there are at most MaxFieldCount. It copies key.
@@ -102,7 +145,7 @@ func (t *Table) Delete(key string) {
 	if t.keyCount == 0 {
 		*t = Table{}
 	} else if t.deletedBytes > len(t.rows)/2 {
-		t.rebuild(0)
+		t.rebuild(0, 0)
 	}
 }
 
@@ -193,7 +236,7 @@ func (t *Table) appendRow(key string, encoded []byte) {
 	fieldsStart := len(keyLength) + len(key) + 1
 	size := (fieldsStart + len(encoded) + rowAlignment - 1) / rowAlignment * rowAlignment
 	if len(t.rows)+size > cap(t.rows) || t.keyCount >= len(t.slots)*3/4 {
-		t.rebuild(size)
+		t.rebuild(0, size)
 	}
 	offset := len(t.rows)
 	t.rows = append(append(t.rows, keyLength...), key...)
@@ -203,12 +246,12 @@ func (t *Table) appendRow(key string, encoded []byte) {
 	t.keyCount++
 }
 
-// rebuild moves the live rows to new arrays, with space for one more row of
-// extraBytes. The rows can then grow by an eighth, where append would waste more.
-func (t *Table) rebuild(extraBytes int) {
+// rebuild moves the live rows to new arrays, with space for one more row, or else extraKeyCount,
+// of extraBytes. The rows can then grow by an eighth, where append would waste more.
+func (t *Table) rebuild(extraKeyCount, extraBytes int) {
 	rest, liveBytes := t.rows, len(t.rows)-t.deletedBytes
 	t.rows, t.deletedBytes = slices.Grow([]byte(nil), liveBytes+liveBytes/8+extraBytes), 0
-	t.slots = make([]uint32, 1<<bits.Len(uint(t.keyCount*4/3+4)))
+	t.slots = make([]uint32, 1<<bits.Len(uint((t.keyCount+extraKeyCount)*4/3+4)))
 	for len(rest) > 0 {
 		key, tail, size := parseRow(rest)
 		if tail[0]&deletedBit == 0 {

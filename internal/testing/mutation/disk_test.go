@@ -35,8 +35,36 @@ var diskMutations = []mutation{
 		forceFalse("protocol/replication", "v.host.Now().Monotonic >= page.deadline"),
 	},
 	{
+		"R1 a checkpoint precedes its entries", "storage.TestCrashKeepsPrefixThatCoversLastSync",
+		replaceText("runtime/storage#adoptCheckpoint", "_, err := l.commitPending()", "err := error(nil)"),
+	},
+	{
+		"R1 the log does not sync a checkpoint's name", "storage.TestCrashKeepsPrefixThatCoversLastSync",
+		replaceText("runtime/storage#adoptCheckpoint", "l.syncNames()", "error(nil)"),
+	},
+	{
+		"R1 the log does not sync an archive segment's name", "storage.TestCrashKeepsPrefixThatCoversLastSync",
+		replaceText("runtime/storage#createArchive", "l.syncNames()", "error(nil)"),
+	},
+	{
+		"R1 replay repeats the entries that a checkpoint includes", "storage.TestCrashKeepsPrefixThatCoversLastSync",
+		forceFalse("runtime/storage", "stored.location < state.starts[e.partition]"),
+	},
+	{
+		"R11 compaction drops a patch whose base is in another segment", "storage.TestCrashKeepsPrefixThatCoversLastSync",
+		forceFalse("runtime/storage", "c.log.findReadableSegment(previous) != nil"),
+	},
+	{
+		"R1 a restart forgets the damage that a read has found", "storage.TestDamageBeforeCheckpointIsDetectedOrHarmless",
+		forceTrue("runtime/storage", "!slices.Contains(names, damageFileName)"),
+	},
+	{
+		"M12 a checkpoint prevents a rollback", "storage.TestFormatRisesOnlyWithFirstCheckpoint",
+		forceFalse("runtime/storage", "!l.mayCheckpoint.Load() || l.totals.liveBytes < l.options.MinCheckpointBytes"),
+	},
+	{
 		"R1 a read trusts a recycled segment", "storage.TestRaceSegmentIsRecycledDuringRead",
-		forceFalse("runtime/storage", "oldest.isRetired.Load()"),
+		forceFalse("runtime/storage", "container.isRetired.Load()"),
 	},
 	{
 		"R1 the replica log trusts a batch whose sync failed", "storage.TestRestartAfterFailedSyncMakesWhatItFindsDurable",

@@ -38,7 +38,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R1 the log does not sync its writes", "storage.TestCrashKeepsPrefixThatCoversLastSync",
-		replaceText("runtime/storage", "return file.Sync()", "return nil"),
+		replaceText("runtime/storage#writeAndSync", "return file.Sync()", "return nil"),
 	},
 	{
 		"R1 the log does not sync its files at start", "storage.TestCrashKeepsPrefixThatCoversLastSync",
@@ -50,7 +50,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R1 the log does not sync a new segment's name", "storage.TestCrashKeepsPrefixThatCoversLastSync",
-		replaceText("runtime/storage", "l.options.FileSystem.SyncDirectory(l.path)", "error(nil)"),
+		replaceText("runtime/storage#appendSegment", "l.syncNames()", "error(nil)"),
 	},
 	{
 		"R1 the log keeps the header of a torn batch", "storage.TestTruncatedBatchCannotBeCompletedLater",
@@ -62,7 +62,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R1 the log accepts missing batches", "storage.TestDamageIsDetectedOrHarmless",
-		forceFalse("runtime/storage", "previousEnd != l.durableEnd"),
+		forceFalse("runtime/storage", "previousEnd != l.getDurableEnd()"),
 	},
 	{
 		"R2 a voter accepts any number", "replication.TestRaceWriteDelayedPastPurge",
