@@ -19,6 +19,8 @@ type origin struct {
 	scheduled
 	key   string
 	queue []*task
+	// queueBuffer is the first array of queue.
+	queueBuffer [1]*task
 	// forward, if not nil, is a batch of tasks that precede the queue.
 	forward *forward
 	// isOffered is set once the owner has offered the record, and isDenied once
@@ -88,7 +90,7 @@ func (origins *originTable) get(key string) *origin {
 	o := origins.byKey[key]
 	if o == nil {
 		o = &origin{key: strings.Clone(key)}
-		origins.byKey[o.key] = o
+		origins.byKey[o.key], o.queue = o, o.queueBuffer[:0]
 	}
 	return o
 }

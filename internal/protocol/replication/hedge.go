@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 
@@ -74,7 +73,7 @@ func (c *Client) getHedgeDelay() time.Duration {
 func (c *Client) scheduleHedge(write *request) {
 	if c.config.HedgeTimeout > 0 && !write.options.IsLazy && write.replied.voters.count() == 1 {
 		write.awaitsHedge, write.retransmitAt = true, min(write.retransmitAt, c.sender.Now().Monotonic+c.getHedgeDelay())
-		heap.Fix(&c.queue, write.queueIndex)
+		c.requests.reschedule(write)
 	}
 }
 

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"container/heap"
-
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
@@ -76,7 +74,7 @@ func (c *Client) handleReloadReply(from clustermap.Incarnation, write *request, 
 		c.finishedLoads[write.key] = load
 	}
 	c.beginAttempt(write, now.Monotonic)
-	heap.Fix(&c.queue, write.queueIndex)
+	c.requests.reschedule(write)
 }
 
 // isPurgeable reports whether header is zero, or a tombstone that some voters may have purged (R9).

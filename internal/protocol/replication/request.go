@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 type requestKind uint8
@@ -20,6 +21,7 @@ const (
 
 // request is one outstanding operation of a Client.
 type request struct {
+	collections.SetIndex
 	kind      requestKind
 	partition clustermap.PartitionID
 	key       string
@@ -59,7 +61,6 @@ type request struct {
 	sentAt       time.Duration
 	timeout      time.Duration
 	retransmitAt time.Duration
-	queueIndex   int
 }
 
 // readsSets reports whether r needs answers from closed sets too (R4).
@@ -69,27 +70,41 @@ func (r *request) makeClaim() Claim {
 	return Claim{ConfigNumber: r.number, Key: r.key, Sequence: r.sequence}
 }
 
-// requestQueue is a heap.Interface ordered by retransmitAt.
-type requestQueue []*request
-
-func (q requestQueue) Len() int { return len(q) }
-
-func (q requestQueue) Less(i, j int) bool { return q[i].retransmitAt < q[j].retransmitAt }
-
-func (q requestQueue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].queueIndex, q[j].queueIndex = i, j
+// requestTable has the outstanding requests. Nearly all complete before they are due, so it keeps no order:
+// a heap would move several others for each. A tick reads only dueAt, which takes under 1 ns for each request.
+type requestTable struct {
+	all collections.IndexedSet[*request]
+	// dueAt has the retransmitAt of each of all.
+	dueAt []time.Duration
+	// nextIndex is where the last search has ended, so that a limited tick delays no request for ever.
+	nextIndex int
 }
 
-func (q *requestQueue) Push(element any) {
-	added := element.(*request)
-	added.queueIndex = len(*q)
-	*q = append(*q, added)
+func (t *requestTable) add(added *request) {
+	t.all.Add(added)
+	t.dueAt = append(t.dueAt, added.retransmitAt)
 }
 
-func (q *requestQueue) Pop() any {
-	last := len(*q) - 1
-	removed := (*q)[last]
-	(*q)[last], *q = nil, (*q)[:last]
-	return removed
+func (t *requestTable) remove(removed *request) {
+	last := len(t.dueAt) - 1
+	t.dueAt[removed.Index], t.dueAt = t.dueAt[last], t.dueAt[:last]
+	t.all.Remove(removed)
+}
+
+// reschedule follows a change of retransmitAt.
+func (t *requestTable) reschedule(changed *request) { t.dueAt[changed.Index] = changed.retransmitAt }
+
+// findDue returns the next request whose retransmitAt has passed, or nil.
+func (t *requestTable) findDue(now time.Duration) *request {
+	start := min(t.nextIndex, len(t.dueAt))
+	for _, span := range [...][2]int{{start, len(t.dueAt)}, {0, start}} {
+		for index := span[0]; index < span[1]; index++ {
+			if t.dueAt[index] <= now {
+				t.nextIndex = index + 1
+				return t.all[index]
+			}
+		}
+	}
+	t.nextIndex = 0
+	return nil
 }

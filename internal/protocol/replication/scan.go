@@ -2,7 +2,6 @@ package replication
 
 import (
 	"cmp"
-	"container/heap"
 	"errors"
 	"fmt"
 	"slices"
@@ -111,7 +110,7 @@ func (c *Client) handleScanReply(from clustermap.Incarnation, reply *ScanReply) 
 	// The wait grows with the voters' load, since doubts would add to it. Owners need the rest of the timeout.
 	now, state := c.sender.Now().Monotonic, outstanding.scan
 	outstanding.retransmitAt = now + min(2*max(c.config.RetransmitTimeout, now-state.startedAt), (state.deadline-now)/2)
-	heap.Fix(&c.queue, outstanding.queueIndex)
+	c.requests.reschedule(outstanding)
 }
 
 // hasScanQuorum also needs every voter, because any fewer may lack a map in which a later set has committed writes (R2).

@@ -46,6 +46,10 @@ func (s *IndexedSet[T]) VisitAll(visit func(T)) {
 func TakeFirst[T any](queue *[]T) T {
 	first := (*queue)[0]
 	clear((*queue)[:1])
-	*queue = (*queue)[1:]
+	if len(*queue) == 1 {
+		*queue = (*queue)[:0] // A queue that is usually empty would otherwise allocate for each element.
+	} else {
+		*queue = (*queue)[1:]
+	}
 	return first
 }
