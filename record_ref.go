@@ -21,8 +21,8 @@ type recordRef struct {
 // read returns the record, from local memory if nothing requires a request.
 func (r recordRef) read(ctx context.Context, option Option, turn clientapi.Turn) (record.Record, error) {
 	option.requestID, option.hasZeroRequestID = "", false
-	if option == (Option{}) && turn == clientapi.NoTurn && ctx.Err() == nil {
-		if encoded, ok := r.readLocal(); ok {
+	if option == (Option{confirmRead: option.confirmRead}) && turn == clientapi.NoTurn && ctx.Err() == nil {
+		if encoded, ok := r.readLocal(ctx, option.confirmRead); ok {
 			return encoded, nil
 		}
 	}
@@ -30,12 +30,23 @@ func (r recordRef) read(ctx context.Context, option Option, turn clientapi.Turn)
 	return result.Record(), err
 }
 
-// readLocal returns the record if this node may answer from its memory.
-func (r recordRef) readLocal() (record.Record, bool) {
+// readLocal returns the record if this node may answer from its memory, under its lease or after a round of the read barrier.
+func (r recordRef) readLocal(ctx context.Context, distrustsLease bool) (encoded record.Record, isRead bool) {
+	var token uint64
 	if r.handle != nil {
-		return r.handle.Read()
+		token = r.handle.Token()
 	}
-	return r.node.internal.ReadLocal(r.key)
+	switch {
+	case distrustsLease:
+	case r.handle != nil:
+		encoded, isRead = r.handle.Read()
+	default:
+		encoded, isRead = r.node.internal.ReadLocal(r.key)
+	}
+	if isRead {
+		return encoded, true
+	}
+	return r.node.internal.ReadAfterRound(ctx, r.key, token)
 }
 
 // maxOperationsPerCall covers a lock check, a revision check and one change.

@@ -17,6 +17,9 @@ type MajorityConfiguration struct {
 	BlockingSources []Incarnation
 }
 
+// HasReadBarrier reports whether every member answers as a witness. In format 5, each key confirms its own reads (O7).
+func (m *Map) HasReadBarrier() bool { return m.GetFormatVersion() >= replicaSetsFormatVersion }
+
 // ConvertToSets makes the voters of p a closed majority set, and also the open set, which copies at once.
 // It drops the next voters, since each write has needed a majority of the voters too.
 func (m *Map) ConvertToSets(p *Partition) *Partition {

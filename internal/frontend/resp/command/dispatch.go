@@ -160,8 +160,8 @@ func parseRequestID(argument string) (string, error) {
 func (c *client) runRecordCommand(found *command, arguments []string, options requestOptions) error {
 	key := arguments[0]
 	c.transaction.noteAccess(key)
-	if !found.hasFlag(isWrite) && options.requestID == "" && !options.confirmRead && !c.HasCall(key) {
-		if current, isLocal := c.readLocal(key, options.token); isLocal {
+	if !found.hasFlag(isWrite) && options.requestID == "" && !c.HasCall(key) {
+		if current, isLocal := c.readLocal(key, options); isLocal {
 			if err := c.WaitForReplyCapacity(len(current) * len(arguments)); err != nil { // each argument can repeat the contents
 				return err
 			}
@@ -190,13 +190,6 @@ func (c *client) submitOperations(pending *call, key string, options requestOpti
 	}
 	pending.Request.ConfirmRead, pending.errorCount = options.confirmRead, options.errorCount
 	c.SubmitCall(&pending.Call)
-}
-
-func (c *client) readLocal(key string, token uint64) (record.Record, bool) {
-	if token != 0 {
-		return c.service.node.ReadFenced(key, token)
-	}
-	return c.service.node.ReadLocal(key)
 }
 
 // answerLocally runs a read on a record in local memory, without allocating.

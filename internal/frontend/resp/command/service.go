@@ -56,6 +56,9 @@ type client struct {
 	// autoReleased holds the handles that end with the connection.
 	autoReleased    map[*acquisition]struct{}
 	eventSubscriber node.EventSubscriber
+	batchTicket     batchTicket
+	// windowKeys has the likely keys of the commands that run together, unless there is only one. They alias the input.
+	windowKeys []string
 
 	// The scratch space of a prefetch and of a local read, which would otherwise be allocated.
 	prefetchKeys    [clientapi.MaxPrefetchKeys]string
@@ -69,12 +72,14 @@ func (s *Service) NewHandler(accepted *conn.Conn) conn.Handler {
 }
 
 func (c *client) PrefetchKeys(commands [][]string) {
-	keys := c.prefetchKeys[:len(commands)]
-	for index, arguments := range commands {
-		keys[index] = guessKey(arguments)
+	if c.windowKeys = nil; len(commands) == 1 {
+		return
 	}
-	c.service.node.Prefetch(keys)
-	clear(keys)
+	c.windowKeys = c.prefetchKeys[:len(commands)]
+	for index, arguments := range commands {
+		c.windowKeys[index] = guessKey(arguments)
+	}
+	c.service.node.Prefetch(c.windowKeys)
 }
 
 // guessKey returns the argument that is most likely a key.
@@ -91,6 +96,7 @@ func (c *client) GetTransaction() conn.Transaction {
 
 func (c *client) ReleaseInput() {
 	c.localInvocation, c.localResults = invocation{}, [1]record.Result{}
+	clear(c.prefetchKeys[:])
 }
 
 func (c *client) Close() {

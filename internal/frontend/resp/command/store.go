@@ -21,6 +21,9 @@ type Store interface {
 type recordStore interface {
 	ReadLocal(key string) (record.Record, bool)
 	ReadFenced(key string, token uint64) (record.Record, bool)
+	TakeReadTicket() node.ReadTicket
+	ReadConfirmed(key string, token uint64, ticket node.ReadTicket) (record.Record, bool)
+	JoinReadRound(key string, token uint64, ticket node.ReadTicket, otherKeys []string) node.ReadRound
 	Prefetch(keys []string)
 	BeginScan(ctx context.Context) (err error)
 	Scan(ctx context.Context, partition clustermap.PartitionID, afterKey string, options node.ScanOptions) (node.ScanPage, error)

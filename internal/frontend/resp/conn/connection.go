@@ -217,9 +217,7 @@ func (c *Conn) runWindow(commands [][]string) {
 	}
 	c.endIfAbandoned()
 	c.server.commands.Add(uint64(len(commands)))
-	if len(commands) > 1 {
-		c.handler.PrefetchKeys(commands)
-	}
+	c.handler.PrefetchKeys(commands)
 	for _, arguments := range commands {
 		if size := c.handler.GetTransaction().Size; size > smallBytes {
 			c.waitForCapacity(c.ctx, c.recentResultBytes+size)
@@ -262,12 +260,17 @@ func (c *Conn) stopAuthenticationTimer() {
 	}
 }
 
-// flushOutput starts the submitted requests and sends the replies that are ready.
-func (c *Conn) flushOutput() {
+// flushNode starts the submitted requests.
+func (c *Conn) flushNode() {
 	if c.needsNodeFlush {
 		c.needsNodeFlush = false
 		c.server.node.Flush()
 	}
+}
+
+// flushOutput also sends the replies that are ready.
+func (c *Conn) flushOutput() {
+	c.flushNode()
 	var err error
 	sendSize := len(c.Output.Buffer) - c.countHeldBytes()
 	hasOutput, held := sendSize > 0 && !c.isBroken, c.Output.Buffer[sendSize:]

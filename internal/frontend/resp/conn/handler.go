@@ -9,7 +9,7 @@ import (
 
 // Handler runs the commands of one connection. The connection calls it under its mutex.
 type Handler interface {
-	// PrefetchKeys precedes the calls of RunCommand for several commands.
+	// PrefetchKeys precedes the calls of RunCommand for commands.
 	PrefetchKeys(commands [][]string)
 	// RunCommand writes the reply of a command, or queues a call for it. The elements of line alias the input buffer.
 	RunCommand(line []string)

@@ -58,6 +58,16 @@ func (*virtualStore) CheckIsolation() error                  { return nil }
 func (*virtualStore) ReadLocal(string) (record.Record, bool) { return "", false }
 func (s *virtualStore) GetTimeout() time.Duration            { return s.timeout }
 
+func (*virtualStore) TakeReadTicket() node.ReadTicket { return 1 }
+
+func (*virtualStore) ReadConfirmed(string, uint64, node.ReadTicket) (record.Record, bool) {
+	return "", false
+}
+
+func (*virtualStore) JoinReadRound(string, uint64, node.ReadTicket, []string) node.ReadRound {
+	return nil
+}
+
 // ReadMonotonicTime precedes the admission of each call.
 func (s *virtualStore) ReadMonotonicTime() time.Duration {
 	s.callCount.Add(1)

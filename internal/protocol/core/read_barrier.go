@@ -1,0 +1,167 @@
+package core
+
+import (
+	"sync/atomic"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/commit"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
+	"github.com/roamkv/roamkv/internal/protocol/readbarrier"
+)
+
+// barrierPlane is the read barrier of all shards, and the node's answer as a witness (O24). A shard may lock it under its own mutex.
+type barrierPlane struct {
+	endpoint
+	core  *Core
+	layer *readbarrier.Barrier
+	// hasConfirmed is set from a message that has confirmed tickets until the next unlock.
+	hasConfirmed bool
+}
+
+func (c *Core) startBarrier() {
+	c.barrier.core, c.barrier.layer = c, readbarrier.New(barrierHost{c.host, &c.barrier.endpoint})
+}
+
+func (p *barrierPlane) handleMessage(from clustermap.Incarnation, message wire.Message) {
+	p.hasConfirmed = p.layer.Receive(from, message.(*readbarrier.Exchange))
+}
+
+// unlock follows a message, so its caller holds no shard.
+func (p *barrierPlane) unlock() {
+	hasConfirmed := p.hasConfirmed
+	p.hasConfirmed = false
+	if p.mutex.Unlock(); hasConfirmed {
+		p.core.visitConfirmingShards((*ownerPlane).finishConfirmations)
+	}
+}
+
+// installInBarrier precedes the other planes, so that no frame of this one has an older epoch than their actions (O25).
+func (c *Core) installInBarrier(next *view) {
+	c.barrier.mutex.Lock()
+	defer c.barrier.mutex.Unlock()
+	if c.barrier.view = next; next.self == 0 {
+		c.barrier.view = nil
+	}
+	c.barrier.layer.InstallMap(next.clusterMap, next.self)
+}
+
+func (c *Core) tickBarrier() {
+	c.barrier.mutex.Lock()
+	c.barrier.layer.Tick()
+	c.barrier.mutex.Unlock()
+	c.visitConfirmingShards((*ownerPlane).renewConfirmations)
+}
+
+// barrierHost implements readbarrier.Host under the barrier's mutex.
+type barrierHost struct {
+	clock.Clock
+	endpoint *endpoint
+}
+
+func (h barrierHost) SendExchange(to clustermap.Incarnation, message *readbarrier.Exchange) {
+	h.endpoint.send(to, wire.DataLane, message, message.Request != 0)
+}
+
+// TakeReadTicket returns the ticket of the reads that have begun before the call. It takes no lock.
+func (c *Core) TakeReadTicket() readbarrier.Ticket { return c.barrier.layer.TakeTicket() }
+
+// findCoveredShard returns the shard of key, or nil unless quorums can confirm its reads.
+func (c *Core) findCoveredShard(quorums *readbarrier.Quorums, key string) (*owner.Shard, clustermap.PartitionID) {
+	partition, isCovered := quorums.FindPartition(key)
+	if shard := c.shards[int(partition)%len(c.shards)].published.Load(); isCovered && shard != nil && shard.GetSelf() == quorums.GetOwner() {
+		return shard, partition
+	}
+	return nil, 0
+}
+
+// ReadConfirmed is ReadFenced or, if token is 0, ReadLocal, with a ticket in place of the lease.
+// If it returns false, use JoinReadRound.
+func (c *Core) ReadConfirmed(key string, token uint64, ticket readbarrier.Ticket) (record.Record, bool) {
+	quorums := c.barrier.layer.GetQuorums()
+	if shard, partition := c.findCoveredShard(quorums, key); shard != nil && quorums.IsConfirmed(partition, ticket) {
+		return shard.ReadCommitted(key, token)
+	}
+	return "", false
+}
+
+// JoinReadRound returns the round after which to try ReadConfirmed, or nil if the read must use Submit.
+func (c *Core) JoinReadRound(key string, token uint64, ticket readbarrier.Ticket) readbarrier.Round {
+	shard, partition := c.findCoveredShard(c.barrier.layer.GetQuorums(), key)
+	if shard == nil || !shard.CanReadCommitted(key, token) {
+		return nil
+	}
+	c.barrier.mutex.Lock()
+	defer c.barrier.mutex.Unlock()
+	return c.barrier.layer.JoinRound(partition, ticket)
+}
+
+// PrepareReadRounds asks the witnesses of all keys at once, so that their reads do not wait for one round after another.
+func (c *Core) PrepareReadRounds(keys []string, ticket readbarrier.Ticket) {
+	if c.barrier.layer.GetQuorums().PrefersOneQuorum() {
+		return
+	}
+	for _, key := range keys {
+		c.JoinReadRound(key, 0, ticket)
+	}
+}
+
+// shardConfirmations has the pipelines of one shard that wait for the barrier.
+type shardConfirmations struct {
+	queue readbarrier.Queue
+	// isAwaiting is set before a ticket is taken, so that its confirmation visits the shard.
+	isAwaiting atomic.Bool
+	confirmed  []readbarrier.Confirmation
+}
+
+// barrierReplicator is the owner.Replicator of a shard. It leaves to the Router only the confirmations of format 5.
+type barrierReplicator struct {
+	*commit.Router
+	plane *ownerPlane
+}
+
+func (r barrierReplicator) Confirm(key string, sequence, id uint64) {
+	barrier, waiting := &r.plane.core.barrier, &r.plane.confirmations
+	partition, isCovered := barrier.layer.GetQuorums().FindPartition(key)
+	if !isCovered {
+		r.Router.Confirm(key, sequence, id)
+		return
+	}
+	storeIfChanged(&waiting.isAwaiting, true)
+	ticket := barrier.layer.TakeTicket()
+	waiting.queue.AddConfirmation(partition, readbarrier.Confirmation{Key: key, ID: id, Ticket: ticket})
+	barrier.mutex.Lock()
+	defer barrier.mutex.Unlock()
+	barrier.layer.RequestTicket(partition, ticket)
+}
+
+func (c *Core) visitConfirmingShards(visit func(*ownerPlane)) {
+	for _, plane := range c.shards {
+		if plane.confirmations.isAwaiting.Load() {
+			plane.runLocked(visit)
+		}
+	}
+}
+
+// finishConfirmations returns the results that the barrier has confirmed for the shard's own incarnation.
+func (p *ownerPlane) finishConfirmations() {
+	waiting, quorums := &p.confirmations, p.core.barrier.layer.GetQuorums()
+	if quorums.GetOwner() == p.getSelf() {
+		waiting.confirmed = waiting.queue.TakeConfirmed(waiting.confirmed[:0], quorums)
+		for _, confirmed := range waiting.confirmed {
+			p.shard.OnConfirmed(confirmed.Key, confirmed.ID)
+		}
+		clear(waiting.confirmed)
+	}
+	storeIfChanged(&waiting.isAwaiting, !waiting.queue.IsEmpty())
+}
+
+// renewConfirmations follows a tick or a map, either of which may select other witnesses.
+func (p *ownerPlane) renewConfirmations() {
+	p.finishConfirmations()
+	p.core.barrier.mutex.Lock()
+	defer p.core.barrier.mutex.Unlock()
+	p.confirmations.queue.RepeatRequests(p.core.barrier.layer)
+}

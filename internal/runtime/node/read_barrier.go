@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/readbarrier"
+)
+
+type (
+	// ReadTicket stands for the reads that began before it was taken (O24).
+	ReadTicket = readbarrier.Ticket
+	// ReadRound is closed when a read should try ReadConfirmed.
+	ReadRound = readbarrier.Round
+)
+
+// MaxReadRoundTime is about the longest that a ReadRound lasts.
+const MaxReadRoundTime = readbarrier.MaxRoundTime + tickInterval
+
+// TakeReadTicket takes no lock.
+func (n *Node) TakeReadTicket() ReadTicket { return n.core.TakeReadTicket() }
+
+// ReadConfirmed returns the record if this node owns it, has the handle with token unless that is 0,
+// and has confirmed ticket. It takes no lock. If it returns false, use JoinReadRound.
+func (n *Node) ReadConfirmed(key string, token uint64, ticket ReadTicket) (record.Record, bool) {
+	return n.core.ReadConfirmed(key, token, ticket)
+}
+
+// JoinReadRound starts to confirm ticket for key, and for otherKeys. It returns nil if the read must be submitted.
+func (n *Node) JoinReadRound(key string, token uint64, ticket ReadTicket, otherKeys []string) ReadRound {
+	round := n.core.JoinReadRound(key, token, ticket)
+	if round != nil {
+		n.core.PrepareReadRounds(otherKeys, ticket)
+		n.flushSoon()
+		n.expediteControl()
+	}
+	return round
+}
+
+// ReadAfterRound is ReadConfirmed for one read, which waits for its round. If it returns false, use Execute.
+func (n *Node) ReadAfterRound(ctx context.Context, key string, token uint64) (record.Record, bool) {
+	for ticket := n.TakeReadTicket(); ; {
+		round := n.JoinReadRound(key, token, ticket, nil)
+		if round == nil {
+			return "", false
+		}
+		select {
+		case <-round:
+		case <-ctx.Done():
+			return "", false
+		}
+		if current, isRead := n.ReadConfirmed(key, token, ticket); isRead {
+			return current, true
+		}
+	}
+}
