@@ -50,8 +50,14 @@ func (h *history) submit(p *process, o *operation, timeout time.Duration, then f
 		h.cluster.counters["local reads"]++
 		checkLocalRead(p, o, current)
 		a.finish(parseRecord(current), nil)
-		return a
+	} else if !a.startBarrierRead(timeout) {
+		a.submitRequest(timeout)
 	}
+	return a
+}
+
+func (a *attempt) submitRequest(timeout time.Duration) {
+	p, o := a.process, a.operation
 	o.firstProcess = cmp.Or(o.firstProcess, p)
 	o.hasOtherProcess = o.hasOtherProcess || p != o.firstProcess
 	a.request = o.buildRequest()
@@ -75,7 +81,6 @@ func (h *history) submit(p *process, o *operation, timeout time.Duration, then f
 			p.core.Submit(&a.request)
 		}
 	})
-	return a
 }
 
 // cancel withdraws the request if it has not started (B14).
@@ -106,6 +111,10 @@ func checkLocalRead(p *process, o *operation, current record.Record) {
 	if p.cluster.needsConfirmation(o) {
 		p.failRule("O7", "answered %v without a confirmation", o)
 	}
+	checkReadExpiry(p, o, current)
+}
+
+func checkReadExpiry(p *process, o *operation, current record.Record) {
 	if current.NextExpiry() != 0 && !p.core.Now().IsSynchronized() {
 		p.failRule("T3", "answered %v, whose record has a deadline, without cluster time", o)
 	}

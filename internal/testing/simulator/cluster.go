@@ -224,6 +224,9 @@ func (c *cluster) stopNode(n *node, losesData bool) {
 		for _, pending := range p.attempts {
 			pending.abandon()
 		}
+		for _, read := range p.barrierReads {
+			read.abandon()
+		}
 	})
 }
 

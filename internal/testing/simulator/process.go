@@ -60,7 +60,8 @@ type process struct {
 	// hadFreeEventSlots is set once the process may have given a credit for events.
 	hadFreeEventSlots bool
 	// attempts has the requests in progress.
-	attempts []*attempt
+	attempts     []*attempt
+	barrierReads []*barrierRead
 	// checkedMap is the last map that the invariants have seen.
 	checkedMap   *clustermap.Map
 	lastMemberAt time.Duration
@@ -160,6 +161,7 @@ func (p *process) runStep(step func()) {
 			p.startHolderWrite()
 			p.startSync()
 			p.startReads()
+			p.wakeBarrierReads()
 			p.finishStep()
 		}
 	}

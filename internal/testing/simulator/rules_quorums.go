@@ -21,6 +21,7 @@ type quorumRules struct {
 	confirmedStep, forwardedStep map[string]int
 	// loggedStep is the latest step that sent a batch which all holders have acknowledged (L3).
 	loggedStep int
+	barrier    barrierRules
 	// unusedScanCount counts the scans that have a quorum, less the pages returned.
 	unusedScanCount int
 }
@@ -48,7 +49,7 @@ type quorumReply struct {
 }
 
 func newQuorumRules(p *process) *quorumRules {
-	return &quorumRules{process: p, requests: map[quorumRequestID]*quorumRequest{}, confirmedStep: map[string]int{}, forwardedStep: map[string]int{}}
+	return &quorumRules{process: p, requests: map[quorumRequestID]*quorumRequest{}, confirmedStep: map[string]int{}, forwardedStep: map[string]int{}, barrier: newBarrierRules()}
 }
 
 func (r *quorumRules) checkStep(s *step) {
@@ -57,6 +58,12 @@ func (r *quorumRules) checkStep(s *step) {
 	}
 	for _, sent := range s.sent {
 		r.recordRequest(s, sent)
+	}
+	r.barrier.recordStep(s)
+	for _, read := range s.confirmedReads {
+		if r.barrier.getProvenStep(s, read.operation.key) < read.firstStep {
+			r.failRule("O24", "answered %v without a later echo of every witness", read.operation)
+		}
 	}
 	for index, owned := range s.after.owned {
 		if index < len(s.before.owned) && owned == s.before.owned[index] {
@@ -74,7 +81,7 @@ func (r *quorumRules) checkStep(s *step) {
 	for _, completed := range s.completed {
 		o := completed.operation
 		needsQuorum := completed.request.Err == nil && o.action != actionLocate && (r.cluster.needsConfirmation(o) || !r.core.HasLease())
-		if needsQuorum && max(r.confirmedStep[o.key], r.forwardedStep[o.key], r.loggedStep) < completed.firstStep {
+		if needsQuorum && max(r.confirmedStep[o.key], r.forwardedStep[o.key], r.loggedStep, r.barrier.getProvenStep(s, o.key)) < completed.firstStep {
 			r.failRule("O7", "answered %v without a lease that it may trust, or a later quorum", o)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
+	"github.com/roamkv/roamkv/internal/protocol/readbarrier"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -26,7 +27,7 @@ func newRequestRules(p *process) *requestRules {
 }
 
 func (r *requestRules) checkStep(s *step) {
-	replyKinds := []wire.Kind{replication.KindWriteReply, replication.KindConfirmReply, ownerlog.KindAppendReply}
+	replyKinds := []wire.Kind{replication.KindWriteReply, replication.KindConfirmReply, ownerlog.KindAppendReply, readbarrier.KindExchange}
 	if s.received != nil && slices.Contains(replyKinds, s.received.getKind()) || s.installsMap() || r.core.HasLease() {
 		r.membershipSeenAt = s.now.Monotonic
 	}

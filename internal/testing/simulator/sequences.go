@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/readbarrier"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -41,6 +42,7 @@ func (j *injector) delayRepliesPastTakeover(*node) {
 	// Other frames are dropped, since they would tell the owner of its expulsion.
 	end := j.addCuts(3*lease,
 		&cut{sources: j.nodes, targets: side, kind: replication.KindConfirmReply, isDelay: true},
+		&cut{sources: j.nodes, targets: side, kind: readbarrier.KindExchange, isDelay: true},
 		&cut{sources: j.nodes, targets: side, kind: replication.KindWriteReply, isDelay: true},
 		&cut{sources: j.nodes, targets: side})
 	j.clients.run(owner, k, &operation{key: k.name, action: drawOne(j.random, actionRead, actionSet), confirmRead: true}, func() {})

@@ -45,7 +45,7 @@ func TestRandomSchedules(t *testing.T) {
 					counters[name] += count
 				}
 			}
-			for _, name := range []string{"handovers", "loads", "forwarded operations", "confirmations", "local reads", "patches", "refused patches", "expulsions"} {
+			for _, name := range []string{"handovers", "loads", "forwarded operations", "confirmations", "local reads", "reads after a round", "patches", "refused patches", "expulsions"} {
 				require.Positive(t, counters[name], "the schedules did not exercise %s", name)
 			}
 		})

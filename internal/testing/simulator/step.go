@@ -49,8 +49,10 @@ type step struct {
 
 	sent      []*packet
 	completed []*attempt
-	mutations []storeMutation
-	logged    []sentEntry
+	// confirmedReads have returned without a request.
+	confirmedReads []*attempt
+	mutations      []storeMutation
+	logged         []sentEntry
 	// notifiedKeys have had a change notice.
 	notifiedKeys  []string
 	scanPageCount int
