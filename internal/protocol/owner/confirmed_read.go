@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 )
@@ -14,7 +15,7 @@ func (shard *Shard) GetSelf() clustermap.Incarnation { return shard.self }
 func (shard *Shard) ReadCommitted(key string, token uint64) (record.Record, bool) {
 	e, value := shard.loadCommitted(key, token)
 	if e != nil {
-		e.useCount.Add(1)
+		e.countUse()
 	}
 	return value, e != nil
 }
@@ -34,11 +35,13 @@ func (shard *Shard) loadCommitted(key string, token uint64) (*entry, record.Reco
 	if !isServed || shard.closed.Load() || token != 0 && !e.hasHandle(token) {
 		return nil, ""
 	}
-	if expiry := value.NextExpiry(); expiry != 0 {
-		// An expiry must commit as a write before anyone observes it.
-		if now := shard.host.Now(); now.UnixMilli() >= expiry || !now.IsSynchronized() {
-			return nil, ""
-		}
+	if expiry := value.NextExpiry(); expiry != 0 && mayHaveExpired(expiry, shard.host.Now()) {
+		return nil, ""
 	}
 	return e, value
+}
+
+// mayHaveExpired excludes a local read, because an expiry must commit as a write before anyone observes it.
+func mayHaveExpired(expiry int64, now clock.Instant) bool {
+	return expiry <= now.UnixMilli() || !now.IsSynchronized()
 }

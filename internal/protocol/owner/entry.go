@@ -166,8 +166,7 @@ func (shard *Shard) readEntry(e *entry) (record.Record, bool) {
 	if !shard.host.HasLease(now) || shard.closed.Load() {
 		return "", false
 	}
-	// An expiry must commit as a write before anyone observes it.
-	if expiry := value.NextExpiry(); expiry != 0 && (expiry <= now.UnixMilli() || !now.IsSynchronized()) {
+	if expiry := value.NextExpiry(); expiry != 0 && mayHaveExpired(expiry, now) {
 		return "", false
 	}
 	e.countUse()

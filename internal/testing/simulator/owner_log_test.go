@@ -171,6 +171,7 @@ func (s *logScript) requireReadThroughStall(t *testing.T) {
 // L2, L3: most coordinators are down too, so nobody replaces the voters.
 func TestLogServesOwnerWithoutLeaseAndVoters(t *testing.T) {
 	chosen := newLogSettings()
+	chosen.config.Membership.MaxFormatVersion = 5 // in which confirmations share batches
 	chosen.config.Commit.OverlapTimeout = chosen.leaseDuration
 	runLogScript(t, chosen, func(s *logScript) {
 		s.acquirePadded(s.owner)
@@ -192,6 +193,7 @@ func TestLogServesOwnerWithoutLeaseAndVoters(t *testing.T) {
 // L3: the voters would refuse the stale confirmation after the record has left and returned.
 func TestRaceLateBatchAnswersConfirmation(t *testing.T) {
 	chosen := newLogSettings()
+	chosen.config.Membership.MaxFormatVersion = 5 // in which confirmations share batches
 	chosen.config.Commit.OverlapTimeout = time.Hour
 	runLogScript(t, chosen, func(s *logScript) {
 		s.acquirePadded(s.owner)

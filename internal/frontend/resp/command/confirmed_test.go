@@ -1,11 +1,15 @@
 package command
 
 import (
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/frontend/resp/conn"
 	"github.com/roamkv/roamkv/internal/testing/resptest"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 func TestConfirmedPrefixMakesReadsAskTheReplicas(t *testing.T) {
@@ -27,4 +31,31 @@ func TestConfirmedPrefixMakesReadsAskTheReplicas(t *testing.T) {
 	owner.RequireError("ROAM.CONFIRMED", "ERR wrong number of arguments")
 	owner.RequireError("ROAM.CONFIRMED ROAM.CONFIRMED GET key", "ERR 'roam.confirmed' cannot be nested")
 	owner.RequireError("ROAM.CONFIRMED DBSIZE", "ERR 'dbsize' cannot follow")
+}
+
+func TestEachBatchOfReadsNeedsOneRound(t *testing.T) {
+	const batchCount, readCount = 20, 100
+	cluster := testcluster.Start(t, testcluster.Options{Settings: testcluster.LongLease})
+	client := resptest.ConnectClient(t, startServer(t, cluster, 0, conn.Config{}))
+	client.RequireReply("SET key value", resptest.OKReply)
+	before := cluster.Internal(0).Stats()
+
+	for range batchCount {
+		client.SendCommands(slices.Repeat([]string{"GET key"}, readCount)...)
+		require.Equal(t, slices.Repeat([]any{"value"}, readCount), client.ReceiveElements(readCount))
+	}
+
+	after := cluster.Internal(0).Stats()
+	require.GreaterOrEqual(t, after.ReadBarrier.Requests-before.ReadBarrier.Requests, uint64(batchCount))
+	require.Less(t, after.ReadBarrier.Rounds-before.ReadBarrier.Rounds, uint64(batchCount*readCount/10))
+}
+
+func TestPipelinedWriteDoesNotOvertakeRead(t *testing.T) {
+	_, servers := startThreeNodes(t)
+	client := resptest.ConnectClient(t, servers[0])
+	client.RequireReply("SET key 0", resptest.OKReply)
+	for count := range int64(50) {
+		client.SendCommands("GET key", "INCR key", "GET key")
+		require.Equal(t, []any{strconv.FormatInt(count, 10), count + 1, strconv.FormatInt(count+1, 10)}, client.ReceiveElements(3))
+	}
 }

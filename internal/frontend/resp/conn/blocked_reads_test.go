@@ -49,7 +49,7 @@ func (s *blockingStore) releaseRequests() {
 }
 
 func TestConnectionBehindLargeResultsIsNotBlocked(t *testing.T) {
-	server := startSingleNode(t, Config{})
+	server := startSubmittingNode(t, Config{})
 	client, value := resptest.ConnectClient(t, server), strings.Repeat("x", 100_000)
 	client.RequireReply("SET large "+value, resptest.OKReply)
 	require.True(t, client.CallCommand("GET large") == value)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -41,6 +42,22 @@ func startThreeNodes(t testing.TB) (*testcluster.Cluster, []*Server) {
 func serveStore(t *testing.T, store Store) *Server {
 	t.Helper()
 	server, err := ListenWithCommands(Config{Address: "127.0.0.1:0"}, store)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, server.Close()) })
+	return server
+}
+
+// submittingStore has no read barrier, so that each read is a call, as one of another node's record is.
+type submittingStore struct{ *node.Node }
+
+func (submittingStore) JoinReadRound(string, uint64, node.ReadTicket, []string) node.ReadRound {
+	return nil
+}
+
+func startSubmittingNode(t *testing.T, config Config) *Server {
+	t.Helper()
+	config.Address = "127.0.0.1:0"
+	server, err := ListenWithCommands(config, submittingStore{testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
 	return server

@@ -94,7 +94,7 @@ func TestLargeResultsAfterSmallOnesStayWithinBudget(t *testing.T) {
 }
 
 func TestOverdrawnBudgetRefusesOnlyReadsOfLargeValues(t *testing.T) {
-	server := startSingleNode(t, Config{StallTimeout: longStallTimeout})
+	server := startSubmittingNode(t, Config{StallTimeout: longStallTimeout})
 	writer, value := resptest.ConnectClient(t, server), strings.Repeat("x", 100_000)
 	writer.RequireReply("SET large "+value, resptest.OKReply)
 	writer.RequireReply("SET small x", resptest.OKReply)
