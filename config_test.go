@@ -1,6 +1,7 @@
 package roamkv
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,19 @@ func TestSpacesAroundZoneAndJoinAddressesAreIgnored(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "rack-a", resolved.Zone)
 	require.Equal(t, []string{"a:7400", "b:7400"}, resolved.Join)
+}
+
+func TestEphemeralNodeNeedsJoinButNoDirectoryOrName(t *testing.T) {
+	config := Config{Ephemeral: true, CredentialsDir: "credentials"}
+	require.ErrorContains(t, config.Validate(), "Join is required")
+	config.Join = []string{"a:7400"}
+	first, err := config.resolve()
+	require.NoError(t, err)
+	second, err := config.resolve()
+	require.NoError(t, err)
+	require.NotEqual(t, first.Name, second.Name)
+	require.Len(t, generateEphemeralName(strings.Repeat("h", 2*maxNameBytes)), maxNameBytes)
+	require.ErrorContains(t, CreateCluster(config, ClusterOptions{Nodes: 1}), "only a stable node")
 }
 
 func TestAddressesThatCannotBeDialedAreRefused(t *testing.T) {

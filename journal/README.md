@@ -21,6 +21,7 @@ Decisions are in `design/`, series of measurements in `measurements/`, and bugs 
 - [A second process reports a crash](design/exit-watcher.md): M13, M14
 - [A slow node loses roles, not its membership](design/demotion.md): D1 to D5
 - [Elections survive slow disks, slow links and duplicate processes](design/elections.md): M6
+- [Ephemeral nodes own records, and have no role](design/ephemeral-nodes.md): M26 to M28, L16
 - [Creation names the first coordinators](design/creation.md): M7
 - [A recovery from too few disks needs a declaration](design/lost-disks.md): R8, M6
 - [Echo requests find a connection that stopped delivering](design/silent-connections.md)

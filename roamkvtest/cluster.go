@@ -141,6 +141,16 @@ func (c *Cluster) Add() int {
 	return index
 }
 
+// AddEphemeral is Add for a node with [roamkv.Config.Ephemeral], which takes a new name at each start.
+func (c *Cluster) AddEphemeral() int {
+	c.t.Helper()
+	index := c.addConfig(PickAddress(c.t))
+	config := &c.configs[index]
+	config.Ephemeral, config.Name, config.DataDir = true, "", ""
+	c.Restart(index)
+	return index
+}
+
 // Stop closes the nodes without a drain, which their peers see as one crash.
 func (c *Cluster) Stop(indexes ...int) {
 	c.t.Helper()

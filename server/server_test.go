@@ -100,6 +100,21 @@ func TestPortsRequireGeneratedPasswordByDefault(t *testing.T) {
 	require.ErrorIs(t, server.Config{HTTPAddress: "0.0.0.0:0", NoPassword: true}.Validate(), access.ErrInsecure)
 }
 
+func TestEphemeralNodeKeepsGeneratedPasswordUntilClose(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	node := cluster.Node(cluster.AddEphemeral())
+	require.NoError(t, node.Set(t.Context(), "key", "value"))
+	listeners, err := server.Listen(node, server.Config{ClientAddress: ":0"})
+	require.NoError(t, err)
+	content, err := os.ReadFile(listeners.PasswordFile())
+	require.NoError(t, err)
+	value, err := readOverRedis(t.Context(), listeners.ClientAddress(), strings.TrimSpace(string(content)))
+	require.NoError(t, err)
+	require.Equal(t, "value", value)
+	require.NoError(t, listeners.Close())
+	require.NoDirExists(t, filepath.Dir(listeners.PasswordFile()))
+}
+
 func TestServerFollowsBothPasswordFiles(t *testing.T) {
 	node, ctx, directory := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), t.Context(), t.TempDir()
 	require.NoError(t, node.Set(ctx, "key", "value"))

@@ -38,7 +38,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "The cluster has {{ $value }} members, so one more failure stops writes."
+          summary: "The cluster has {{ $value }} stable members, so one more failure stops writes."
       - alert: RoamkvNodeDown
         expr: up{job=~"roamkv.*"} == 0
         for: 5m

@@ -42,6 +42,24 @@ tests:
           - exp_labels: {job: roamkv, instance: a, severity: warning}
             exp_annotations:
               summary: "a writes to the voters instead of its log, which costs more. Look for a holder with slow syncs or round trips."
+  - name: ephemeral members are not enough nodes, and a stable node beside them needs no log
+    interval: 1m
+    input_series:
+      - {series: 'roamkv_lease_valid{job="roamkv", instance="a"}', values: 1x20}
+      - {series: 'roamkv_members{job="roamkv", instance="a"}', values: 13x4 12x15}
+      - {series: 'roamkv_members_ephemeral{job="roamkv", instance="a"}', values: 10x20}
+      - {series: 'roamkv_owner_logs{job="roamkv", instance="a"}', values: 10x20}
+      - {series: 'roamkv_owner_log_active{job="roamkv", instance="a"}', values: 0x20}
+      - {series: 'roamkv_owner_log_open{job="roamkv", instance="a"}', values: 0x20}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: RoamkvTooFewNodes}
+      - {eval_time: 19m, alertname: RoamkvOwnerLogBypassed}
+      - eval_time: 19m
+        alertname: RoamkvTooFewNodes
+        exp_alerts:
+          - exp_labels: {job: roamkv, severity: critical}
+            exp_annotations:
+              summary: "The cluster has 2 stable members, so one more failure stops writes."
   - name: a restart is not an expulsion
     interval: 1m
     input_series:
