@@ -143,6 +143,9 @@ func (t *Timeline) LacksQuorum(partition clustermap.PartitionID) bool {
 	return t.acquirability.interrupted[partition]
 }
 
+// LacksAnyQuorum is false if LacksQuorum is false of every partition.
+func (t *Timeline) LacksAnyQuorum() bool { return len(t.acquirability.interrupted) > 0 }
+
 // HasBlockedLog reports whether a sealed log lacks the holders for a tail (L10).
 func (t *Timeline) HasBlockedLog() bool { return len(t.blockedLogs) > 0 }
 

@@ -34,6 +34,8 @@ const (
 type Config struct {
 	// Limits has the slots of each class, before any narrowing.
 	Limits [classCount]int
+	// MaxGrowth is the largest factor by which a long round trip widens a window. 0 and 1 prevent that.
+	MaxGrowth int
 	// These bound the time after which slow work leaves its window.
 	MinSlotTimeout, MaxSlotTimeout time.Duration
 }
@@ -81,6 +83,13 @@ const (
 	latencyMargin = 2
 	// slotTimeoutMargin times the median latency passes before a slot expires.
 	slotTimeoutMargin = 8
+
+	// Config.Limits suit a commit that takes baseRoundTrip. A window grows in proportion to a longer one,
+	// while its median latency is at most distanceMargin times what the round trip explains.
+	baseRoundTrip  = 4 * time.Millisecond
+	distanceMargin = 2
+	// roundTripPeriod is the time over which the fastest commit measures the round trip.
+	roundTripPeriod = 10 * time.Second
 
 	// medianStepDivisor makes each sample move a median by a sixteenth.
 	medianStepDivisor = 16

@@ -8,6 +8,8 @@ package admission
 import (
 	"slices"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 // Work is what waits for a slot.
@@ -23,9 +25,10 @@ type StartFunc func(work Work, class Class)
 // Scheduler admits the work of one node. It is not safe for concurrent use. All of its
 // times are monotonic.
 type Scheduler struct {
-	config  Config
-	start   StartFunc
-	classes [classCount]classState
+	config   Config
+	start    StartFunc
+	classes  [classCount]classState
+	distance distance
 }
 
 type classState struct {
@@ -37,9 +40,9 @@ type classState struct {
 
 // NewScheduler returns a scheduler without work.
 func NewScheduler(config Config, start StartFunc) *Scheduler {
-	s := &Scheduler{config: config, start: start}
+	s := &Scheduler{config: config, start: start, distance: distance{maxGrowth: config.MaxGrowth}}
 	for class := range classCount {
-		s.classes[class].initialize(class, config.Limits[class])
+		s.classes[class].initialize(class, config.Limits[class], &s.distance)
 	}
 	s.classes[Acquires].competitor, s.classes[Loads].competitor = &s.classes[Writes], &s.classes[Writes]
 	s.classes[Acquires].successor = &s.classes[Loads]
@@ -175,8 +178,21 @@ func (s *Scheduler) ResetBackOff() {
 	}
 }
 
+// ReleaseSlots frees the slots of the work for the partitions that match. That work continues.
+func (s *Scheduler) ReleaseSlots(matches func(clustermap.PartitionID) bool) {
+	for _, class := range [...]Class{Commits, Writes, Loads, Resumes, Acquires, Forwards} {
+		sentinel := &s.classes[class].sentinel
+		for held := sentinel.newer; held != sentinel; {
+			if held = held.newer; matches(held.older.Partition) {
+				held.older.Release()
+			}
+		}
+	}
+}
+
 // ExpireSlots frees the slots of work that is far slower than the rest. Call it on every tick.
 func (s *Scheduler) ExpireSlots(now time.Duration) {
+	s.distance.tick(now, s.IsBacklogged())
 	if s.classes[Writes].hasFastCompletion {
 		// The cluster is not overloaded, so stalled acquires wait for a silent owner.
 		s.classes[Acquires].stallTimeout = 0

@@ -169,7 +169,7 @@ func TestUnblockedWorkStartsFirst(t *testing.T) {
 
 func TestWindowNarrowsWhileWorkIsSlow(t *testing.T) {
 	var w window
-	w.initialize(Writes, 512)
+	w.initialize(Writes, 512, new(distance))
 	for _, phase := range []struct {
 		latency       time.Duration
 		expectedLimit int
@@ -185,7 +185,7 @@ func TestWindowNarrowsWhileWorkIsSlow(t *testing.T) {
 
 func TestWindowNarrowsForShortTimeouts(t *testing.T) {
 	var w window
-	w.initialize(Acquires, 512)
+	w.initialize(Acquires, 512, new(distance))
 	for range 300 {
 		w.recordLatency(200 * time.Millisecond)
 	}

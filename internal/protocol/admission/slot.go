@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
 
 // Slot is the admission state of one piece of work, which must not copy it. The zero
 // value is idle.
@@ -10,6 +14,8 @@ import "time"
 //
 // Release and Complete make it idle again.
 type Slot struct {
+	// Partition is that of the work. Its owner sets it.
+	Partition clustermap.PartitionID
 	// group is nil unless the slot is waiting.
 	group *group
 	// window is nil unless the slot is held or has expired.
@@ -36,7 +42,12 @@ func (s *Slot) GetClass() (class Class, isAdmitted bool) {
 }
 
 // SetBytes adjusts the weight of a held slot to the size of its write.
-func (s *Slot) SetBytes(byteCount int) { s.setWeight(1 + byteCount/slotBytes) }
+// A window that has grown admits no more bytes.
+func (s *Slot) SetBytes(byteCount int) {
+	if s.IsHeld() {
+		s.setWeight(1 + byteCount/slotBytes*s.window.distance.getGrowth())
+	}
+}
 
 // Release ends work that did not complete, or takes it out of its queue.
 func (s *Slot) Release() {
@@ -55,7 +66,7 @@ func (s *Slot) Complete(now time.Duration) {
 // MoveTo passes a slot that is not waiting to the next stage of the same work.
 func (s *Slot) MoveTo(next *Slot) {
 	next.Release()
-	*next, *s = *s, Slot{}
+	*next, *s = *s, Slot{Partition: s.Partition}
 	if next.IsHeld() {
 		next.link()
 	}

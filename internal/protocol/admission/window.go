@@ -13,6 +13,7 @@ import (
 type window struct {
 	class             Class
 	limit, heldWeight int
+	distance          *distance
 	// competitor, if not nil, is a class whose backlog makes all work slow. This window then
 	// follows that class's, because each gets throughput in proportion to its slots.
 	competitor *classState
@@ -29,22 +30,41 @@ type window struct {
 	hasFastCompletion bool
 }
 
-func (w *window) initialize(class Class, limit int) {
-	w.class, w.limit = class, limit
+func (w *window) initialize(class Class, limit int, d *distance) {
+	w.class, w.limit, w.distance = class, limit, d
 	w.sentinel.older, w.sentinel.newer = &w.sentinel, &w.sentinel
 }
 
 func (w *window) hasFreeSlot() bool { return w.heldWeight < w.getLimit() }
 
 func (w *window) getLimit() int {
-	if next := w.successor; next != nil && next.memberCount >= successorQueueFactor*next.limit {
+	if next := w.successor; next != nil && next.memberCount >= successorQueueFactor*next.limit*w.distance.getGrowth() {
 		return 0
 	}
 	limit := w.narrowLimit(w.limit, policies[w.class].getTarget())
 	if c := w.competitor; c != nil && len(c.groups) > 0 {
 		limit = max(limit, w.narrowLimit(min(competitorSlotRatio*c.getLimit(), c.limit), 0))
 	}
-	return limit
+	return max(limit, w.getLimitForDistance())
+}
+
+// getLimitForDistance returns the slots that a long round trip needs, or 0. They vanish
+// quickly as the latency exceeds what the round trip explains, since they then only fill queues.
+func (w *window) getLimitForDistance() int {
+	growth := w.distance.getGrowth()
+	if growth == 1 {
+		return 0
+	}
+	limit, explained := time.Duration(w.limit*growth), w.getExplainedLatency()
+	if w.medianLatency > explained {
+		limit = limit * explained / w.medianLatency * explained / w.medianLatency
+	}
+	return int(limit)
+}
+
+func (w *window) getExplainedLatency() time.Duration {
+	// A class without a target does the work of an acquire.
+	return distanceMargin * w.distance.roundTrip * time.Duration(cmp.Or(policies[w.class].roundTripCount, policies[Acquires].roundTripCount))
 }
 
 // narrowLimit lowers limit while the work is slower than target, if that is not 0, or than
@@ -62,12 +82,15 @@ func (w *window) narrowLimit(limit int, target time.Duration) int {
 
 func (w *window) acquireSlot(s *Slot, now time.Duration) {
 	s.Release()
-	*s = Slot{window: w, weight: 1, startedAt: now, older: w.sentinel.older, newer: &w.sentinel}
+	*s = Slot{Partition: s.Partition, window: w, weight: 1, startedAt: now, older: w.sentinel.older, newer: &w.sentinel}
 	s.link()
 	w.heldWeight++
 }
 
 func (w *window) recordLatency(latency time.Duration) {
+	if w.class == Writes || w.class == Commits {
+		w.distance.recordCommit(latency)
+	}
 	w.hasFastCompletion = w.hasFastCompletion || latency <= targetLatency
 	w.medianLatency, w.stallTimeout = updateMedian(w.medianLatency, latency), 0
 }

@@ -67,12 +67,12 @@ func (a *admitter) findFullWindow(t *task) (class admission.Class, isFull bool) 
 	return class, isFull
 }
 
-// findGroupPeers returns the peers with whose other work that of key waits in class.
-func (a *admitter) findGroupPeers(key string, class admission.Class) admission.Peers {
+// findGroupPeers returns the peers with whose other work that of partition waits in class.
+func (a *admitter) findGroupPeers(partition clustermap.PartitionID, class admission.Class) admission.Peers {
 	if class == admission.Writes {
-		return getVoterGroup(a.findPartition(key))
+		return getVoterGroup(a.clusterMap.Partitions[partition])
 	}
-	return admission.Peers{a.findPartition(key).Home}
+	return admission.Peers{a.clusterMap.Partitions[partition].Home}
 }
 
 // findCongestedPeers returns the peers for which the work of key must wait before it starts in class (B5).
@@ -89,7 +89,7 @@ func (a *admitter) admitLookup(o *origin, class admission.Class) bool {
 	if !a.scheduler.IsQueued(o, class) && a.blockOrigin(o, class) {
 		return false
 	}
-	return a.scheduler.Admit(o, class, a.findGroupPeers(o.key, class), a.now.Monotonic)
+	return a.scheduler.Admit(o, class, a.findGroupPeers(o.slot.Partition, class), a.now.Monotonic)
 }
 
 // blockOrigin reports whether o waits for congested peers.

@@ -24,7 +24,7 @@ func (c *testCluster) raiseMedianLatency(submit func(index int)) {
 }
 
 func TestRaceExpulsionFollowsSkippedWrite(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 1 })
+	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites, config.MaxWindowGrowth = 1, 1 })
 	c.acquireKeys(1)
 	c.acquire(nodeB)
 	c.raiseMedianLatency(func(int) { c.submitIncrement("0", 0) })

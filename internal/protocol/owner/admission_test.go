@@ -55,7 +55,7 @@ func TestWaitingWritesOfOneKeyShareOneCommit(t *testing.T) {
 }
 
 func TestWriteNearItsDeadlineNeverRuns(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 1 })
+	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites, config.MaxWindowGrowth = 1, 1 })
 	c.acquireKeys(2)
 	for range 200 {
 		c.submitIncrement("0", 0)

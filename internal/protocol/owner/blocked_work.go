@@ -9,15 +9,8 @@ import "slices"
 // but continues, since an owner with a log or a lease may still answer it.
 func (shard *Shard) expireSlots() {
 	timeline := shard.host.GetTimeline()
-	for _, o := range shard.origins.ticked {
-		if o.slot.IsHeld() && shard.lacksQuorum(o.key) {
-			o.slot.Release()
-		}
-	}
-	for _, p := range shard.pipelines {
-		if p.slot.IsHeld() && timeline.LacksQuorum(p.entry.partition) {
-			p.slot.Release()
-		}
+	if timeline.LacksAnyQuorum() {
+		shard.scheduler.ReleaseSlots(timeline.LacksQuorum)
 	}
 	// No map shows which keys wait for a log, but it explains a window in which nothing completes.
 	if timeline.HasBlockedLog() {
@@ -26,7 +19,7 @@ func (shard *Shard) expireSlots() {
 	shard.scheduler.ExpireSlots(shard.now.Monotonic)
 }
 
-// isLoadAbandoned runs on each tick of a load. A load outlasts its last caller, so that
+// isLoadAbandoned runs on each check of a load. A load outlasts its last caller, so that
 // a retry finds the progress of a slow one, but only briefly while memory is short.
 func (shard *Shard) isLoadAbandoned(p *pipeline) bool {
 	if slices.ContainsFunc(p.queued, func(j job) bool { return j.task != nil && !j.task.isDone() }) {

@@ -90,6 +90,8 @@ type Config struct {
 	MaxLocalWrites  int
 	MaxLookups      int
 	MaxOtherCommits int
+	// MaxWindowGrowth is the largest factor by which a long round trip widens them.
+	MaxWindowGrowth int
 	// MaxPendingBytes bounds the acquires of clients that have not completed, and likewise their other requests (B15).
 	MaxPendingBytes int64
 	// These bound the time after which slow work leaves its window.
@@ -167,6 +169,7 @@ func DefaultConfig() Config {
 		MaxLocalWrites:    1024,
 		MaxLookups:        256,
 		MaxOtherCommits:   512,
+		MaxWindowGrowth:   16,
 		MaxPendingBytes:   1280 << 20,
 		MinSlotTimeout:    30 * time.Millisecond,
 		MaxSlotTimeout:    2 * time.Second,

@@ -104,9 +104,10 @@ func (in *intake) addKey(t *task, class admission.Class, index map[string]*waiti
 		w.key = strings.Clone(w.key)
 	}
 	w.tasks, index[w.key] = w.buffer[:0], w
+	w.slot.Partition = in.clusterMap.HashKey(w.key)
 	w.addTask(t)
 	if !in.blockIfCongested(w) {
-		in.admitter.scheduler.Enqueue(w, class, in.admitter.findGroupPeers(w.key, class))
+		in.admitter.scheduler.Enqueue(w, class, in.admitter.findGroupPeers(w.slot.Partition, class))
 	}
 }
 

@@ -145,3 +145,26 @@ func TestFullBacklogOfOneClassRefusesNoWorkThatCanStart(t *testing.T) {
 
 	c.requireSuccess(write)
 }
+
+func TestTickVisitsLittleOfBlockedBacklog(t *testing.T) {
+	const tickInterval, tickCount = 10 * time.Millisecond, 300
+	c := newTestCluster(t)
+	c.acquireKeys(backlogLength)
+	for index := range backlogLength {
+		c.submitIncrement(strconv.Itoa(index), 0)
+	}
+	shard, visitCount := c.nodes[nodeB], 0
+
+	for range tickCount {
+		c.now = c.now.Add(tickInterval)
+		// Each visit sets the timer anew.
+		earlier := shard.pipelines[0].timer.GetDueAt()
+		if shard.Tick(); shard.pipelines[0].timer.GetDueAt() != earlier {
+			visitCount++
+		}
+	}
+
+	require.Len(t, shard.pipelines, backlogLength)
+	require.Positive(t, visitCount)
+	require.Less(t, visitCount, tickCount/10)
+}

@@ -44,7 +44,8 @@ type origin struct {
 	deferred []wire.Message
 
 	// isTicked is set while the origin is in originTable.ticked.
-	isTicked bool
+	isTicked  bool
+	tickTimer collections.Timer[*origin]
 }
 
 // dropCompletedTasks trims the head of the queue, and reports whether a task is left.
@@ -66,7 +67,8 @@ type originTable struct {
 
 	byKey map[string]*origin
 	// ticked has the origins that need ticks, which leaves out most that wait in a queue.
-	ticked collections.IndexedSet[*origin]
+	ticked     collections.IndexedSet[*origin]
+	tickTimers collections.TimerQueue[*origin]
 }
 
 // localOwner is what the origins need of the owner on their own node.
@@ -90,7 +92,7 @@ func (origins *originTable) get(key string) *origin {
 	o := origins.byKey[key]
 	if o == nil {
 		o = &origin{key: strings.Clone(key)}
-		origins.byKey[o.key], o.queue = o, o.queueBuffer[:0]
+		origins.byKey[o.key], o.queue, o.slot.Partition = o, o.queueBuffer[:0], origins.clusterMap.HashKey(key)
 	}
 	return o
 }
@@ -184,7 +186,20 @@ func (origins *originTable) updateTicked(o *origin) {
 	} else if !needsTicks && o.isTicked {
 		origins.ticked.Remove(o)
 	}
-	o.isTicked = needsTicks
+	if o.isTicked = needsTicks; needsTicks {
+		origins.scheduleTick(o)
+	} else {
+		o.tickTimer.Stop()
+	}
+}
+
+// scheduleTick sets when o is next visited (B16). An overdue lookup is visited less often as it ages.
+func (origins *originTable) scheduleTick(o *origin) {
+	now, dueAt := origins.now.Monotonic, o.pausedUntil
+	if o.lookupID != 0 {
+		dueAt = max(o.timer.DueAt, now+min((now-o.timer.DueAt)/checkAgeDivisor, origins.config.getRetryPause()))
+	}
+	origins.tickTimers.Set(&o.tickTimer, o, max(dueAt, now+1), now)
 }
 
 // sendLookup begins an attempt under a new id.
@@ -296,6 +311,7 @@ func (origins *originTable) restartLookups(hasRemovals bool) {
 		} else if hasRemovals {
 			// A handover from the removed member may have been dropped (M1).
 			o.timer.DueAt = min(o.timer.DueAt, origins.now.Monotonic+origins.config.RetryInterval)
+			origins.scheduleTick(o)
 		}
 	}
 }
@@ -303,16 +319,20 @@ func (origins *originTable) restartLookups(hasRemovals bool) {
 func (origins *originTable) tick() {
 	origins.admitter.scheduler.Unblock(origins.admitter.isStillBlocked)
 	budget := origins.config.MaxRetriesPerTick
-	origins.ticked.VisitAll(func(o *origin) {
+	for o := range origins.tickTimers.TakeAllDue(origins.now.Monotonic) {
 		switch {
 		case o.lookupID == 0:
 			origins.advance(o)
-		case budget > 0 && origins.isLookupOverdue(o):
-			budget--
+		case origins.isLookupOverdue(o):
 			o.queue = slices.DeleteFunc(o.queue, (*task).isDone)
 			origins.abandonAttempt(o)
+			if budget--; budget <= 0 {
+				return
+			}
+		default:
+			origins.scheduleTick(o)
 		}
-	})
+	}
 }
 
 // isLookupOverdue is false while the lookup holds its slot, because it is then

@@ -47,6 +47,9 @@ func (j *job) requiresConfirmation() bool {
 type pipeline struct {
 	collections.SetIndex
 	entry *entry
+	// timer is always set. startedAt is a monotonic time.
+	timer     collections.Timer[*pipeline]
+	startedAt time.Duration
 	// latest is the state after every job that has run.
 	latest state
 	// isDirty is set if latest has not been sent.
@@ -54,7 +57,7 @@ type pipeline struct {
 	isLoading bool
 	// grantedAt is the monotonic time at which isLoading was set.
 	grantedAt time.Duration
-	// awaitedAt is the last monotonic time at which a caller is known to have waited for the load.
+	// awaitedAt is the monotonic time until which a caller may have waited for the load.
 	awaitedAt time.Duration
 	// awaitsTime is set while jobs and the next write wait for cluster time (T3).
 	awaitsTime bool
@@ -131,6 +134,8 @@ func (shard *Shard) startPipeline(e *entry) *pipeline {
 		e.pipeline.latest.reset(new(e.getCommitted()))
 	}
 	shard.pipelines.Add(e.pipeline)
+	e.pipeline.startedAt, e.pipeline.slot.Partition = shard.now.Monotonic, e.partition
+	shard.scheduleCheck(e.pipeline)
 	return e.pipeline
 }
 
@@ -139,6 +144,7 @@ func (shard *Shard) endPipeline(e *entry) {
 	p := e.pipeline
 	shard.setPipeline(e, nil)
 	shard.pipelines.Remove(p)
+	p.timer.Stop()
 	p.slot.Complete(shard.now.Monotonic)
 	if len(shard.freePipelines) < maxFreePipelines && max(cap(p.uncommitted), cap(p.committing)) <= maxFreeJobs {
 		*p = pipeline{uncommitted: clearJobs(p.uncommitted), committing: clearJobs(p.committing)}
@@ -179,7 +185,7 @@ func (shard *Shard) runJob(e *entry, j job) {
 	if j.isAcquire() {
 		p.acquirer = j.task
 	}
-	p.awaitedAt = shard.now.Monotonic
+	p.awaitedAt = max(p.awaitedAt, shard.now.Monotonic)
 	shard.holdWriteWithoutLease(p, j.task)
 	if !shard.canExecute(p) || !shard.passesTurn(p, &j) || p.turn.holder == 0 && (len(p.queued) > 0 || shard.isCommitFull(p) || shard.work.deferJob(p, &j)) {
 		p.enqueue(j)
@@ -268,6 +274,7 @@ func (shard *Shard) advancePipeline(e *entry) {
 		shard.admitter.holdSlot(p, p.confirming)
 		shard.replicator.Confirm(e.key, e.sequence, p.confirmID)
 	}
+	shard.scheduleDeadlines(p)
 	switch {
 	case !p.isIdle():
 	case p.isLeaving:
@@ -445,23 +452,6 @@ func (shard *Shard) runForwardedBatch(message *lookup.ForwardedBatch) {
 		}
 		lookup.SendAnswer(shard.host, message.Attempt, lookup.Answer{Key: key, AnswerKind: lookup.AnswerNotOwner})
 	}
-}
-
-func (shard *Shard) tickPipelines() {
-	shard.pipelines.VisitAll(func(p *pipeline) {
-		switch {
-		case p.abandonAt != 0 && shard.now.Monotonic >= p.abandonAt, p.isLoading && shard.isLoadAbandoned(p):
-			shard.releaseOwnership(p.entry)
-		case p.turn.holder != 0 && shard.now.Monotonic >= p.turn.expiresAt:
-			p.turn = turnState{}
-			shard.advancePipeline(p.entry)
-		case p.awaitsTime:
-			p.dropAbandonedJobs()
-			shard.advancePipeline(p.entry)
-		case p.sent != nil || p.isLoading || len(p.confirming) > 0:
-			p.dropAbandonedJobs()
-		}
-	})
 }
 
 // dropAbandonedJobs bounds the jobs that pile up while no quorum answers. The

@@ -87,10 +87,13 @@ type Shard struct {
 	reporter *home.Reporter
 
 	// Owner.
-	entries       entryTable
-	uses          useCounter
-	pipelines     collections.IndexedSet[*pipeline]
-	freePipelines []*pipeline
+	entries        entryTable
+	uses           useCounter
+	pipelines      collections.IndexedSet[*pipeline]
+	freePipelines  []*pipeline
+	pipelineTimers collections.TimerQueue[*pipeline]
+	// awaitsTime is set if that of any pipeline may be.
+	awaitsTime bool
 	// batchedEntry sends no write until all of its waiting tasks have run.
 	batchedEntry      *entry
 	recentMisses      missCache

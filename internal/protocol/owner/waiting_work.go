@@ -19,6 +19,7 @@ func newScheduler(shard *Shard) *admission.Scheduler {
 			admission.Sweeps:      config.MaxSweepResumes,
 			admission.Hints:       config.MaxHints,
 		},
+		MaxGrowth:      config.MaxWindowGrowth,
 		MinSlotTimeout: config.MinSlotTimeout, MaxSlotTimeout: config.MaxSlotTimeout,
 	}, shard.startWork)
 }

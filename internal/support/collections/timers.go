@@ -21,6 +21,9 @@ type Timer[T any] struct {
 // IsSet reports whether the timer is in a queue.
 func (t *Timer[T]) IsSet() bool { return t.next != nil }
 
+// GetDueAt returns the time of the latest setting.
+func (t *Timer[T]) GetDueAt() time.Duration { return t.dueAt }
+
 // Stop takes the timer out of its queue, if it is in one.
 func (t *Timer[T]) Stop() {
 	if t.IsSet() {

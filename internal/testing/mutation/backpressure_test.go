@@ -16,7 +16,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B2 any number of loads wait", "owner.TestBacklogOfLoadsHoldsBackLookups",
-		forceFalse("protocol/admission", "next.memberCount >= successorQueueFactor*next.limit"),
+		forceFalse("protocol/admission", "next.memberCount >= successorQueueFactor*next.limit*w.distance.getGrowth()"),
 	},
 	{
 		"B5 unblocked work joins the tail of its queue", "admission.TestUnblockedWorkStartsFirst",
@@ -140,7 +140,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B2 a load for a blocked partition keeps its slot", "owner.TestWorkOfBlockedPartitionHoldsNoSlot",
-		skipStatement("protocol/owner#expireSlots", "p.slot.Release()"),
+		forceFalse("protocol/owner#expireSlots", "timeline.LacksAnyQuorum()"),
 	},
 	{
 		"B2 windows back off while a log is blocked", "owner.TestBlockedLogCausesNoBackOff",

@@ -31,6 +31,22 @@ var intakeMutations = []mutation{
 		forceTrue("protocol/admission", "groupCount < 0"),
 	},
 	{
+		"B16 a tick visits every pipeline", "owner.TestTickVisitsLittleOfBlockedBacklog",
+		replaceText("protocol/owner", "max((now + interval).Truncate(checkResolution), now+1)", "min(now+interval, now+1)"),
+	},
+	{
+		"B2 windows ignore the round trip", "admission.TestWindowsGrowWithRoundTrip",
+		forceTrue("protocol/admission", "growth == 1"),
+	},
+	{
+		"B2 a grown window ignores queueing", "admission.TestQueueingUndoesGrowth",
+		forceFalse("protocol/admission", "w.medianLatency > explained"),
+	},
+	{
+		"B2 a backlog raises the round trip", "admission.TestRoundTripRisesOnlyWithoutBacklog",
+		forceTrue("protocol/admission", "!d.hasBacklog"),
+	},
+	{
 		"B3 an acquire ignores the time of its load", "admission.TestDeadlineOfAcquireIncludesItsLoad",
 		forceTrue("protocol/admission", "next.heldWeight == 0"),
 	},

@@ -95,7 +95,7 @@ func drawExperimentSettings(random *rand.Rand, kind experimentPlan, coordinatorC
 	membership.Health.MaxSilence, membership.FormatRaiseDelay = 4*s.leaseDuration, 2*s.leaseDuration
 	membership.Health.ConnectionTimeout = 8 * s.leaseDuration
 	membership.Placement.MinVoterNodeCount, membership.Placement.RetirementDelay = drawOne(random, 3, 6), 5*s.leaseDuration
-	s.config.Ownership.MaxLookups, s.config.Ownership.MaxLocalWrites = 4, 4
+	s.config.Ownership.MaxLookups, s.config.Ownership.MaxLocalWrites, s.config.Ownership.MaxWindowGrowth = 4, 4, 1
 	if random.IntN(2) == 0 {
 		enableLogs(&s, random)
 	}

@@ -25,6 +25,7 @@ var windowExperiments = []experimentKind{
 func narrowWindows(s *settings, random *rand.Rand) {
 	disableLogs(s, random)
 	s.config.Ownership.MaxLookups, s.config.Ownership.MaxLocalWrites, s.config.Replication.WorkPerTick = 2, 8, 64
+	s.config.Ownership.MaxWindowGrowth = 1
 }
 
 func narrowWindowsBesideVoters(s *settings, random *rand.Rand) {

@@ -60,8 +60,8 @@ func (r *requestRules) checkSubmission(s *step, o *operation) {
 			r.acquireCount++
 		}
 	}
-	if r.acquireCount > config.MaxLookups {
-		r.failRule("B2", "has %d acquires in flight, expected at most %d", r.acquireCount, config.MaxLookups)
+	if maxCount := config.MaxLookups * config.MaxWindowGrowth; r.acquireCount > maxCount {
+		r.failRule("B2", "has %d acquires in flight, expected at most %d", r.acquireCount, maxCount)
 	}
 
 	owned, _ := s.before.findOwned(o.key)
