@@ -126,7 +126,7 @@ func (shard *Shard) executeAcquire(p *pipeline, t *task) error {
 func (t *handleTable) finishAcquire(e *entry, acquire *Acquire, inherited string) {
 	switch resumed := acquire.resumed; {
 	case resumed == nil:
-		if replaced := t.unverified.byKey[e.key]; replaced != nil {
+		if replaced := t.unverified.findKey(e.key); replaced != nil {
 			t.process.endReplacedHandle(replaced, clientapi.TakenOver, e.pipeline.latest.getToken().GetDeliveredToken())
 		}
 		if acquire.Handle = acquire.HandleBuffer; acquire.Handle == nil {

@@ -110,7 +110,7 @@ type Config struct {
 	// One call may exceed MaxBatchBytes.
 	MaxBatchCalls int
 	MaxBatchBytes int
-	// MaxKeysPerMessage bounds a rebuild report or an audit.
+	// MaxKeysPerMessage bounds a rebuild report, an audit, and the handles that a tick lists after an expulsion.
 	MaxKeysPerMessage int
 
 	Damping DampingConfig

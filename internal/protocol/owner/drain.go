@@ -80,7 +80,7 @@ func (shard *Shard) Drain(period time.Duration) {
 		return
 	}
 	if shard.process.drain == nil {
-		shard.process.drain = &drainSchedule{startedAt: shard.now.Monotonic, period: period, handleCount: shard.stats.Handles + len(shard.handles.unverified.all)}
+		shard.process.drain = &drainSchedule{startedAt: shard.now.Monotonic, period: period, handleCount: shard.stats.Handles + shard.handles.unverified.count()}
 	}
 	period = shard.process.drain.getRemainingTime(shard.now.Monotonic)
 	shard.drain = &drain{drainSchedule: shard.process.drain, handles: &shard.handles, overdueAt: shard.now.Monotonic + period + shard.config.RequestTimeout}
@@ -91,8 +91,8 @@ func (shard *Shard) Drain(period time.Duration) {
 // drainUnverifiedHandles ends unverified handles while the node has more than keptCount of both kinds.
 // They go before the current ones, since that saves their resumes.
 func (d *drain) drainUnverifiedHandles(keptCount int) {
-	for len(d.handles.unverified.all) > max(0, keptCount-d.handles.stats.Handles) {
-		d.drainUnverifiedHandle(d.handles.unverified.all[0])
+	for d.handles.unverified.count() > max(0, keptCount-d.handles.stats.Handles) {
+		d.drainUnverifiedHandle(d.handles.unverified.findFirst())
 	}
 }
 
@@ -115,7 +115,7 @@ func (shard *Shard) HasEndedDrainPeriod() bool {
 	if shard.drain == nil {
 		return false
 	}
-	hasHandles := shard.stats.Handles > 0 || len(shard.handles.unverified.all) > 0
+	hasHandles := shard.stats.Handles > 0 || shard.handles.unverified.count() > 0
 	return shard.isDrainOverdue() || !hasHandles && (shard.entries.count == 0 || shard.drain.getRemainingTime(shard.host.Now().Monotonic) == 0)
 }
 
@@ -135,7 +135,7 @@ func (shard *Shard) IsDrained() bool {
 	if shard.drain == nil {
 		return false
 	}
-	return shard.isDrainOverdue() || shard.entries.count == 0 && len(shard.tasks.all) == 0 && len(shard.handles.unverified.all) == 0
+	return shard.isDrainOverdue() || shard.entries.count == 0 && len(shard.tasks.all) == 0 && shard.handles.unverified.count() == 0
 }
 
 func (shard *Shard) tickDrain() {

@@ -67,18 +67,13 @@ func (shard *Shard) addEntry(key string, sequence uint64) *entry {
 
 // removeEntry gives up the record and fails the jobs that it still has.
 func (shard *Shard) removeEntry(e *entry) {
-	shard.entries.remove(e)
-	shard.closeEntry(e)
-}
-
-// closeEntry is removeEntry for an entry that the caller takes out of the table.
-func (shard *Shard) closeEntry(e *entry) {
 	e.readable.setVisible(false)
 	if h := shard.handles.suspendHandle(e); h != nil {
 		h.successor = shard.findSuccessor(e)
 		shard.handles.sweep.awaitReport(h, shard.now.Monotonic)
 	}
 	shard.sessions.scheduleEventHint(e)
+	shard.entries.remove(e)
 	if e.pipeline != nil {
 		shard.abortPipeline(e)
 	}

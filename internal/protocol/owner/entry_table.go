@@ -94,14 +94,6 @@ func (t *entryTable) remove(e *entry) {
 	t.byPartition[e.partition].Remove(e)
 }
 
-// clear removes all entries at once.
-func (t *entryTable) clear() {
-	for index := range t.segments {
-		t.segments[index].Store(nil)
-	}
-	t.segmentCounts, t.count, t.byPartition = [len(t.segmentCounts)]int32{}, 0, nil
-}
-
 // listPartition returns the entries of partition. The result is valid until the table changes.
 func (t *entryTable) listPartition(partition clustermap.PartitionID) []*entry {
 	if int(partition) >= len(t.byPartition) {

@@ -30,21 +30,18 @@ func (shard *Shard) Close() []*Request {
 	shard.tasks.all.VisitAll(func(t *task) { shard.failTask(t, reason) })
 
 	shard.process.expiresAt, shard.process.lastMap = shard.now.Monotonic+shard.config.addDrift(shard.config.GracePeriod), shard.clusterMap
-	shard.handles.unverified.reserve(shard.stats.Handles)
-	for e := range shard.entries.visitAll {
-		if h := shard.handles.suspendHandle(e); h != nil && e.hasCommitted() {
-			h.kept = new(e.getCommitted()) // H26
-		}
-		shard.closeEntry(e)
-	}
-	shard.entries.clear()
+	shard.pipelines.VisitAll(func(p *pipeline) {
+		shard.handles.keepCopy(p.entry)
+		shard.removeEntry(p.entry)
+	})
+	shard.handles.unverified.addFormer(&shard.handles)
 	return unapplied
 }
 
 // startLoad reuses the committed copy that an unverified handle has kept, if that is still the voters' (H26).
 func (shard *Shard) startLoad(e *entry) {
 	var kept *versioned.Copy
-	if h := shard.handles.unverified.byKey[e.key]; h != nil {
+	if h := shard.handles.unverified.findKey(e.key); h != nil {
 		kept = h.kept
 	}
 	shard.replicator.Load(e.key, e.sequence, e.pipeline.grantedEntries, kept)

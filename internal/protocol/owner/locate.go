@@ -91,13 +91,13 @@ func (l *locator) queryRejoinedMembers(t *task) {
 // handleHolderQuery does not answer for an unverified handle, whose token may have ended.
 // It resumes the handle, and the next attempt of the Locate finds the result.
 func (shard *Shard) handleHolderQuery(from clustermap.Incarnation, message *holderQuery) {
-	if h := shard.handles.unverified.byKey[message.Key]; h != nil {
+	if h := shard.handles.unverified.findKey(message.Key); h != nil {
 		if !h.isUrgent {
 			shard.handles.sweep.expedite(h)
 		}
 		return
 	}
-	answered := &holderAnswer{ID: message.ID, IsVerified: len(shard.handles.unverified.all) == 0}
+	answered := &holderAnswer{ID: message.ID, IsVerified: shard.handles.unverified.count() == 0}
 	if e := shard.entries.find(message.Key); e != nil {
 		answered.RecordBytes = len(e.readable.get())
 		if h := e.handle; h != nil {

@@ -64,7 +64,7 @@ func (shard *Shard) refuseAcquireAtMemoryLimit(t *task) bool {
 	if !shard.memory.staysAbove(admissionPercent) || t.request.AttemptCount > 0 || t.request.getResumed() != nil {
 		return false
 	}
-	if e := shard.entries.find(t.request.Key); e != nil && e.handle != nil || shard.handles.unverified.byKey[t.request.Key] != nil {
+	if e := shard.entries.find(t.request.Key); e != nil && e.handle != nil || shard.handles.unverified.findKey(t.request.Key) != nil {
 		return false
 	}
 	shard.stats.Refusals++

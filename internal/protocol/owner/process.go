@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"math"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -31,7 +32,7 @@ type Process struct {
 }
 
 // CountUnverified returns the number of unverified handles.
-func (p *Process) CountUnverified() int { return len(p.unverified.byKey) }
+func (p *Process) CountUnverified() int { return p.unverified.count() }
 
 // CountEndedHandles counts from the start of the process.
 func (p *Process) CountEndedHandles() EndedHandleCounts { return p.unverified.endedCounts }
@@ -60,6 +61,7 @@ func (p *Process) DiscardHandle(key string, token uint64) {
 
 // EndAllUnverified is EndUnverified for every handle.
 func (p *Process) EndAllUnverified(reason clientapi.LossReason) {
+	p.unverified.listFormer(math.MaxInt)
 	p.unverified.all.VisitAll(func(h *unverifiedHandle) { p.EndUnverified(h.key, h.token, reason) })
 }
 
@@ -69,8 +71,8 @@ func (p *Process) ExpireHandles(now time.Duration) {
 	if now >= p.expiresAt {
 		p.EndAllUnverified(clientapi.Expired)
 	}
-	for p.drain != nil && len(p.unverified.all) > p.drain.countKeptHandles(now) {
-		h := p.unverified.all[0]
+	for p.drain != nil && p.unverified.count() > p.drain.countKeptHandles(now) {
+		h := p.unverified.findFirst()
 		p.drain.recordEndedHandle(h.Handle)
 		p.EndUnverified(h.key, h.token, clientapi.Drained)
 	}

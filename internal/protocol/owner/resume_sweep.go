@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -19,6 +20,11 @@ type resumeSweep struct {
 	unreported []unreportedHandle
 	// paced has the others, whose tokens stay valid however long they wait.
 	paced []*unverifiedHandle
+	// absence bounds the process's last absence, and hasSeenDeparture is set by expeditePaced.
+	absence          time.Duration
+	hasSeenDeparture bool
+	// listingLimit bounds the entries of former incarnations that one tick visits.
+	listingLimit int
 }
 
 type unreportedHandle struct {
@@ -27,16 +33,24 @@ type unreportedHandle struct {
 }
 
 // newResumeSweep returns the sweep of a process that was absent for at most absence.
-func newResumeSweep(handles *unverifiedHandles, absence time.Duration) resumeSweep {
-	s := resumeSweep{handles: handles}
-	for _, h := range handles.all {
-		if h.isUrgent || absence >= h.absenceLimit {
+func newResumeSweep(handles *unverifiedHandles, absence time.Duration, listingLimit int) resumeSweep {
+	s := resumeSweep{handles: handles, absence: absence, listingLimit: listingLimit}
+	handles.unscheduled = slices.Clone(handles.all)
+	s.scheduleHandles()
+	return s
+}
+
+// scheduleHandles lists some handles of former incarnations (H26), and queues those that are new to the sweep.
+func (s *resumeSweep) scheduleHandles() {
+	s.handles.listFormer(s.listingLimit)
+	for _, h := range s.handles.unscheduled {
+		if h.isUrgent || s.absence >= h.absenceLimit || s.hasSeenDeparture {
 			s.expedite(h)
 		} else {
 			s.paced = append(s.paced, h)
 		}
 	}
-	return s
+	s.handles.unscheduled = nil
 }
 
 func (s *resumeSweep) expedite(h *unverifiedHandle) {
@@ -51,7 +65,7 @@ func (s *resumeSweep) expeditePaced() {
 			s.expedite(h)
 		}
 	}
-	s.paced = nil
+	s.paced, s.hasSeenDeparture = nil, true
 }
 
 // expediteAfterDepartures resumes the handles that await the report of a process that is absent (H20).
@@ -75,6 +89,7 @@ func (s *resumeSweep) awaitReport(h *unverifiedHandle, now time.Duration) {
 
 // tick expedites the handles whose records left until overdueUntil, and one paced handle.
 func (s *resumeSweep) tick(overdueUntil time.Duration) {
+	s.scheduleHandles()
 	for ; len(s.unreported) > 0; collections.TakeFirst(&s.unreported) {
 		if next := s.unreported[0]; next.handle.recordLeftAt == next.recordLeftAt && s.handles.isPending(next.handle) {
 			if next.recordLeftAt > overdueUntil {

@@ -115,7 +115,7 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 		lastForwardSerial: map[clustermap.Incarnation]uint64{},
 	}
 	shard.handles = handleTable{shardState: &shard.shardState, entries: &shard.entries, process: process, unverified: &process.unverified, memory: shard.memory}
-	shard.handles.sweep = newResumeSweep(shard.handles.unverified, host.Now().Monotonic-process.lastLeaseAt)
+	shard.handles.sweep = newResumeSweep(shard.handles.unverified, host.Now().Monotonic-process.lastLeaseAt, config.MaxKeysPerMessage)
 	// One departure is that of the process's own last incarnation.
 	if process.lastMap != nil && countDepartures(process.lastMap, clusterMap) > 1 {
 		shard.handles.sweep.expeditePaced()

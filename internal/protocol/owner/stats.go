@@ -124,5 +124,8 @@ func (p *Process) ListUnverified() []UnverifiedRecord {
 	for index, h := range p.unverified.all {
 		records[index] = UnverifiedRecord{Key: h.key, Token: h.token, MemoryBytes: h.recordBytes}
 	}
+	for e := range p.unverified.visitFormer {
+		records = append(records, UnverifiedRecord{Key: e.key, Token: e.handle.token, MemoryBytes: e.estimateSize()})
+	}
 	return records
 }

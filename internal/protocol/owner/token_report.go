@@ -137,7 +137,7 @@ func (r *tokenReporter) advanceBacklog(b *reportBacklog) (isFinished bool) {
 
 // handleTokenReport is the holder's side. A lower token is from before the handle's acquire.
 func (t *handleTable) handleTokenReport(message *tokenReport) {
-	switch h := t.unverified.byKey[message.Key]; {
+	switch h := t.unverified.findKey(message.Key); {
 	case h == nil:
 	case message.Token > h.token:
 		t.process.endReplacedHandle(h, clientapi.TakenOver, message.DeliveredToken)

@@ -1,8 +1,6 @@
 package owner
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -37,22 +35,16 @@ type unverifiedHandles struct {
 	byKey map[string]*unverifiedHandle
 	// all has the same handles, in a deterministic order.
 	all collections.IndexedSet[*unverifiedHandle]
-	// recordBytes is the sum over all, which counts towards Config.MaxMemoryBytes.
+	// former has further handles, and unscheduled those from there that the sweep does not know yet.
+	former      []*formerHandles
+	unscheduled []*unverifiedHandle
+	// recordBytes is the sum over all and former, which counts towards Config.MaxMemoryBytes.
 	recordBytes int64
 	// changed has those whose waiting calls may be able to continue (H7).
 	changed []*unverifiedHandle
 	// endedCounts and unsent also have the handles that ended while they were current.
 	endedCounts EndedHandleCounts
 	unsent      unsentReplies
-}
-
-// reserve spares the next count handles the growth of the table.
-func (u *unverifiedHandles) reserve(count int) {
-	if count > len(u.byKey) {
-		grown := make(map[string]*unverifiedHandle, len(u.byKey)+count)
-		maps.Copy(grown, u.byKey)
-		u.byKey, u.all = grown, slices.Grow(u.all, count)
-	}
 }
 
 func (u *unverifiedHandles) add(h *unverifiedHandle) {
@@ -65,7 +57,7 @@ func (u *unverifiedHandles) add(h *unverifiedHandle) {
 }
 
 func (u *unverifiedHandles) find(key string, token uint64) *unverifiedHandle {
-	if h := u.byKey[key]; h != nil && h.token == token {
+	if h := u.findKey(key); h != nil && h.token == token {
 		return h
 	}
 	return nil

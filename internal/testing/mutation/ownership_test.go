@@ -38,8 +38,8 @@ var ownershipMutations = []mutation{
 	{
 		"O2 a former owner still reads from memory", "owner.TestReadThatBeganBeforeHandoverFindsNothing",
 		slices.Concat(
-			replaceText("protocol/owner#closeEntry", "e.readable.setVisible(false)", ""),
-			replaceText("protocol/owner", "e.readable.clear()", ""),
+			replaceText("protocol/owner#removeEntry", "e.readable.setVisible(false)", ""),
+			replaceText("protocol/owner#removeEntry", "e.readable.clear()", ""),
 			replaceText("protocol/owner#stopServing", "e.readable.setVisible(false)", ""),
 		),
 	},

@@ -3,6 +3,14 @@ package mutation
 // resumeMutations remove rules H17 to H20, and let an overload delay resumes (B2).
 var resumeMutations = []mutation{
 	{
+		"H26 a handle is not found until it is listed", "owner.TestHandlesOfFormerIncarnationCountBeforeTheyAreListed",
+		skipStatement("protocol/owner#findKey", "u.listEntry(former, e)"),
+	},
+	{
+		"H26 the sweep misses the handles that are listed later", "owner.TestHandlesOfFormerIncarnationCountBeforeTheyAreListed",
+		skipStatement("protocol/owner", "u.unscheduled = append(u.unscheduled, h)"),
+	},
+	{
 		"H26 a load reuses a kept copy of any version", "replication.TestLoadReusesKeptCopyOnlyIfItsVersionIsTheHighest",
 		replaceText("protocol/replication", "!reply.Found || reply.Copy.Version != reply.Kept", "!reply.Found || r.kept == nil"),
 	},
@@ -48,11 +56,11 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H17 a detached token waits for the sweep", "owner.TestSweepIsPacedUnlessTokensMayBeDetached",
-		forceFalse("protocol/owner", "absence >= h.absenceLimit"),
+		forceFalse("protocol/owner", "s.absence >= h.absenceLimit"),
 	},
 	{
 		"H17 every handle resumes at once", "owner.TestSweepIsPacedUnlessTokensMayBeDetached",
-		forceTrue("protocol/owner", "absence >= h.absenceLimit"),
+		forceTrue("protocol/owner", "s.absence >= h.absenceLimit"),
 	},
 	{
 		"H17 a handle expires on a member", "simulator.TestHandleOfMemberOutlastsOutageOfItsPartition",
@@ -76,7 +84,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H18 the queue ends with its incarnation", "owner.TestRaceTokenLosesItsHandleAroundExpulsion",
-		replaceText("protocol/owner", "shard.entries.clear()", "shard.entries.clear(); shard.process.detachQueue = nil"),
+		replaceText("protocol/owner", "shard.handles.unverified.addFormer(&shard.handles)", "shard.handles.unverified.addFormer(&shard.handles); shard.process.detachQueue = nil"),
 	},
 	{
 		"H18 the token of a current handle is not queued", "owner.TestRaceOwnerAbandonsUncommittedRelease",
