@@ -79,6 +79,26 @@ type LogReport struct {
 	PartlyObsolete []PartlyObsoleteLog
 }
 
+// Intersect keeps of LogEpoch, Obsolete and PartlyObsolete what other says too. Each describes one shard's partitions (S4).
+func (r *LogReport) Intersect(other *LogReport) {
+	var partlyObsolete []PartlyObsoleteLog
+	for _, log := range r.PartlyObsolete {
+		index := slices.IndexFunc(other.PartlyObsolete, func(otherLog PartlyObsoleteLog) bool { return otherLog.ID == log.ID })
+		if index >= 0 {
+			partlyObsolete = append(partlyObsolete, PartlyObsoleteLog{log.ID, log.Partitions.Intersect(other.PartlyObsolete[index].Partitions)})
+		} else if slices.Contains(other.Obsolete, log.ID) {
+			partlyObsolete = append(partlyObsolete, log)
+		}
+	}
+	for _, log := range other.PartlyObsolete {
+		if slices.Contains(r.Obsolete, log.ID) {
+			partlyObsolete = append(partlyObsolete, log)
+		}
+	}
+	r.LogEpoch, r.PartlyObsolete = min(r.LogEpoch, other.LogEpoch), partlyObsolete
+	r.Obsolete = slices.DeleteFunc(r.Obsolete, func(id LogID) bool { return !slices.Contains(other.Obsolete, id) })
+}
+
 // PartlyObsoleteLog says that the voters of Partitions have all of their committed writes in a sealed log.
 type PartlyObsoleteLog struct {
 	ID         LogID

@@ -1,6 +1,9 @@
 package clustermap
 
-import "iter"
+import (
+	"bytes"
+	"iter"
+)
 
 const bitsPerByte = 8
 
@@ -41,4 +44,13 @@ func (s PartitionSet) Union(other PartitionSet) PartitionSet {
 		bitmap[index] |= other[index]
 	}
 	return PartitionSet(bitmap)
+}
+
+// Intersect returns the partitions that are in s and in other.
+func (s PartitionSet) Intersect(other PartitionSet) PartitionSet {
+	bitmap := []byte(s[:min(len(s), len(other))])
+	for index := range bitmap {
+		bitmap[index] &= other[index]
+	}
+	return PartitionSet(bytes.TrimRight(bitmap, "\x00"))
 }

@@ -14,6 +14,8 @@ type Config struct {
 	// MaxRecordBytes limits a record and its entries, and so the size of a grant (L2). A larger
 	// record fills its own packets, so logging it would only double its traffic.
 	MaxRecordBytes int
+	// Shared is that of the incarnation. The only shard may leave it nil.
+	Shared *Shared
 	// AlignValues, if not nil, returns the hint for versioned.DiffAligned.
 	AlignValues func(base, value string) (baseOffset, valueOffset int)
 }

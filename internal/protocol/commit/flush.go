@@ -6,7 +6,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
-	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -17,7 +16,7 @@ import (
 type flushSchedule struct {
 	// byVoter is keyed by the newest voter of a record's partition.
 	byVoter map[clustermap.Incarnation]*flushGroup
-	// groups is in order of dueAt.
+	// groups is in order of creation.
 	groups []*flushGroup
 }
 
@@ -53,7 +52,7 @@ func (r *Router) scheduleFlush(record *dirtyRecord, now time.Duration) {
 	voter := r.clusterMap.Partitions[record.Partition].FindNewestVoter()
 	group := r.flushes.byVoter[voter]
 	if group == nil {
-		group = &flushGroup{voter: voter, dueAt: now + r.logConfig.FlushInterval}
+		group = &flushGroup{voter: voter, dueAt: r.shared.flushTimes.chooseTime(voter, now+r.logConfig.FlushInterval)}
 		r.flushes.byVoter[voter], r.flushes.groups = group, append(r.flushes.groups, group)
 	}
 	record.isScheduled, group.records = true, append(group.records, record)
@@ -62,10 +61,10 @@ func (r *Router) scheduleFlush(record *dirtyRecord, now time.Duration) {
 // flushDueGroups starts at most one group for its age. That spreads the groups over the
 // ticks, and bounds the packets that flushes cost however many voters there are.
 func (r *Router) flushDueGroups(now time.Duration) {
-	budget, mayStartOldGroup := messagesPerTick*r.logConfig.MaxMessageBytes, true
+	budget, mayStartOldGroup := r.logConfig.Shard.DivideLimit(messagesPerTick*r.logConfig.MaxMessageBytes), true
 	r.flushes.groups = slices.DeleteFunc(r.flushes.groups, func(group *flushGroup) bool {
 		isOld := mayStartOldGroup && now >= group.dueAt
-		if !group.isAwaited && !isOld && len(group.records) < r.config.FlushGroupSize {
+		if !group.isAwaited && !isOld && len(group.records) < r.logConfig.Shard.DivideLimit(r.config.FlushGroupSize) {
 			return false
 		}
 		mayStartOldGroup = mayStartOldGroup && !isOld
@@ -77,6 +76,7 @@ func (r *Router) flushDueGroups(now time.Duration) {
 			return false
 		}
 		delete(r.flushes.byVoter, group.voter)
+		r.shared.flushTimes.recordFlush(group)
 		return true
 	})
 }
@@ -104,7 +104,7 @@ func (r *Router) sendToVoters(record *dirtyRecord, copied *versioned.Copy, state
 
 // OnCommitted implements replication.Listener.
 func (r *Router) OnCommitted(key string, version versioned.Version) {
-	r.overlaps.recordCommit(key)
+	r.shared.overlaps.recordCommit(key)
 	if record := r.records[key]; record != nil {
 		r.releaseEntries(record, version)
 	}
@@ -123,11 +123,9 @@ func (r *Router) releaseEntries(record *dirtyRecord, flushed versioned.Version) 
 	delete(r.records, record.Key)
 }
 
-// answerBarrier starts the flushes for which a scan waits (L13).
-func (r *Router) answerBarrier(from clustermap.Incarnation, request ownerlog.BarrierRequest) {
-	reply := r.appender.AnswerBarrier(request, len(r.clusterMap.Partitions))
-	if !reply.IsReached && request.Goal == ownerlog.Flushed {
+// AnswerBarrier adds the state of this shard to answer, and starts the flushes for which a scan waits (L13).
+func (r *Router) AnswerBarrier(answer *ownerlog.BarrierAnswer) {
+	if !r.appender.AnswerBarrier(answer, len(r.clusterMap.Partitions)) && answer.Reply.Goal == ownerlog.Flushed {
 		r.flushes.expediteAll()
 	}
-	r.host.Send(from, wire.DataLane, reply)
 }

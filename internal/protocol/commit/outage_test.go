@@ -34,7 +34,7 @@ func (n *outageNode) runTick() {
 	for _, sent := range n.sent {
 		if sent, isAppend := sent.(*ownerlog.Append); isAppend {
 			for _, holder := range holders {
-				n.router.Receive(holder, &ownerlog.AppendReply{Log: sent.Log, Positions: []uint64{sent.Batch.Position}, SyncedStart: sent.Start})
+				n.router.HandleAppendReply(holder, &ownerlog.AppendReply{Log: sent.Log, Positions: []uint64{sent.Batch.Position}, SyncedStart: sent.Start})
 			}
 		}
 	}

@@ -9,6 +9,7 @@
 package commit
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -16,7 +17,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
-	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -39,7 +39,7 @@ type Stats struct {
 	IsLogging bool
 }
 
-// Router commits the writes of one owner, in its log if it can and otherwise on the
+// Router commits the writes of one shard of an owner, in its log if it can and otherwise on the
 // voters. It stands between the owner and its replication.Client, and so is the Listener
 // of the latter. Its own listener gets OnCommitted for flushes too.
 type Router struct {
@@ -55,7 +55,7 @@ type Router struct {
 	OnInvalidLoad func(key string, sequence uint64, cause error)
 
 	appender *ownerlog.Appender
-	overlaps overlapDetector
+	shared   *Shared
 	// nextBypassAt is the earliest time at which the writes of a stalled log go to the voters.
 	nextBypassAt time.Duration
 	// nextBlockedCheckAt is when logBlockedRequests is due, since no map announces the end of a lease.
@@ -74,6 +74,7 @@ type Router struct {
 func NewRouter(config Config, logConfig ownerlog.Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, client *replication.Client) *Router {
 	r := &Router{
 		config: config, logConfig: logConfig, self: self, host: host, client: client,
+		shared:        cmp.Or(config.Shared, new(Shared)),
 		records:       map[string]*dirtyRecord{},
 		flushes:       flushSchedule{byVoter: map[clustermap.Incarnation]*flushGroup{}},
 		loads:         map[string]string{},
@@ -139,7 +140,7 @@ func (r *Router) Commit(key string, base, copied versioned.Copy, source versione
 // no failed voter may then have been replaced.
 func (r *Router) isUnbatched(key string) bool {
 	startedAt, isLogBusy := r.host.Now(), r.appender.IsBusy()
-	return r.overlaps.recordWrite(key, isLogBusy, startedAt.Monotonic, r.config.OverlapTimeout) && r.host.HasLease(startedAt) &&
+	return r.shared.overlaps.recordWrite(key, isLogBusy, startedAt.Monotonic, r.config.OverlapTimeout) && r.host.HasLease(startedAt) &&
 		!r.lacksQuorum(key) && !r.client.HasLateVoter(key)
 }
 
@@ -231,14 +232,9 @@ func (r *Router) OnSuperseded(key string, sequence uint64) {
 	r.Listener.OnSuperseded(key, sequence)
 }
 
-// Receive handles an AppendReply or a BarrierRequest.
-func (r *Router) Receive(from clustermap.Incarnation, message wire.Message) {
-	switch message := message.(type) {
-	case *ownerlog.AppendReply:
-		r.appender.HandleReply(from, message)
-	case *ownerlog.BarrierRequest:
-		r.answerBarrier(from, *message)
-	}
+// HandleAppendReply takes the shard's part of a holder's reply.
+func (r *Router) HandleAppendReply(from clustermap.Incarnation, reply *ownerlog.AppendReply) {
+	r.appender.HandleReply(from, reply)
 }
 
 // logListener implements ownerlog.AppendListener.
@@ -268,12 +264,9 @@ func (r *Router) bypassStalledLog(now time.Duration) {
 // HasOpenBatch reports whether SendBatch has anything to send.
 func (r *Router) HasOpenBatch() bool { return r.appender.HasOpenBatch() }
 
-// GetSendTime returns the monotonic time from which SendBatch sends the open batch.
-func (r *Router) GetSendTime() time.Duration { return r.appender.GetSendTime() }
-
-// SendBatch sends the open batch if it is due.
+// SendBatch sends the open batch, if there is one. ownerlog.Sequencer says when that is due.
 func (r *Router) SendBatch() {
-	if now := r.host.Now().Monotonic; r.HasOpenBatch() && now >= r.GetSendTime() {
+	if now := r.host.Now().Monotonic; r.HasOpenBatch() {
 		r.appender.SendBatch(now)
 		r.bypassStalledLog(now)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
@@ -78,7 +79,7 @@ func (n *routerNode) sendBatch() *ownerlog.AppendReply {
 
 // encodeGrant returns the entries of a grant whose one tail has payload.
 func (n *routerNode) encodeGrant(payload string) string {
-	tails := ownerlog.NewTails(n.router.clusterMap, n)
+	tails := ownerlog.NewTails(sharding.Assignment{}, n.router.clusterMap, n)
 	tails.HandleReport(holders[0], &ownerlog.TailReport{TailReply: ownerlog.TailReply{Log: firstLog}, Records: []ownerlog.TailRecord{{Key: "key", Payload: payload}}})
 	return tails.EncodeEntries("key")
 }
@@ -99,11 +100,11 @@ func TestAnswerOfLateBatchEndsDirectConfirmation(t *testing.T) {
 	n := newRouterNode()
 	n.router.Confirm("key", 1, confirmationID)
 	reply := n.sendBatch()
-	n.router.Receive(holders[0], reply)
-	n.router.Receive(holders[1], reply)
+	n.router.HandleAppendReply(holders[0], reply)
+	n.router.HandleAppendReply(holders[1], reply)
 	require.True(t, n.sendsConfirmationWithin(2*ownerlog.DefaultConfig().HedgeTimeout), "the late batch is bypassed")
 
-	n.router.Receive(holders[2], reply)
+	n.router.HandleAppendReply(holders[2], reply)
 
 	require.Equal(t, []uint64{confirmationID}, n.confirmedIDs)
 	require.False(t, n.sendsConfirmationWithin(5*time.Second))
@@ -142,7 +143,7 @@ func TestEntriesOfRecordStayBoundedWithoutVoters(t *testing.T) {
 			require.True(t, n.router.HasOpenBatch(), "write %d of %d bytes is direct", counter, valueBytes)
 			reply := n.sendBatch()
 			for _, holder := range holders {
-				n.router.Receive(holder, reply)
+				n.router.HandleAppendReply(holder, reply)
 			}
 			require.LessOrEqual(t, n.router.records["key"].countBytes(), copied.CountBytes()+maxRecordBytes+2*patchBytes)
 			base = copied

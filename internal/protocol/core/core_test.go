@@ -25,7 +25,11 @@ import (
 
 // Clusters of several cores are tested in package simulator.
 
-const testAddress = "node:1"
+const (
+	testAddress        = "node:1"
+	testShardCount     = 2
+	testPartitionCount = 2
+)
 
 // testNode is the host and the membership log of a one-node cluster.
 type testNode struct {
@@ -58,12 +62,13 @@ func (n *testNode) Replace(entries ...[]byte) error {
 
 func newTestNode(t testing.TB) *testNode {
 	config := DefaultConfig()
+	config.ShardCount = testShardCount
 	identity := &config.Membership
 	identity.Name, identity.Zone, identity.Address, identity.ClusterID = "node", "zone", testAddress, "test"
 	identity.Random = rand.New(rand.NewPCG(1, 2))
 	n := &testNode{store: replicationtest.NewStore()}
 	n.frames.limit = 1 << 20
-	settings := clustermap.Settings{ClusterID: "test", PartitionCount: 2, InitialNodeCount: 1, FirstHomeTerm: 1}
+	settings := clustermap.Settings{ClusterID: "test", PartitionCount: testPartitionCount, InitialNodeCount: 1, FirstHomeTerm: 1}
 	require.NoError(t, membership.CreateCluster(*identity, settings, nil, n))
 	var err error
 	n.Core, err = New(config, n, n.store, n, Stored{MembershipEntries: n.entries})
@@ -78,6 +83,14 @@ func (n *testNode) deliverFrames(t testing.TB) {
 	for frames := n.frames.takeAll(); len(frames) > 0; frames = n.frames.takeAll() {
 		for _, frame := range frames {
 			require.NoError(t, n.Receive(testAddress, frame))
+		}
+		n.handleQueues()
+	}
+}
+
+func (n *testNode) handleQueues() {
+	for index := range n.CountShards() {
+		for n.HandleQueuedMessages(index) {
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package core
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // mailbox passes items to a layer whose mutex the sender must not take.
 type mailbox[T any] struct {
@@ -20,17 +23,24 @@ func (m *mailbox[T]) put(item T) bool {
 	return hasCapacity
 }
 
-// takeFirst removes and returns up to count items.
-func (m *mailbox[T]) takeFirst(count int) []T {
+// takeMatching removes and returns the first count items that match. matches must take no lock.
+func (m *mailbox[T]) takeMatching(count int, matches func(T) bool) (taken []T) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	count = min(count, len(m.items))
-	items := m.items[:count:count]
-	if m.items = m.items[count:]; len(m.items) == 0 {
-		m.items = nil
-	}
-	return items
+	m.items = slices.DeleteFunc(m.items, func(item T) bool {
+		isTaken := len(taken) < count && matches(item)
+		if isTaken {
+			taken = append(taken, item)
+		}
+		return isTaken
+	})
+	return taken
 }
 
 // takeAll empties the mailbox and returns its items in order.
-func (m *mailbox[T]) takeAll() []T { return m.takeFirst(m.limit) }
+func (m *mailbox[T]) takeAll() (items []T) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	items, m.items = m.items, nil
+	return items
+}

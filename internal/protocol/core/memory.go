@@ -4,5 +4,5 @@ package core
 func (c *Core) IsAtMemoryLimit() bool {
 	plane := c.lockShardOfPartition(0)
 	defer plane.unlock()
-	return plane.shard != nil && plane.shared.IsAtMemoryLimit()
+	return plane.shard != nil && plane.shard.IsAtMemoryLimit()
 }

@@ -71,7 +71,7 @@ func (c *Core) TakeReadTicket() readbarrier.Ticket { return c.barrier.layer.Take
 // findCoveredShard returns the shard of key, or nil unless quorums can confirm its reads.
 func (c *Core) findCoveredShard(quorums *readbarrier.Quorums, key string) (*owner.Shard, clustermap.PartitionID) {
 	partition, isCovered := quorums.FindPartition(key)
-	if shard := c.shards[int(partition)%len(c.shards)].published.Load(); isCovered && shard != nil && shard.GetSelf() == quorums.GetOwner() {
+	if shard := c.findShardOfPartition(partition).published.Load(); isCovered && shard != nil && shard.GetSelf() == quorums.GetOwner() {
 		return shard, partition
 	}
 	return nil, 0
@@ -140,7 +140,7 @@ func (r barrierReplicator) Confirm(key string, sequence, id uint64) {
 func (c *Core) visitConfirmingShards(visit func(*ownerPlane)) {
 	for _, plane := range c.shards {
 		if plane.confirmations.isAwaiting.Load() {
-			plane.runLocked(visit)
+			c.postToShard(plane.index, visit)
 		}
 	}
 }

@@ -2,12 +2,16 @@ package core
 
 import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/sharding"
 )
 
-// This file finds and locks the shards of the owner. No goroutine holds two of them.
+// This file finds and locks the shards of the owner (S1).
 
-// maxShardCount is the highest number of shards.
-const maxShardCount = 32
+func (c *Core) createShards() {
+	for index := range c.config.ShardCount {
+		c.shards = append(c.shards, &ownerPlane{core: c, index: index})
+	}
+}
 
 // CountShards returns the number of the owner's shards, which never changes.
 func (c *Core) CountShards() int { return len(c.shards) }
@@ -21,10 +25,26 @@ func (c *Core) GetQueueIndex(key string) int {
 	return int(clustermap.HashKey(key, len(c.shards)))
 }
 
-func (c *Core) findShardOfKey(string) *ownerPlane { return c.shards[0] }
+// findShardOfKey returns the first shard until the node has joined.
+func (c *Core) findShardOfKey(key string) *ownerPlane {
+	if partitionCount := c.partitionCount.Load(); partitionCount != 0 && len(c.shards) > 1 {
+		return c.findShardOfPartition(clustermap.HashKey(key, int(partitionCount)))
+	}
+	return c.shards[0]
+}
+
+func (c *Core) findShardOfPartition(partition clustermap.PartitionID) *ownerPlane {
+	return c.shards[sharding.FindIndex(partition, len(c.shards))]
+}
 
 // lockShardOfKey returns the shard of key, which the caller must unlock.
 func (c *Core) lockShardOfKey(key string) *ownerPlane {
+	if c.partitionCount.Load() == 0 {
+		if c.shards[0].lock(); c.partitionCount.Load() == 0 {
+			return c.shards[0]
+		}
+		c.shards[0].unlock()
+	}
 	plane := c.findShardOfKey(key)
 	plane.lock()
 	return plane
@@ -32,15 +52,38 @@ func (c *Core) lockShardOfKey(key string) *ownerPlane {
 
 // lockShardOfPartition is lockShardOfKey for the keys of partition.
 func (c *Core) lockShardOfPartition(partition clustermap.PartitionID) *ownerPlane {
-	plane := c.shards[int(partition)%len(c.shards)]
+	plane := c.findShardOfPartition(partition)
 	plane.lock()
 	return plane
 }
 
+// assignPartitions precedes the first incarnation. It moves the requests that have waited in the
+// first shard while it holds that one's mutex, so no later request overtakes them.
+func (c *Core) assignPartitions(first *clustermap.Map) {
+	source := c.shards[0]
+	source.mutex.Lock()
+	defer source.mutex.Unlock()
+	for _, waiting := range source.waiting.takeAll() {
+		target := c.findShardOfPartition(first.HashKey(waiting.request.Key))
+		if target != source {
+			target.mutex.Lock()
+		}
+		if target.waiting.add(waiting.request, waiting.deadline); target != source {
+			target.mutex.Unlock()
+		}
+	}
+	c.partitionCount.Store(uint32(len(first.Partitions)))
+}
+
 // visitShards calls visit under the mutex of each shard in turn.
 func (c *Core) visitShards(visit func(*ownerPlane)) {
+	if c.format5.lock() {
+		defer c.format5.mutex.Unlock()
+	}
 	for _, plane := range c.shards {
-		plane.runLocked(visit)
+		plane.mutex.Lock()
+		visit(plane)
+		plane.unlock()
 	}
 }
 
@@ -60,8 +103,29 @@ func (c *Core) holdsForAllShards(isMet func(*ownerPlane) bool) bool {
 	return holds
 }
 
-func (p *ownerPlane) runLocked(run func(*ownerPlane)) {
-	p.lock()
-	defer p.unlock()
-	run(p)
+func (p *ownerPlane) lock() {
+	holdsFormat5Mutex := p.core.format5.lock()
+	p.mutex.Lock()
+	p.holdsFormat5Mutex = holdsFormat5Mutex
+}
+
+// tryLock is lock, unless that would wait for this shard's own mutex.
+func (p *ownerPlane) tryLock() bool {
+	if p.core.format5.isEnabled.Load() {
+		p.lock()
+		return true
+	}
+	return p.mutex.TryLock()
+}
+
+// unlock also publishes the state that is read without the mutex.
+func (p *ownerPlane) unlock() {
+	if p.shard != nil {
+		p.shard.FinishCalls()
+	}
+	heldFormat5Mutex := p.holdsFormat5Mutex
+	p.holdsFormat5Mutex = false
+	if p.mutex.Unlock(); heldFormat5Mutex {
+		p.core.format5.mutex.Unlock()
+	}
 }

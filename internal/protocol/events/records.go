@@ -11,23 +11,37 @@ import (
 
 // AddEvent holds a new event back until the next MarkCommitted of its key.
 func (r *Router) AddEvent(event clientapi.Event, now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.stats.Created++
 	r.outbox.add(event, now)
 }
 
 // AdoptEvent is AddEvent for the event of a former owner, which is due at dueAt.
-func (r *Router) AdoptEvent(event clientapi.Event, dueAt time.Duration) { r.outbox.add(event, dueAt) }
+func (r *Router) AdoptEvent(event clientapi.Event, dueAt time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.outbox.add(event, dueAt)
+}
 
 // HasEvent reports whether the event has been added or adopted, and is still pending.
 func (r *Router) HasEvent(key string, id clientapi.EventID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	return r.outbox.find(key, id) != nil
 }
 
 // MarkCommitted follows the commit of the events of key.
-func (r *Router) MarkCommitted(key string) { r.outbox.markCommitted(key) }
+func (r *Router) MarkCommitted(key string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.outbox.markCommitted(key)
+}
 
 // RecordAcknowledgement ends the repeats of an event.
 func (r *Router) RecordAcknowledgement(key string, id clientapi.EventID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.stats.Acknowledged++
 	if d := r.outbox.find(key, id); d != nil {
 		r.subscribers.setFailureTime(d.recipient, 0)
@@ -37,6 +51,8 @@ func (r *Router) RecordAcknowledgement(key string, id clientapi.EventID) {
 
 // RecordDrop ends the repeats of an event that its record has given up.
 func (r *Router) RecordDrop(key string, id clientapi.EventID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.stats.Dropped++
 	if d := r.outbox.find(key, id); d != nil {
 		r.outbox.remove(d)
@@ -46,6 +62,8 @@ func (r *Router) RecordDrop(key string, id clientapi.EventID) {
 // RemoveRecord returns the deliveries of a record that leaves. Those that are due are
 // still sent, so a move delays none.
 func (r *Router) RemoveRecord(key string, now time.Duration) []*Delivery {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.now = now
 	removed := slices.Clone(r.outbox.byKey[key])
 	for _, d := range removed {
@@ -58,8 +76,10 @@ func (r *Router) RemoveRecord(key string, now time.Duration) []*Delivery {
 
 // RecordFailures counts those of removed against their recipients that are pending again, because their record has returned (N12).
 func (r *Router) RecordFailures(removed []*Delivery, now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for _, d := range removed {
-		if r.HasEvent(d.event.Key, d.event.ID) {
+		if r.outbox.find(d.event.Key, d.event.ID) != nil {
 			r.subscribers.setFailureTime(d.recipient, now)
 		}
 	}

@@ -4,6 +4,7 @@ package events
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -21,7 +22,7 @@ const (
 )
 
 // Sink passes events to the clients of one process. The Router calls it under
-// its owner's lock, so it must not block.
+// its own lock, so it must not block.
 type Sink interface {
 	HasSubscriber() bool
 	// CountFreeSlots returns how many more events its subscribers should be given now.
@@ -54,8 +55,10 @@ type Config struct {
 
 // Router takes committed events to the members that have subscribers (N4, N12).
 // Any of its messages may be lost, and a cluster without events sends none.
-// It is not safe for concurrent use. All times are monotonic.
+// All shards of a node share one, since credits belong to members. It is safe for concurrent use,
+// but only Receive and Tick use its network. All times are monotonic.
 type Router struct {
+	mutex      sync.Mutex
 	config     Config
 	self       clustermap.Incarnation
 	clusterMap *clustermap.Map
@@ -88,10 +91,16 @@ func NewRouter(config Config, self clustermap.Incarnation, network lookup.Networ
 }
 
 // InstallMap replaces the cluster map with a newer one.
-func (r *Router) InstallMap(next *clustermap.Map) { r.clusterMap = next }
+func (r *Router) InstallMap(next *clustermap.Map) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.clusterMap = next
+}
 
 // Receive handles a message of this package from a current member.
 func (r *Router) Receive(from clustermap.Incarnation, message wire.Message, now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.now = now
 	switch message := message.(type) {
 	case *Subscription:
@@ -103,6 +112,8 @@ func (r *Router) Receive(from clustermap.Incarnation, message wire.Message, now 
 
 // Tick sends the events that are due.
 func (r *Router) Tick(now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.now = now
 	r.reclaimEvents()
 	r.routeEvents()
@@ -271,6 +282,8 @@ func (r *Router) handleEventBatch(message *Batch) {
 
 // GetStats takes time in proportion to the pending events.
 func (r *Router) GetStats(now time.Duration) Stats {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	stats := r.stats
 	stats.Pending = len(r.outbox.schedule)
 	for _, d := range r.outbox.schedule {

@@ -15,6 +15,8 @@ type directory struct {
 	term        uint64
 	lastCounter uint64
 	listings    listingTable
+	// lastLookupIDs has the newest lookup of each origin. Those of other partitions may overtake it (S2).
+	lastLookupIDs map[clustermap.Incarnation]uint64
 	// queues holds the lookups that wait for a transfer or for the rebuild (O3).
 	queues map[string]*lookupQueue
 	// unreported maps each member that has yet to finish its report to the

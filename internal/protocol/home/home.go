@@ -19,8 +19,10 @@ import (
 
 // Config has the limits of a Home and of a Reporter.
 type Config struct {
-	Logger  *slog.Logger
-	Backoff lookup.Backoff
+	// AllocateSerial returns the next lookup.ForwardedBatch.Serial. A Reporter needs none.
+	AllocateSerial func() uint64
+	Logger         *slog.Logger
+	Backoff        lookup.Backoff
 	// AuditInterval is the time in which all entries are audited (O11).
 	AuditInterval time.Duration
 	// MaxQueuedBytes bounds the lookups that wait, and MaxKeysPerMessage a report or an audit.
@@ -36,14 +38,12 @@ type Home struct {
 	// now is the time of the current call.
 	now time.Duration
 
-	tails             Tails
-	directories       map[clustermap.PartitionID]*directory
-	transfers         collections.IndexedSet[*pendingTransfer]
-	queuedBytes       int
-	lastLookupID      map[clustermap.Incarnation]uint64
-	lastForwardSerial uint64
-	auditor           auditor
-	refusalCount      uint64
+	tails        Tails
+	directories  map[clustermap.PartitionID]*directory
+	transfers    collections.IndexedSet[*pendingTransfer]
+	queuedBytes  int
+	auditor      auditor
+	refusalCount uint64
 	// acquires are counted here, because no other node sees all of a key's.
 	acquires    keycount.Counter
 	recentKeys  recentKeys
@@ -61,9 +61,8 @@ type Home struct {
 func New(config Config, self clustermap.Incarnation, network lookup.Network, tails Tails, now time.Duration) *Home {
 	return &Home{
 		config: config, self: self, network: network, tails: tails,
-		directories:  map[clustermap.PartitionID]*directory{},
-		lastLookupID: map[clustermap.Incarnation]uint64{},
-		auditor:      auditor{lastRunAt: now},
+		directories: map[clustermap.PartitionID]*directory{},
+		auditor:     auditor{lastRunAt: now},
 	}
 }
 
@@ -117,7 +116,9 @@ func (h *Home) ListEndingTerms() []clustermap.HomeTermID { return h.endingTerms 
 
 // ForgetRemovedMembers stops waiting for the members and logs that the map has removed.
 func (h *Home) ForgetRemovedMembers(now time.Duration) {
-	maps.DeleteFunc(h.lastLookupID, func(member clustermap.Incarnation, _ uint64) bool { return !h.clusterMap.IsMember(member) })
+	for _, d := range h.directories {
+		maps.DeleteFunc(d.lastLookupIDs, func(member clustermap.Incarnation, _ uint64) bool { return !h.clusterMap.IsMember(member) })
+	}
 	h.forgetUnreportedMembers()
 	h.ResumeGrants(slices.Sorted(maps.Keys(h.directories)), now)
 }

@@ -16,16 +16,16 @@ func (h *Home) findDirectory(key string) *directory {
 }
 
 func (h *Home) handleLookup(from clustermap.Incarnation, message *lookup.Request) {
-	// A duplicate must not fence a later owner, or run a batch that the origin
-	// believes refused. A lookup that was overtaken counts as lost (O10).
-	if message.ID <= h.lastLookupID[from] {
-		return
-	}
-	h.lastLookupID[from] = message.ID
 	d := h.findDirectory(message.Key)
 	if d == nil || d.term != message.Term {
 		return
 	}
+	// A duplicate must not fence a later owner, or run a batch that the origin
+	// believes refused. A lookup that was overtaken counts as lost (O10).
+	if message.ID <= d.lastLookupIDs[from] {
+		return
+	}
+	d.lastLookupIDs[from] = message.ID
 	request := waitingLookup{from: from, message: message, expiresAt: h.now + message.Timeout}
 	if d.queues[message.Key] == nil && h.isResolved(d, message.Key) {
 		h.serveLookup(d, request)
@@ -108,9 +108,8 @@ func (h *Home) serveLookup(d *directory, request waitingLookup) {
 		d.listings.put(message.Key, listing{owner: request.from, sequence: sequence, lookupID: message.ID})
 		h.sendGrant(received, message.Key, sequence)
 	case message.Purpose == lookup.PurposeForward:
-		h.lastForwardSerial++
 		h.network.Send(current.owner, &lookup.ForwardedBatch{
-			Claim: current.makeClaim(message.Key), Attempt: received.AddHop(), Serial: h.lastForwardSerial, Batch: message.Batch,
+			Claim: current.makeClaim(message.Key), Attempt: received.AddHop(), Serial: h.config.AllocateSerial(), Batch: message.Batch,
 		})
 	default:
 		queue := h.getQueue(d, message.Key)

@@ -31,10 +31,11 @@ func (h *Home) resetDirectory(id clustermap.PartitionID) {
 		return
 	}
 	d := &directory{
-		partition:  id,
-		term:       partition.HomeTerm,
-		queues:     map[string]*lookupQueue{},
-		unreported: map[clustermap.Incarnation]uint32{},
+		partition:     id,
+		term:          partition.HomeTerm,
+		lastLookupIDs: map[clustermap.Incarnation]uint64{},
+		queues:        map[string]*lookupQueue{},
+		unreported:    map[clustermap.Incarnation]uint32{},
 	}
 	for index := range h.clusterMap.Members {
 		if member := &h.clusterMap.Members[index]; mustReport(h.clusterMap, member, partition) {

@@ -51,7 +51,7 @@ func (m *Call) IsRepeatable() bool {
 // Batch is the calls that an origin forwards together (O10). An origin has one
 // batch in flight for a key, and retries it unchanged.
 type Batch struct {
-	// ID is the id of the batch's first lookup.
+	// ID rises with every batch of the origin for the key.
 	ID uint64
 	// CreatedAt, in Unix milliseconds, is compared with the record's floor (O13).
 	CreatedAt int64
@@ -89,7 +89,7 @@ func (m *Batch) IsRepeatable() bool {
 type ForwardedBatch struct {
 	Claim   Claim
 	Attempt Attempt
-	// Serial rises with every forwarded batch that the home sends.
+	// Serial rises with every forwarded batch that the home sends for a partition (S2).
 	Serial uint64
 	Batch  Batch
 }

@@ -68,7 +68,7 @@ const (
 type Request struct {
 	Key     string
 	Purpose Purpose
-	// ID rises with every lookup that the origin sends.
+	// ID rises with every lookup that the origin sends for a partition (S2).
 	ID   uint64
 	Term uint64
 	// Timeout is how long the origin will wait for this attempt.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/protocol/events"
 	"github.com/roamkv/roamkv/internal/protocol/home"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
@@ -14,6 +15,8 @@ import (
 
 // Config holds the timeouts and limits of the shard.
 type Config struct {
+	// Shard is set by ForShard.
+	Shard sharding.Assignment
 	// Logger receives the ends of rebuilds (O8).
 	Logger *slog.Logger
 	// ConfirmReads keeps the lease from proving ownership. The host also sets

@@ -19,6 +19,8 @@ type drainSchedule struct {
 	period    time.Duration
 	// handleCount is the number of current and unverified handles at the start.
 	handleCount int
+	// rounding is below 1, and differs between the shards, so that they do not all end a handle at once.
+	rounding float64
 	// endedTokens has the token of each key whose handle the drain has ended.
 	endedTokens map[string]uint64
 }
@@ -54,7 +56,7 @@ func (s *drainSchedule) getRemainingTime(now time.Duration) time.Duration {
 
 // countKeptHandles returns how many handles may be left at now.
 func (s *drainSchedule) countKeptHandles(now time.Duration) int {
-	return int(float64(s.handleCount) * float64(s.getRemainingTime(now)) / float64(max(s.period, 1)))
+	return int(float64(s.handleCount)*float64(s.getRemainingTime(now))/float64(max(s.period, 1)) + s.rounding)
 }
 
 // drain is one shard's progress of giving up every record (M9).
@@ -81,6 +83,7 @@ func (shard *Shard) Drain(period time.Duration) {
 	}
 	if shard.process.drain == nil {
 		shard.process.drain = &drainSchedule{startedAt: shard.now.Monotonic, period: period, handleCount: shard.stats.Handles + shard.handles.unverified.count()}
+		shard.process.drain.rounding = float64(shard.config.Shard.Index) / float64(shard.config.Shard.GetCount())
 	}
 	period = shard.process.drain.getRemainingTime(shard.now.Monotonic)
 	shard.drain = &drain{drainSchedule: shard.process.drain, handles: &shard.handles, overdueAt: shard.now.Monotonic + period + shard.config.RequestTimeout}

@@ -12,6 +12,9 @@ import (
 // finalFormatVersion is the first format in which no node restores a replaced token, and tokens store their arrival.
 const finalFormatVersion = 6
 
+// PartitionOrderVersion is the first format in which messages need to keep their order only within a partition (S3).
+const PartitionOrderVersion = 6
+
 // finalizeToken runs when the record of e has arrived. If an earlier release could still restore a
 // replaced token, it starts a write that rules that out. Every answer and report then awaits that write (H21).
 func (shard *Shard) finalizeToken(e *entry) {

@@ -24,7 +24,7 @@ func (f *forward) hasPendingTask() bool {
 // startForward moves tasks from the head of the queue into a new batch.
 func (origins *originTable) startForward(o *origin) {
 	f := &forward{batch: lookup.Batch{
-		ID:        origins.lastID + 1,
+		ID:        origins.allocateID(),
 		CreatedAt: max(origins.now.UnixMilli(), o.floor+1),
 		Turn:      o.queue[0].request.GetTurn(),
 	}}

@@ -101,8 +101,8 @@ func (c *testCluster) startIncarnation(id clustermap.Incarnation, config Config,
 	node := &testNode{cluster: c, hasLease: true}
 	node.sink = &replaceableSink{config.EventSink}
 	config.EventSink = node.sink
-	node.shared = NewShared(config, id, c.clusterMap, testHost{node, id}, process)
-	node.Shard = New(config, id, c.clusterMap, testHost{node, id}, testReplicator{node}, noTails{}, node.shared)
+	node.shared = NewShared(config, id, c.clusterMap, testHost{node, id})
+	node.Shard = New(config, id, c.clusterMap, testHost{node, id}, testReplicator{node}, noTails{}, node.shared, process)
 	c.nodes[id] = node
 }
 
@@ -249,7 +249,7 @@ func (c *testCluster) deliver(p packet) {
 
 func (n *testNode) Stats() Stats {
 	stats := n.Shard.Stats()
-	n.shared.AddStats(&stats, n.cluster.now.Monotonic)
+	n.AddSharedStats(&stats)
 	return stats
 }
 

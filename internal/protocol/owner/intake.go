@@ -84,7 +84,7 @@ func (in *intake) submit(t *task) {
 
 // isFull reports whether t exceeds the limit of pending requests (B15). Acquires have their own, so that they displace no connected device.
 func (in *intake) isFull(t *task, index map[string]*waitingKey) bool {
-	return *in.tasks.selectByteCount(t.isAcquire)+int64(len(index))*waitingKeyBytes > in.config.MaxPendingBytes && !t.request.IsCleanup()
+	return in.tasks.sumPendingBytes(t.isAcquire)+int64(len(index))*waitingKeyBytes > in.config.MaxPendingBytes && !t.request.IsCleanup()
 }
 
 // IsTooManyRequests reports whether requestCount small requests reach MaxPendingBytes.

@@ -97,7 +97,7 @@ func (shard *Shard) handleHolderQuery(from clustermap.Incarnation, message *hold
 		}
 		return
 	}
-	answered := &holderAnswer{ID: message.ID, IsVerified: shard.handles.unverified.count() == 0}
+	answered := &holderAnswer{ID: message.ID, IsVerified: shard.hasVerifiedAllHandles()}
 	if e := shard.entries.find(message.Key); e != nil {
 		answered.RecordBytes = len(e.readable.get())
 		if h := e.handle; h != nil {

@@ -18,17 +18,21 @@ const (
 
 var errMemoryFull = fmt.Errorf("%w: the records of the owner have reached its memory limit", clientapi.ErrUnavailable)
 
-// memoryAccount counts the bytes of the owned records, and compares them with maxBytes.
+// memoryAccount counts the bytes of a shard's records, and compares those of the node with maxBytes.
 type memoryAccount struct {
 	maxBytes, ownedBytes int64
 	// releasableBytes is the part of ownedBytes for which canRelease holds.
 	releasableBytes int64
 	unverified      *unverifiedHandles
+	// used and reserved add the other shards' results of getUsedBytes and getReservedBytes.
+	used, reserved sharedSum
 }
 
-// isAbove includes the records of unverified handles, which are kept after an expulsion (H26).
+// getUsedBytes includes the records of unverified handles, which are kept after an expulsion (H26).
+func (m *memoryAccount) getUsedBytes() int64 { return m.ownedBytes + m.unverified.recordBytes }
+
 func (m *memoryAccount) isAbove(percent int64) bool {
-	return m.ownedBytes+m.unverified.recordBytes >= m.maxBytes/100*percent
+	return m.used.addOthers(m.getUsedBytes()) >= m.maxBytes/100*percent
 }
 
 // getReservedBytes leaves out the records that the sweep can release, because loads can refill
@@ -40,7 +44,7 @@ func (m *memoryAccount) getReservedBytes() int64 {
 
 // staysAbove is isAbove for getReservedBytes.
 func (m *memoryAccount) staysAbove(percent int64) bool {
-	return m.getReservedBytes() >= m.maxBytes/100*percent
+	return m.reserved.addOthers(m.getReservedBytes()) >= m.maxBytes/100*percent
 }
 
 func (m *memoryAccount) hasCapacity() bool {

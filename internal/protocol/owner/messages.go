@@ -13,6 +13,12 @@ const (
 	KindTokenReport
 )
 
+// These tell the core which shard a message is for (S2).
+
+func (m *holderQuery) GetRoutingKey() string { return m.Key }
+func (m *holderAnswer) GetRoutingID() uint64 { return m.ID }
+func (m *tokenReport) GetRoutingKey() string { return m.Key }
+
 // NewMessage returns an empty message of a kind from wire.FirstOwnershipKind on, or nil if the kind is unknown.
 func NewMessage(kind wire.Kind) wire.Message {
 	switch kind {

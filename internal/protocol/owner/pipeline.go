@@ -428,10 +428,16 @@ func (shard *Shard) OnSuperseded(key string, sequence uint64) {
 	}
 }
 
+// forwardStream is the forwarded batches that arrive in order (S2).
+type forwardStream struct {
+	home      clustermap.Incarnation
+	partition clustermap.PartitionID
+}
+
 // handleForwardedBatch runs a forwarded batch at most once, so that a refusal is final (O10).
 func (shard *Shard) handleForwardedBatch(from clustermap.Incarnation, message *lookup.ForwardedBatch) {
-	if message.Serial > shard.lastForwardSerial[from] {
-		shard.lastForwardSerial[from] = message.Serial
+	if stream := (forwardStream{from, shard.clusterMap.HashKey(message.Claim.Key)}); message.Serial > shard.lastForwardSerial[stream] {
+		shard.lastForwardSerial[stream] = message.Serial
 		shard.runForwardedBatch(message)
 	}
 }

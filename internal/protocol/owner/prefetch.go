@@ -11,9 +11,10 @@ import (
 // no other effect. A read is a chain of dependent cache misses: the slot, the
 // entry, then its key and value. Following one link for every key at a time lets
 // the misses of different keys overlap.
-func (shard *Shard) Prefetch(keys []string) {
+// shards has the shard of each key, or nil. There are at most clientapi.MaxPrefetchKeys.
+func Prefetch(shards []*Shard, keys []string) {
 	var entryBuffer [clientapi.MaxPrefetchKeys]*entry
-	entries := shard.entries.guessEntries(entryBuffer[:0], keys[:min(len(keys), clientapi.MaxPrefetchKeys)])
+	entries := guessEntries(entryBuffer[:0], shards, keys)
 	var storedKeys [clientapi.MaxPrefetchKeys]string
 	var values [clientapi.MaxPrefetchKeys]record.Record
 	for index, e := range entries {
@@ -38,13 +39,16 @@ func touchCacheLines(text string) (sum byte) {
 
 // guessEntries appends the entries whose hashes equal those of keys. Unlike find
 // it reads no entry.
-func (t *entryTable) guessEntries(entries []*entry, keys []string) []*entry {
+func guessEntries(entries []*entry, shards []*Shard, keys []string) []*entry {
 	var hashes [clientapi.MaxPrefetchKeys]uint32
 	var segments [clientapi.MaxPrefetchKeys]*entrySlots
 	count := 0
-	for _, key := range keys {
+	for index, key := range keys {
+		if shards[index] == nil {
+			continue
+		}
 		hashes[count] = hashEntryKey(key)
-		if segments[count] = t.segments[getSegmentIndex(hashes[count])].Load(); segments[count] != nil {
+		if segments[count] = shards[index].entries.segments[getSegmentIndex(hashes[count])].Load(); segments[count] != nil {
 			count++
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
-// Process is the state that outlasts an incarnation. A node has one, which it passes
-// to each of its shards and guards with the same lock. The zero value is empty.
+// Process is the state that outlasts an incarnation. A node has one for each shard, which it passes
+// to that shard of each incarnation and guards with the same lock. The zero value is empty.
 type Process struct {
 	unverified unverifiedHandles
 	// detachQueue has the tokens that may be attached to the process without a handle (H18).

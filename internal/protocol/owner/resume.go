@@ -111,7 +111,7 @@ func (shard *Shard) tickHandles() {
 		shard.process.lastLeaseAt = shard.now.Monotonic
 	}
 	// By then the next owner has committed, or a transfer no longer waits for it (O5).
-	shard.handles.sweep.tick(shard.now.Monotonic - shard.config.DeferredTransferTimeout)
+	shard.handles.sweep.tick(shard.now.Monotonic-shard.config.DeferredTransferTimeout, shard.config.Shard)
 	shard.tokenReporter.tick()
 	shard.process.queueDueProofs(shard.now.Monotonic)
 }

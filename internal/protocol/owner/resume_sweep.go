@@ -6,6 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/presence"
+	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
@@ -25,6 +26,7 @@ type resumeSweep struct {
 	hasSeenDeparture bool
 	// listingLimit bounds the entries of former incarnations that one tick visits.
 	listingLimit int
+	tickCount    uint64
 }
 
 type unreportedHandle struct {
@@ -87,8 +89,8 @@ func (s *resumeSweep) awaitReport(h *unverifiedHandle, now time.Duration) {
 	s.unreported = append(s.unreported, unreportedHandle{h, now})
 }
 
-// tick expedites the handles whose records left until overdueUntil, and one paced handle.
-func (s *resumeSweep) tick(overdueUntil time.Duration) {
+// tick expedites the handles whose records left until overdueUntil, and one paced handle if that is the turn of shard.
+func (s *resumeSweep) tick(overdueUntil time.Duration, shard sharding.Assignment) {
 	s.scheduleHandles()
 	for ; len(s.unreported) > 0; collections.TakeFirst(&s.unreported) {
 		if next := s.unreported[0]; next.handle.recordLeftAt == next.recordLeftAt && s.handles.isPending(next.handle) {
@@ -98,7 +100,8 @@ func (s *resumeSweep) tick(overdueUntil time.Duration) {
 			s.expedite(next.handle)
 		}
 	}
-	for len(s.paced) > 0 && len(s.urgent) == 0 {
+	s.tickCount++
+	for len(s.paced) > 0 && len(s.urgent) == 0 && sharding.FindIndex(s.tickCount, shard.GetCount()) == shard.Index {
 		if h := collections.TakeFirst(&s.paced); !h.isUrgent && s.handles.isPending(h) {
 			s.expedite(h)
 		}

@@ -15,6 +15,7 @@
 package owner
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/presence"
+	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
@@ -63,9 +65,8 @@ type Shard struct {
 	shardState
 	replicator Replicator
 	closed     atomic.Bool
-	// These belong to Shared.
-	process *Process
-	memory  *memoryAccount
+	process    *Process
+	memory     *memoryAccount
 
 	// Requests.
 	tasks     taskTable
@@ -100,19 +101,19 @@ type Shard struct {
 	steps             stepRunner
 	work              workBudget
 	sweeper           sweeper
-	lastForwardSerial map[clustermap.Incarnation]uint64
+	lastForwardSerial map[forwardStream]uint64
 	drain             *drain
 }
 
-// New returns the shard of incarnation self, whose first map is clusterMap.
-func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, replicator Replicator, tails home.Tails, shared *Shared) *Shard {
-	process := shared.process
+// New returns a shard of incarnation self, whose first map is clusterMap.
+// It continues the handles that the same shard of earlier incarnations has left in process.
+func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, replicator Replicator, tails home.Tails, shared *Shared, process *Process) *Shard {
 	shard := &Shard{
-		shardState:        shardState{config: config, self: self, clusterMap: clustermap.New(clusterMap.Settings), host: host},
+		shardState:        shardState{config: config, self: self, clusterMap: clustermap.New(clusterMap.Settings), host: host, shared: shared},
 		replicator:        replicator,
 		process:           process,
-		memory:            &shared.memory,
-		lastForwardSerial: map[clustermap.Incarnation]uint64{},
+		memory:            &memoryAccount{maxBytes: config.MaxMemoryBytes, unverified: &process.unverified, used: sharedSum{total: &shared.usedBytes}, reserved: sharedSum{total: &shared.reservedBytes}},
+		lastForwardSerial: map[forwardStream]uint64{},
 	}
 	shard.handles = handleTable{shardState: &shard.shardState, entries: &shard.entries, process: process, unverified: &process.unverified, memory: shard.memory}
 	shard.handles.sweep = newResumeSweep(shard.handles.unverified, host.Now().Monotonic-process.lastLeaseAt, config.MaxKeysPerMessage)
@@ -121,10 +122,13 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 		shard.handles.sweep.expeditePaced()
 	}
 	shard.tokenReporter.shardState, shard.scheduler = &shard.shardState, newScheduler(shard)
-	shard.home, shard.reporter = home.New(config.getHomeConfig(), self, host, tails, host.Now().Monotonic), home.NewReporter(config.getHomeConfig(), self, host)
+	homeConfig := config.getHomeConfig()
+	homeConfig.AllocateSerial = shard.allocateID
+	shard.home, shard.reporter = home.New(homeConfig, self, host, tails, host.Now().Monotonic), home.NewReporter(config.getHomeConfig(), self, host)
 	shard.connectParts(shared.router)
 	shard.InstallMap(clusterMap)
 	shard.sweeper.lastRunAt = shard.now.Monotonic
+	shared.unverifiedShards.Or(uint32(sharding.Set(0).With(config.Shard.Index, process.unverified.count() > 0)))
 	return shard
 }
 
@@ -139,6 +143,7 @@ func (shard *Shard) connectParts(router *events.Router) {
 	shard.steps = stepRunner{shardState: node, memory: shard.memory, work: &shard.work, sessions: &shard.sessions}
 	shard.sweeper = sweeper{shardState: node, entries: &shard.entries, memory: shard.memory, replicator: shard.replicator, reporter: shard.reporter, owner: shard}
 	shard.tasks = taskTable{shardState: node, locates: map[uint64]*task{}, process: shard.process, stalls: &shard.sessions.stalls}
+	shard.tasks.acquireSum.total, shard.tasks.otherSum.total = &node.shared.pendingAcquireBytes, &node.shared.pendingOtherBytes
 	shard.admitter = admitter{shardState: node, scheduler: shard.scheduler, replicator: shard.replicator, entries: &shard.entries}
 	shard.locator = locator{shardState: node, tasks: &shard.tasks, scheduler: shard.scheduler, verifiedMembers: map[clustermap.Incarnation]bool{}}
 	shard.origins = originTable{shardState: node, tasks: &shard.tasks, admitter: &shard.admitter, memory: shard.memory, handles: &shard.handles, owner: shard, byKey: map[string]*origin{}}
@@ -197,7 +202,7 @@ func (shard *Shard) InstallMap(next *clustermap.Map) {
 	}
 	var changed []clustermap.PartitionID
 	for index, partition := range next.Partitions {
-		if old := previous.Partitions[index]; partition != old && partition.HomeTerm != old.HomeTerm {
+		if old := previous.Partitions[index]; partition != old && partition.HomeTerm != old.HomeTerm && shard.config.Shard.HasPartition(clustermap.PartitionID(index)) {
 			changed = append(changed, clustermap.PartitionID(index))
 		}
 	}
@@ -205,7 +210,7 @@ func (shard *Shard) InstallMap(next *clustermap.Map) {
 	for _, member := range previous.Members {
 		if !next.IsMember(member.Incarnation) {
 			hasRemovals = true
-			delete(shard.lastForwardSerial, member.Incarnation)
+			maps.DeleteFunc(shard.lastForwardSerial, func(stream forwardStream, _ uint64) bool { return stream.home == member.Incarnation })
 			delete(shard.locator.verifiedMembers, member.Incarnation)
 		}
 	}

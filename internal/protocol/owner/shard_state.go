@@ -13,12 +13,13 @@ type shardState struct {
 	self       clustermap.Incarnation
 	clusterMap *clustermap.Map
 	host       Host
+	shared     *Shared
 	// now is the time at which the current call into the shard began.
 	now clock.Instant
 
 	stats Stats
-	// lastID numbers lookups and confirmations.
-	lastID uint64
+	// lastSerial numbers lookups, forwarded batches and confirmations.
+	lastSerial uint64
 	// scratch is the buffer of each encoding.
 	scratch []byte
 	// outgoing is reused, because a message passed to Send escapes.
@@ -40,8 +41,10 @@ func (n *shardState) isCurrentTerm(key string, sequence uint64) bool {
 }
 
 func (n *shardState) allocateID() uint64 {
-	n.lastID++
-	return n.lastID
+	if n.lastSerial++; n.clusterMap.GetFormatVersion() < PartitionOrderVersion {
+		n.lastSerial = n.shared.lastFormat5Serial.Add(1)
+	}
+	return n.config.Shard.MakeID(n.lastSerial)
 }
 
 func (n *shardState) sendToHome(message *lookup.Request) {

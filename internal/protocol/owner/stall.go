@@ -27,8 +27,6 @@ type stallTable struct {
 	*shardState
 	current, previous map[stallKey]stall
 	rotatedAt         time.Duration
-	// lastEndedAt is the end of the last long stall of any record that the map does not explain, or 0.
-	lastEndedAt time.Duration
 }
 
 func (t *stallTable) findStall(key stallKey) (stall, bool) {
@@ -59,7 +57,7 @@ func (t *stallTable) recordStall(key stallKey, startedAt time.Duration) {
 	}
 	t.current[stallKey{strings.Clone(key.key), key.token}] = stall{startedAt, now}
 	if now-startedAt >= t.config.getMinStall() && t.isPartitionAvailable(key.key) {
-		t.lastEndedAt = now
+		t.shared.lastStallEndedAt.Store(int64(now))
 	}
 }
 
@@ -104,7 +102,7 @@ func (t *stallTable) getEnd(p *pipeline) int64 {
 		}
 	}
 	// The stalls of other records may have held up both the hint and the client.
-	if lastEndedAt := t.lastEndedAt; isOverdue && t.convertToClusterTime(lastEndedAt) >= endTime {
+	if lastEndedAt := time.Duration(t.shared.lastStallEndedAt.Load()); isOverdue && t.convertToClusterTime(lastEndedAt) >= endTime {
 		endedAt = max(endedAt, lastEndedAt)
 	}
 	if endedAt == 0 {

@@ -21,6 +21,7 @@ type taskTable struct {
 	lastSerial uint64
 	// acquireBytes and otherBytes are the sums of pendingBytes.
 	acquireBytes, otherBytes int64
+	acquireSum, otherSum     sharedSum
 	// locates has the task of each outstanding lookup of a Locate.
 	locates     map[uint64]*task
 	diagnostics keyDiagnostics
@@ -51,6 +52,14 @@ func (tasks *taskTable) add(request *Request) *task {
 	tasks.all.Add(t)
 	tasks.setTimer(t, t.deadline)
 	return t
+}
+
+// sumPendingBytes includes the other shards.
+func (tasks *taskTable) sumPendingBytes(isAcquire bool) int64 {
+	if isAcquire {
+		return tasks.acquireSum.addOthers(tasks.acquireBytes)
+	}
+	return tasks.otherSum.addOthers(tasks.otherBytes)
 }
 
 func (tasks *taskTable) selectByteCount(isAcquire bool) *int64 {

@@ -23,7 +23,7 @@ func TestUnverifiedHandleCountsOnceTowardsMemoryLimit(t *testing.T) {
 	returned := c.rejoin(nodeA)
 
 	require.True(t, c.nodes[returned].process.IsUnverified(testKey, held.Token()))
-	require.False(t, c.nodes[returned].shared.IsAtMemoryLimit())
+	require.False(t, c.nodes[returned].IsAtMemoryLimit())
 	c.requireSuccess(c.call(returned, Request{Key: "other", Payload: &Acquire{}}))
 	c.requireSuccess(c.call(returned, makeFencedRequest(held, record.Read())))
 	c.requireSuccess(c.call(returned, Request{Key: "third", Payload: &Acquire{}}))
@@ -35,7 +35,7 @@ func TestUnverifiedHandlesCountTowardsMemoryLimit(t *testing.T) {
 	returned := c.rejoin(nodeA)
 
 	require.ErrorContains(t, c.call(returned, Request{Key: "other", Payload: &Acquire{}}).Err, "memory limit")
-	require.True(t, c.nodes[returned].shared.IsAtMemoryLimit())
+	require.True(t, c.nodes[returned].IsAtMemoryLimit())
 	require.True(t, c.nodes[returned].process.IsUnverified(testKey, replaced.Token()))
 
 	c.acquire(returned)

@@ -1,6 +1,7 @@
 package ownerlog
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -38,12 +39,11 @@ type loggedWrite struct {
 	isRepeat bool
 }
 
-// ownedLog is the owner's state of one of its logs.
+// ownedLog is one shard's state of one of the owner's logs.
 type ownedLog struct {
 	id      clustermap.LogID
 	holders []clustermap.Incarnation
-	// syncedStarts has each holder's durable start position.
-	syncedStarts []uint64
+	shared  *sharedLog
 	// retained has the batches with entries that some holder may still store, and
 	// inFlight those that await acknowledgements. Both are in order of position.
 	retained, inFlight []*sentBatch
@@ -63,6 +63,23 @@ func (l *ownedLog) findFirstLive() *sentBatch {
 		}
 	}
 	return nil
+}
+
+// countBytes returns the size of the retained batches of all shards.
+func (l *ownedLog) countBytes() int { return int(l.shared.retainedBytes.Load()) }
+
+func (l *ownedLog) addBytes(byteCount int) {
+	l.retainedBytes += byteCount
+	l.shared.retainedBytes.Add(int64(byteCount))
+}
+
+// dropBefore forgets the batches before start, which no holder stores any more.
+func (l *ownedLog) dropBefore(start uint64) {
+	for len(l.retained) > 0 && l.retained[0].position < start {
+		l.addBytes(-l.retained[0].byteCount)
+		l.retained[0], l.retained = nil, l.retained[1:]
+		l.obsoleteCount = max(l.obsoleteCount-1, 0)
+	}
 }
 
 // Confirmation is a request to prove ownership (O7).
@@ -86,27 +103,26 @@ type AppenderStats struct {
 	Entries, Batches uint64
 	// Repeats counts the entries appended again (L6), and Stalls the times that a holder was late (L3).
 	Repeats, Stalls uint64
-	// Bytes is the size of the batches that the holders of the open log retain.
+	// Bytes is the size of the batches that the holders of the open log retain of this shard.
 	Bytes int
 }
 
-// Appender builds an owner's batches, sends them and counts their acknowledgements (L3).
+// Appender builds one shard's batches, sends them and counts their acknowledgements (L3).
 type Appender struct {
-	config   Config
-	host     Host
-	listener AppendListener
-	stats    AppenderStats
+	config    Config
+	host      Host
+	listener  AppendListener
+	sequencer *Sequencer
+	stats     AppenderStats
 	// logs has the owner's logs in the map. current is the one that is not closed, or nil.
 	logs    []*ownedLog
 	current *ownedLog
 
 	// open is nil unless entries or confirmations await a batch of current.
-	open         *sentBatch
-	payload      []byte
-	lastPosition uint64
-	pacer        pacer
-	// polledAt is when the last batch without entries left.
-	polledAt time.Duration
+	open    *sentBatch
+	payload []byte
+	// transmittedAt is when the last batch left.
+	transmittedAt time.Duration
 	// voterDelay is a multiple of the voters' mean latency. It extends every timeout,
 	// because the later they answer, the less a bypass or a repetition gains.
 	voterDelay time.Duration
@@ -118,7 +134,7 @@ type Appender struct {
 
 // NewAppender returns the Appender of one incarnation, which has no log until InstallLogs.
 func NewAppender(config Config, host Host, listener AppendListener) *Appender {
-	return &Appender{config: config, host: host, listener: listener, pacer: pacer{interval: config.BatchInterval}}
+	return &Appender{config: config, host: host, listener: listener, sequencer: config.getSequencer()}
 }
 
 // HasLogs reports whether the map lists any log of the owner.
@@ -129,15 +145,15 @@ func (a *Appender) HasOpenLog() bool { return a.current != nil }
 
 // HasCapacity reports whether the open log is below Config.MaxLogBytes (L2).
 func (a *Appender) HasCapacity() bool {
-	return a.current != nil && a.current.retainedBytes < a.config.MaxLogBytes
+	return a.current != nil && a.current.countBytes() < a.config.MaxLogBytes
 }
 
 // HasReserve reports whether the log has space for the requests whose voters may lack a quorum.
 func (a *Appender) HasReserve() bool {
-	return a.HasCapacity() || a.current != nil && a.current.retainedBytes+a.countClosedBytes() < blockedLogFactor*a.config.MaxLogBytes
+	return a.HasCapacity() || a.current != nil && a.current.countBytes()+a.countClosedBytes() < blockedLogFactor*a.config.MaxLogBytes
 }
 
-// countClosedBytes returns the size of the closed logs' batches whose entries the current log may have to repeat (L7).
+// countClosedBytes returns the size of all shards' batches in closed logs whose entries the current log may have to repeat (L7).
 func (a *Appender) countClosedBytes() (byteCount int) {
 	for _, log := range a.logs {
 		if log == a.current {
@@ -149,7 +165,7 @@ func (a *Appender) countClosedBytes() (byteCount int) {
 			}
 		}
 	}
-	return byteCount
+	return a.sequencer.sumClosedBytes(a.config.Shard.Index, byteCount)
 }
 
 // IsStalled is true from a late batch until one commits in time (L3).
@@ -172,7 +188,7 @@ func (a *Appender) InstallLogs(listed []clustermap.Log) (hasChanged bool) {
 	for index := range listed {
 		log := a.findLog(listed[index].ID)
 		if log == nil {
-			log = &ownedLog{id: listed[index].ID, syncedStarts: make([]uint64, len(listed[index].Holders))}
+			log = &ownedLog{id: listed[index].ID, shared: a.sequencer.openLog(&listed[index], a.config.Shard.Index)}
 			for _, holder := range listed[index].Holders {
 				log.holders = append(log.holders, holder.Incarnation)
 			}
@@ -187,7 +203,14 @@ func (a *Appender) InstallLogs(listed []clustermap.Log) (hasChanged bool) {
 		}
 		a.BypassBatches()
 	}
+	for _, log := range a.logs {
+		if !slices.Contains(logs, log) {
+			a.sequencer.closeLog(log.shared, a.config.Shard.Index)
+		}
+	}
 	hasChanged, a.logs, a.current = current != a.current, logs, current
+	a.countClosedBytes()
+	a.exchangeProgress()
 	return hasChanged
 }
 
@@ -226,7 +249,7 @@ func (a *Appender) appendEntry(record *Record, patch *versioned.Patch, isRepeat 
 	a.payload = wire.Append(a.payload, &a.entry)
 	entryBytes := len(a.payload) - open.byteCount
 	open.byteCount += entryBytes
-	a.current.retainedBytes += entryBytes
+	a.current.addBytes(entryBytes)
 	open.writes = append(open.writes, loggedWrite{record, record.logged.Version, isRepeat})
 	record.addEntry(open, entryBytes)
 	a.stats.Entries++
@@ -238,7 +261,7 @@ func (a *Appender) appendEntry(record *Record, patch *versioned.Patch, isRepeat 
 
 // joinBatch returns the open batch, to which the caller adds a request.
 func (a *Appender) joinBatch(now time.Duration) *sentBatch {
-	a.pacer.recordEntry(now, a.open == nil, a.isAwaitingWrites())
+	a.sequencer.recordEntry(a.config.Shard.Index, a.open == nil, now)
 	if a.open == nil {
 		a.open = a.newBatch()
 	}
@@ -246,8 +269,21 @@ func (a *Appender) joinBatch(now time.Duration) *sentBatch {
 }
 
 func (a *Appender) newBatch() *sentBatch {
-	a.lastPosition++
-	return &sentBatch{position: a.lastPosition, origin: a.lastPosition}
+	position := a.sequencer.allocatePosition(a.current.shared, a.config.Shard)
+	return &sentBatch{position: position, origin: position}
+}
+
+// exchangeProgress follows each change of what the other shards need to know.
+func (a *Appender) exchangeProgress() logProgress {
+	progress := shardProgress{transmittedAt: a.transmittedAt}
+	if a.current == nil {
+		return a.sequencer.exchangeProgress(nil, a.config.Shard.Index, progress)
+	}
+	if first := cmp.Or(a.current.findFirstLive(), a.open); first != nil {
+		progress.floor = first.position
+	}
+	progress.isAwaitingWrites = a.isAwaitingWrites()
+	return a.sequencer.exchangeProgress(a.current.shared, a.config.Shard.Index, progress)
 }
 
 // isAwaitingWrites reports whether callers wait for the last batch that has left.
@@ -259,27 +295,23 @@ func (a *Appender) isAwaitingWrites() bool {
 // HasOpenBatch reports whether SendBatch has anything to send.
 func (a *Appender) HasOpenBatch() bool { return a.open != nil }
 
-// IsBusy reports whether a batch is open, or callers wait for the last one. It requires an open log.
-func (a *Appender) IsBusy() bool { return a.HasOpenBatch() || a.isAwaitingWrites() }
-
-// GetSendTime returns the monotonic time at which the open batch is due.
-func (a *Appender) GetSendTime() time.Duration { return a.pacer.getSendTime(a.isAwaitingWrites()) }
+// IsBusy reports whether any shard has an open batch, or callers that wait for its last one.
+func (a *Appender) IsBusy() bool { return a.sequencer.isBusy.Load() }
 
 // SendBatch sends the open batch, which must exist.
 func (a *Appender) SendBatch(now time.Duration) {
-	a.pacer.recordSend(now)
-	a.transmit(a.open, unsafe.String(unsafe.SliceData(a.payload), len(a.payload)), now)
-	a.open, a.payload = nil, a.payload[:0]
+	a.sequencer.recordSend(a.config.Shard.Index, now)
+	batch := a.open
+	a.open = nil
+	a.transmit(batch, unsafe.String(unsafe.SliceData(a.payload), len(a.payload)), now)
+	a.payload = a.payload[:0]
 }
 
 func (a *Appender) transmit(batch *sentBatch, payload string, now time.Duration) {
 	log := a.current
 	batch.awaitedHolders, batch.sentAt, batch.deadline = 1<<len(log.holders)-1, now, now+a.config.MaxTimeout+a.voterDelay
-	log.inFlight = append(log.inFlight, batch)
-	a.message = Append{Log: log.id, Start: batch.position, Batch: Batch{batch.position, payload}}
-	if first := log.findFirstLive(); first != nil {
-		a.message.Start = first.position
-	}
+	log.inFlight, a.transmittedAt = append(log.inFlight, batch), now
+	a.message = Append{Log: log.id, Start: min(a.exchangeProgress().start, batch.position), Batch: Batch{batch.position, payload}}
 	for _, holder := range log.holders {
 		a.host.Send(holder, wire.DataLane, &a.message)
 	}
@@ -293,12 +325,8 @@ func (a *Appender) HandleReply(from clustermap.Incarnation, reply *AppendReply) 
 		return
 	}
 	holderIndex := slices.Index(log.holders, from)
-	log.syncedStarts[holderIndex] = max(log.syncedStarts[holderIndex], reply.SyncedStart)
-	for start := slices.Min(log.syncedStarts); len(log.retained) > 0 && log.retained[0].position < start; {
-		log.retainedBytes -= log.retained[0].byteCount
-		log.retained[0], log.retained = nil, log.retained[1:]
-		log.obsoleteCount = max(log.obsoleteCount-1, 0)
-	}
+	a.sequencer.recordSyncedStart(log.shared, holderIndex, reply.SyncedStart)
+	log.dropBefore(a.sequencer.getSyncedStart(log.shared))
 	for _, position := range reply.Positions {
 		index := slices.IndexFunc(log.inFlight, func(batch *sentBatch) bool { return batch.position == position })
 		if index < 0 {
@@ -314,8 +342,9 @@ func (a *Appender) HandleReply(from clustermap.Incarnation, reply *AppendReply) 
 			log.inFlight = slices.Delete(log.inFlight, index, index+1)
 			if now < batch.deadline {
 				log.stalledAt = 0
-				a.pacer.recordCommit(now - batch.sentAt)
+				a.sequencer.recordCommit(now - batch.sentAt)
 			}
+			a.exchangeProgress()
 			a.commitBatch(batch)
 		}
 	}
@@ -341,6 +370,13 @@ func (a *Appender) Tick(now, voterLatency time.Duration) {
 	if log == nil {
 		return
 	}
+	if len(a.logs) > 1 {
+		a.countClosedBytes()
+	}
+	if len(log.retained)+len(log.inFlight) == 0 && log.stalledAt == 0 {
+		return
+	}
+	log.dropBefore(a.sequencer.getSyncedStart(log.shared))
 	if log.stalledAt == 0 && slices.ContainsFunc(log.inFlight, func(batch *sentBatch) bool { return !batch.isBypassed && now >= batch.deadline }) {
 		log.stalledAt = now
 		a.stats.Stalls++
@@ -349,14 +385,14 @@ func (a *Appender) Tick(now, voterLatency time.Duration) {
 		return batch.isBypassed && now >= batch.sentAt+2*(a.config.MaxTimeout+a.voterDelay)
 	})
 
-	interval := a.config.RetryInterval
+	progress := a.exchangeProgress()
+	pollAt := progress.transmittedAt + a.config.RetryInterval
 	if log.stalledAt != 0 {
-		interval = min((now-log.stalledAt)/pollAgeDivisor, a.config.MaxTimeout)
-	} else if len(log.retained) == 0 || log.retained[0].liveCount > 0 {
+		pollAt = a.transmittedAt + min((now-log.stalledAt)/pollAgeDivisor, a.config.MaxTimeout)
+	} else if len(log.retained) == 0 || log.retained[0].position >= progress.start {
 		return
 	}
-	if a.open == nil && now >= max(a.polledAt, a.pacer.lastSentAt)+interval {
-		a.polledAt = now
+	if a.open == nil && now >= pollAt {
 		a.transmit(a.newBatch(), "", now)
 	}
 }
@@ -377,6 +413,7 @@ func (a *Appender) BypassBatches() {
 			a.listener.BypassConfirmation(requested)
 		}
 	}
+	a.exchangeProgress()
 }
 
 // Stats returns the current counters.

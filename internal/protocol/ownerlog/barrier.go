@@ -144,7 +144,7 @@ func (b *Barrier) advance() {
 	now := b.host.Now().Monotonic
 	if len(b.nextWaiters) > 0 && (len(b.rounds) == 0 || now >= b.nextRoundAt) {
 		b.lastRoundID++
-		round := &barrierRound{id: b.lastRoundID, startMap: b.clusterMap, waiters: b.nextWaiters, replies: map[clustermap.Incarnation]BarrierReply{}}
+		round := &barrierRound{id: b.config.Shard.MakeID(b.lastRoundID), startMap: b.clusterMap, waiters: b.nextWaiters, replies: map[clustermap.Incarnation]BarrierReply{}}
 		if b.goal == Truncated {
 			round.polls.interval = b.config.MaxTimeout
 		}

@@ -3,6 +3,8 @@ package ownerlog
 import (
 	"log/slog"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/model/sharding"
 )
 
 // Config holds the timeouts and limits of this package. Start from DefaultConfig.
@@ -29,6 +31,10 @@ type Config struct {
 	// MaxMessageBytes ends a batch, or a page of a recovery.
 	MaxMessageBytes int
 
+	// Shard is the caller's, and Sequencer that of its incarnation. The only shard may leave both zero.
+	Shard     sharding.Assignment
+	Sequencer *Sequencer
+
 	// Logger must not be nil.
 	Logger *slog.Logger
 }
@@ -47,6 +53,13 @@ func DefaultConfig() Config {
 		MaxMessageBytes:  128 << 10,
 		Logger:           slog.New(slog.DiscardHandler),
 	}
+}
+
+func (c *Config) getSequencer() *Sequencer {
+	if c.Sequencer == nil {
+		return NewSequencer(*c, 1)
+	}
+	return c.Sequencer
 }
 
 const (

@@ -14,7 +14,7 @@ import (
 // RepeatOldEntries appends the records that cannot be flushed again, so that they
 // retain no other entries and no closed log (L6).
 func (a *Appender) RepeatOldEntries(now time.Duration) {
-	budget := a.config.MaxMessageBytes
+	budget := a.config.Shard.DivideLimit(a.config.MaxMessageBytes)
 	for _, log := range a.logs {
 		maxAge := a.config.FlushInterval + a.voterDelay
 		if log == a.current {
@@ -25,7 +25,7 @@ func (a *Appender) RepeatOldEntries(now time.Duration) {
 				break
 			}
 			for index := 0; batch.liveCount > 0 && index < len(batch.writes); index++ {
-				if budget <= 0 || a.current == nil || a.IsStalled() || a.current.retainedBytes >= repetitionLogFactor*a.config.MaxLogBytes {
+				if budget <= 0 || a.current == nil || a.IsStalled() || a.current.countBytes() >= repetitionLogFactor*a.config.MaxLogBytes {
 					return
 				}
 				record := batch.writes[index].record
@@ -49,16 +49,33 @@ func (a *Appender) ListObsoleteLogs() (ids []clustermap.LogID) {
 	return ids
 }
 
-// AnswerBarrier is the member's side of L13 and L14.
-func (a *Appender) AnswerBarrier(request BarrierRequest, partitionCount int) *BarrierReply {
-	isRepeated := request.End != 0
-	request.End = cmp.Or(request.End, a.lastPosition+1)
-	reply := &BarrierReply{BarrierRequest: request, IsReached: a.hasReached(request.Goal, request.End)}
-	// Most barriers pass by their second request, so the first is not worth a walk of the dirty records.
-	if !reply.IsReached && isRepeated {
-		reply.ReachedPartitions = a.listReachedPartitions(request.Goal, request.End, partitionCount)
+// BarrierAnswer collects the member's side of L13 and L14 from each of its shards.
+type BarrierAnswer struct {
+	Reply      BarrierReply
+	isRepeated bool
+}
+
+// NewBarrierAnswer returns the answer of a member without shards.
+func NewBarrierAnswer(request BarrierRequest) *BarrierAnswer {
+	return &BarrierAnswer{BarrierReply{BarrierRequest: request, IsReached: true}, request.End != 0}
+}
+
+// AnswerBarrier adds the state of this shard to answer, and reports whether that has reached the goal.
+func (a *Appender) AnswerBarrier(answer *BarrierAnswer, partitionCount int) (isReached bool) {
+	reply := &answer.Reply
+	if reply.End = cmp.Or(reply.End, a.sequencer.getEnd()); a.hasReached(reply.Goal, reply.End) {
+		return true
 	}
-	return reply
+	// Most barriers pass by their second request, so the first is not worth a walk of the dirty records.
+	if answer.isRepeated {
+		reached := a.listReachedPartitions(reply.Goal, reply.End, partitionCount)
+		if !reply.IsReached {
+			reached = reached.Intersect(reply.ReachedPartitions)
+		}
+		reply.ReachedPartitions = reached
+	}
+	reply.IsReached = false
+	return false
 }
 
 // hasReached reports whether all writes that were first logged before end have reached goal.

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 // HintFunc runs an empty call on key (H12), and then calls done exactly once.
 type HintFunc func(key string, done func(error))
 
-// Recovery reports the tails that a node holds to the homes (L9), and gives each of
+// Recovery reports one shard's part of the tails that a node holds to the homes (L9), and gives each of
 // their records an owner, after which the log can be removed (L12).
 type Recovery struct {
 	config     Config
@@ -21,6 +22,7 @@ type Recovery struct {
 	host       Host
 	zoneRule   clustermap.ZoneRule
 	hint       HintFunc
+	decoded    *decodedTails
 	logs       []*recoveringLog
 	// invalidLogs are those whose tail on this node does not decode. Another holder must report them.
 	invalidLogs []clustermap.LogID
@@ -66,7 +68,7 @@ type homeReport struct {
 
 // NewRecovery returns the Recovery of incarnation self.
 func NewRecovery(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, hint HintFunc) *Recovery {
-	return &Recovery{config: config, self: self, clusterMap: clusterMap, zoneRule: clusterMap.GetZoneRule(), host: host, hint: hint}
+	return &Recovery{config: config, self: self, clusterMap: clusterMap, zoneRule: clusterMap.GetZoneRule(), host: host, hint: hint, decoded: &config.getSequencer().tails}
 }
 
 // InstallMap forgets the removed logs, and reports the others to any new homes.
@@ -74,6 +76,7 @@ func (r *Recovery) InstallMap(clusterMap *clustermap.Map) {
 	r.clusterMap, r.zoneRule = clusterMap, clusterMap.GetZoneRule()
 	r.logs = slices.DeleteFunc(r.logs, func(log *recoveringLog) bool { return clusterMap.FindLog(log.id) == nil })
 	r.invalidLogs = slices.DeleteFunc(r.invalidLogs, func(id clustermap.LogID) bool { return clusterMap.FindLog(id) == nil })
+	r.decoded.forgetRemovedLogs(clusterMap)
 	for _, log := range r.logs {
 		log.unhintedKeys, log.blockedKeys = append(log.unhintedKeys, log.blockedKeys...), nil
 		r.startReports(log)
@@ -87,7 +90,7 @@ func (r *Recovery) AddTails(tails []Tail) {
 		if listed == nil || !r.clusterMap.IsSealed(listed) || r.findLog(tail.Log) != nil || slices.Contains(r.invalidLogs, tail.Log) {
 			continue
 		}
-		records, err := tail.listRecords()
+		records, err := r.decoded.takePart(tail, r.config.Shard, r.clusterMap)
 		if err != nil {
 			r.invalidLogs = append(r.invalidLogs, tail.Log)
 			r.config.Logger.Error("this node's copy of an owner log is invalid, so its records wait for another holder", "owner", tail.Log.Owner, "error", err)
@@ -137,19 +140,19 @@ func (r *Recovery) startReports(log *recoveringLog) {
 	started := map[clustermap.Incarnation]*homeReport{}
 	for index, partition := range r.clusterMap.Partitions {
 		home := partition.Home
-		if home == 0 || home == log.homes[index] {
+		if home == 0 || home == log.homes[index] || !r.config.Shard.HasPartition(clustermap.PartitionID(index)) {
 			continue
 		}
 		report := started[home]
 		if log.homes[index] = home; report == nil {
 			report = &homeReport{home: home}
 			started[home], log.reports = report, append(log.reports, report)
-			log.addPage(report)
+			log.addPage(report, r.config.Shard)
 		}
 		page := report.pages[len(report.pages)-1]
 		for _, record := range log.records[clustermap.PartitionID(index)] {
 			if report.lastPageBytes >= r.config.MaxMessageBytes {
-				page = log.addPage(report)
+				page = log.addPage(report, r.config.Shard)
 			}
 			page.Records = append(page.Records, record)
 			report.lastPageBytes += len(record.Key) + len(record.Payload)
@@ -159,9 +162,9 @@ func (r *Recovery) startReports(log *recoveringLog) {
 	r.sendDuePages(log, r.host.Now().Monotonic)
 }
 
-func (l *recoveringLog) addPage(report *homeReport) *TailReport {
+func (l *recoveringLog) addPage(report *homeReport, shard sharding.Assignment) *TailReport {
 	l.lastPage++
-	page := &TailReport{TailReply: TailReply{Log: l.id, Page: l.lastPage}}
+	page := &TailReport{TailReply: TailReply{Log: l.id, Page: shard.MakeID(l.lastPage)}}
 	report.pages, report.lastPageBytes = append(report.pages, page), 0
 	return page
 }

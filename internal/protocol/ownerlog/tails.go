@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -13,15 +14,16 @@ import (
 type Tails struct {
 	clusterMap *clustermap.Map
 	host       Host
+	shard      sharding.Assignment
 	// reported has the partitions for which each log's tail has arrived in full.
 	reported map[clustermap.LogID]map[clustermap.PartitionID]bool
 	entries  map[string]grantedEntries
 }
 
-// NewTails returns the Tails of one incarnation.
-func NewTails(clusterMap *clustermap.Map, host Host) *Tails {
+// NewTails returns the Tails of one shard of an incarnation.
+func NewTails(shard sharding.Assignment, clusterMap *clustermap.Map, host Host) *Tails {
 	return &Tails{
-		clusterMap: clusterMap, host: host,
+		clusterMap: clusterMap, host: host, shard: shard,
 		reported: map[clustermap.LogID]map[clustermap.PartitionID]bool{}, entries: map[string]grantedEntries{},
 	}
 }
@@ -45,7 +47,8 @@ func (t *Tails) InstallMap(clusterMap *clustermap.Map) {
 	t.entries = kept
 }
 
-// HandleReport stores a page, and reports whether it has completed a partition's tail.
+// HandleReport stores the shard's part of a page, and reports whether that has completed a partition's tail.
+// Each shard gets the page in turn, and the last acknowledges it.
 func (t *Tails) HandleReport(from clustermap.Incarnation, report *TailReport) (hasNewTail bool) {
 	if t.clusterMap.FindLog(report.Log) == nil {
 		return false
@@ -55,14 +58,21 @@ func (t *Tails) HandleReport(from clustermap.Incarnation, report *TailReport) (h
 	}
 	reported := t.reported[report.Log]
 	for _, record := range report.Records {
+		if !t.shard.HasPartition(t.clusterMap.HashKey(record.Key)) {
+			continue
+		}
 		if known := t.entries[record.Key]; !slices.ContainsFunc(known, func(g grantedPayload) bool { return g.log == report.Log }) {
 			t.entries[record.Key] = append(known, grantedPayload{report.Log, record.Payload})
 		}
 	}
 	for _, partition := range report.Partitions {
-		hasNewTail, reported[partition] = hasNewTail || !reported[partition], true
+		if t.shard.HasPartition(partition) {
+			hasNewTail, reported[partition] = hasNewTail || !reported[partition], true
+		}
 	}
-	t.host.Send(from, wire.DataLane, &report.TailReply)
+	if t.shard.IsLast() {
+		t.host.Send(from, wire.DataLane, &report.TailReply)
+	}
 	return hasNewTail
 }
 

@@ -78,7 +78,8 @@ func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, options
 		c.lastScanID++
 		now := c.sender.Now().Monotonic
 		state := &scan{options: options, startedAt: now, deadline: now + timeout, done: done}
-		c.scans[c.lastScanID] = c.startRequest(request{kind: scanKind, partition: partition, key: afterKey, id: c.lastScanID, scan: state})
+		id := c.config.Shard.MakeID(c.lastScanID)
+		c.scans[id] = c.startRequest(request{kind: scanKind, partition: partition, key: afterKey, id: id, scan: state})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"runtime"
 	"strings"
 	"time"
 
@@ -52,6 +53,7 @@ type Config struct {
 func (c Config) buildCoreConfig(clusterID, address string) (config core.Config, err error) {
 	config = core.DefaultConfig()
 	config.Logger = c.Logger
+	config.ShardCount = chooseShardCount(max(initialProcessorCount, runtime.GOMAXPROCS(0)))
 
 	membership := &config.Membership
 	membership.Name, membership.Zone, membership.Address = c.Name, c.Zone, address

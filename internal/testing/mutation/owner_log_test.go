@@ -28,7 +28,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L2 a log has no size limit", "simulator.TestWritesBeyondLimitAreDirect",
-		forceTrue("protocol/ownerlog", "a.current.retainedBytes < a.config.MaxLogBytes"),
+		forceTrue("protocol/ownerlog", "a.current.countBytes() < a.config.MaxLogBytes"),
 	},
 	{
 		"L2 a log has no reserve for failed voters", "commit.TestLogHasBoundedReserveWithoutVoters",

@@ -180,16 +180,16 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O10 the home handles a lookup twice", "owner.TestRaceLookupIsDuplicatedAfterLaterAcquire",
-		forceFalse("protocol/home", "message.ID <= h.lastLookupID[from]"),
+		forceFalse("protocol/home", "message.ID <= d.lastLookupIDs[from]"),
 	},
 	{
 		"O10 the owner handles a forwarded batch twice", "owner.TestRaceRefusedBatchIsDuplicated",
-		forceTrue("protocol/owner", "message.Serial > shard.lastForwardSerial[from]"),
+		forceTrue("protocol/owner", "message.Serial > shard.lastForwardSerial[stream]"),
 	},
 	{
 		"O10 a duplicated forward runs twice", "owner.TestRaceForwardedIncrementIsDuplicated",
 		slices.Concat(
-			forceTrue("protocol/owner", "message.Serial > shard.lastForwardSerial[from]"),
+			forceTrue("protocol/owner", "message.Serial > shard.lastForwardSerial[stream]"),
 			forceFalse("protocol/owner", "completed.ID == forwarded.ID"),
 		),
 	},

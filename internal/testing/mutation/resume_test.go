@@ -160,7 +160,7 @@ var resumeMutations = []mutation{
 	},
 	{
 		"H17 the memory limit omits unverified handles", "owner.TestUnverifiedHandlesCountTowardsMemoryLimit",
-		replaceText("protocol/owner", " + m.unverified.recordBytes", ""),
+		append(replaceText("protocol/owner#getUsedBytes", " + m.unverified.recordBytes", ""), replaceText("protocol/owner#getReservedBytes", " + m.unverified.recordBytes", "")...),
 	},
 	{
 		"H17 a locate asks only the owner", "owner.TestLocateFindsUnverifiedHandle",

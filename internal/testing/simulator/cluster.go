@@ -39,6 +39,10 @@ type node struct {
 
 // cluster is the whole simulated system.
 type cluster struct {
+	// shardRandom is nil if every process has the shards of settings.config.
+	shardRandom *rand.Rand
+	// adjustSettings, if not nil, changes those that configure gets.
+	adjustSettings func(*settings)
 	scheduler
 	settings   settings
 	nodes      []*node
@@ -71,6 +75,9 @@ func newCluster(seed uint64, trace io.Writer) *cluster {
 
 // configure creates the nodes, and the cluster on the first node's disk.
 func (c *cluster) configure(chosen settings) {
+	if c.adjustSettings != nil {
+		c.adjustSettings(&chosen)
+	}
 	c.settings, c.network.maxLatency = chosen, chosen.maxLatency
 	c.tracef("settings %+v", chosen)
 	for range chosen.nodeCount {
@@ -155,6 +162,7 @@ func (c *cluster) buildConfig(n *node) core.Config {
 	identity.IsEphemeral, identity.HasDefaultZone = n.isEphemeral, c.settings.zoneCount <= fullCopyCount && !n.isEphemeral
 	identity.IsWallClockSynchronized = func() bool { return c.isWallClockSynchronized(n) }
 	identity.ReadBootClock = n.clock.readBootClock
+	c.drawShards(&config)
 	config.Logger = c.newLogger(n)
 	identity.Logger = config.Logger
 	return config

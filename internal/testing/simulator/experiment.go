@@ -29,8 +29,9 @@ type experimentPlan struct {
 }
 
 var experimentPlans = slices.Concat(
-	planExperiments(func(*settings, *rand.Rand) {}, silenceExperiments, demotionExperiments, operatorExperiments, overloadExperiments, timeExperiments,
+	planExperiments(func(*settings, *rand.Rand) {}, silenceExperiments, demotionExperiments, operatorExperiments, timeExperiments,
 		eventExperiments, sessionExperiments, linkExperiments, resignationExperiments, queueExperiments),
+	planExperiments(keepShardCount, overloadExperiments),
 	planExperiments(narrowWindows, windowExperiments),
 	planExperiments(narrowWindowsBesideVoters, []experimentKind{{"backlog of loads", 4, 4, delayLoads}}),
 	planExperiments(lowerMemoryLimit, []experimentKind{{"acquires at the memory limit", 3, 3, fillMemory}}),

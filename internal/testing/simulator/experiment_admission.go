@@ -24,6 +24,7 @@ var windowExperiments = []experimentKind{
 
 func narrowWindows(s *settings, random *rand.Rand) {
 	disableLogs(s, random)
+	keepShardCount(s, random)
 	s.config.Ownership.MaxLookups, s.config.Ownership.MaxLocalWrites, s.config.Replication.WorkPerTick = 2, 8, 64
 	s.config.Ownership.MaxWindowGrowth = 1
 }

@@ -157,6 +157,9 @@ func (p *process) runStep(step func()) {
 		p.sendOverdueLogBatch()
 		step()
 		if !p.isDead {
+			p.runShardQueues()
+		}
+		if !p.isDead {
 			p.sendLogBatch()
 			p.startHolderWrite()
 			p.startSync()

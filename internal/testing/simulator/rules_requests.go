@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
@@ -18,12 +20,12 @@ type requestRules struct {
 	*process
 	// membershipSeenAt is the monotonic time of the last lease, or reply of a voter or a holder (H8).
 	membershipSeenAt time.Duration
-	// acquireCount counts the lookups of consecutive submissions, between which no slot became free (B2).
-	acquireCount int
+	// acquireCounts counts each shard's lookups of consecutive submissions, between which no slot became free (B2).
+	acquireCounts map[int]int
 }
 
 func newRequestRules(p *process) *requestRules {
-	return &requestRules{process: p}
+	return &requestRules{process: p, acquireCounts: map[int]int{}}
 }
 
 func (r *requestRules) checkStep(s *step) {
@@ -32,7 +34,7 @@ func (r *requestRules) checkStep(s *step) {
 		r.membershipSeenAt = s.now.Monotonic
 	}
 	if s.submitted == nil {
-		r.acquireCount = 0
+		clear(r.acquireCounts)
 	} else {
 		r.checkSubmission(s, s.submitted.operation)
 	}
@@ -57,11 +59,8 @@ func (r *requestRules) checkSubmission(s *step, o *operation) {
 		// A submission can send the resume that precedes it, which has its own window.
 		mayBeResume := request.Condition.Token != 0 && (request.Condition != o.condition || r.holdsKey(o.key))
 		if request.Key == o.key && request.Purpose == lookup.PurposeAcquire && o.action == actionAcquire && !mayBeResume {
-			r.acquireCount++
+			r.countAcquire(s.after.installed.HashKey(o.key))
 		}
-	}
-	if maxCount := config.MaxLookups * config.MaxWindowGrowth; r.acquireCount > maxCount {
-		r.failRule("B2", "has %d acquires in flight, expected at most %d", r.acquireCount, maxCount)
 	}
 
 	owned, _ := s.before.findOwned(o.key)
@@ -78,6 +77,15 @@ func (r *requestRules) checkSubmission(s *step, o *operation) {
 	})
 	if sendsWrite || logsWrite {
 		r.failRule("H8", "sent %v without a lease or a confirmation", o)
+	}
+}
+
+func (r *requestRules) countAcquire(partition clustermap.PartitionID) {
+	shard := sharding.Assignment{Index: sharding.FindIndex(partition, r.core.CountShards()), Count: r.core.CountShards()}
+	config := r.cluster.settings.config.Ownership.ForShard(shard)
+	limit := config.MaxLookups * config.MaxWindowGrowth
+	if r.acquireCounts[shard.Index]++; r.acquireCounts[shard.Index] > limit {
+		r.failRule("B2", "has %d acquires in flight in shard %d, expected at most %d", r.acquireCounts[shard.Index], shard.Index, limit)
 	}
 }
 

@@ -44,6 +44,10 @@ type settings struct {
 	// immediateNoticeRate is the share of exits that a watcher reports at once. With 0, none is reported.
 	immediateNoticeRate float64
 
+	// keepsShardCount gives every process config.ShardCount.
+	keepsShardCount bool
+	// maxShardDelay, if not 0, lets queued messages wait. It requires skipsRules.
+	maxShardDelay time.Duration
 	// skipsRules saves about a quarter of the time of a long script.
 	skipsRules bool
 

@@ -19,6 +19,7 @@
 //	          an upgrade from the former format
 //	log       several holders of an owner log fail just after a write, or during its recovery
 //	ephemeral many such nodes start, drain or crash at once; one takes the name of a stable node
+//	shards    another number of them at each start
 //	client    a burst of requests or scans, with windows of one slot and short deadlines
 //
 // The simulator does not run node, storage or transport, and it interleaves only
@@ -54,6 +55,7 @@ type Result struct {
 // Runs share no state, so they may be concurrent.
 func Run(seed uint64, trace io.Writer) Result {
 	c := newCluster(seed, trace)
+	c.varyShardCounts(seed)
 	err := c.catchFailure(func() {
 		switch {
 		case c.drawChance(faultPairRate):

@@ -45,7 +45,7 @@ func TestRandomSchedules(t *testing.T) {
 					counters[name] += count
 				}
 			}
-			for _, name := range []string{"handovers", "loads", "forwarded operations", "confirmations", "local reads", "reads after a round", "patches", "refused patches", "expulsions"} {
+			for _, name := range []string{"handovers", "loads", "forwarded operations", "confirmations", "local reads", "reads after a round", "patches", "refused patches", "expulsions", "processes with several shards", "batches of queued messages"} {
 				require.Positive(t, counters[name], "the schedules did not exercise %s", name)
 			}
 		})

@@ -24,7 +24,7 @@ type ruleChecker interface{ checkStep(s *step) }
 func newRuleCheckers(p *process) []ruleChecker {
 	logOwner := newLogOwnerRules(p)
 	return []ruleChecker{
-		frameRules{p}, newVoterRules(p), newCopyRules(p), newQuorumRules(p), newFlowRules(p), newTransferRules(p),
+		streamRules{p, map[numberedStream]uint64{}}, frameRules{p}, newVoterRules(p), newCopyRules(p), newQuorumRules(p), newFlowRules(p), newTransferRules(p),
 		newRequestRules(p), newLeaseRules(p), &coordinatorRules{process: p}, newMemberTimeRules(p), &leaderTimeRules{process: p},
 		newSlewRules(p), newAcquireRules(p), newReportRules(p), logOwner, newEntryRules(logOwner), newHolderRules(p), tailRules{p}, purgeRules{p},
 		eventRules{p}, floorRules{p, map[keySequence]int64{}}, slowMemberRules{p}, &renewalRules{process: p}, &memoryRules{process: p},
