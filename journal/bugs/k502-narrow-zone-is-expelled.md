@@ -2,7 +2,7 @@
 
 State: fixed
 
-Such a node can still resign, which remains open as part of [K34](k34-working-nodes-expelled.md#resignations-behind-a-narrow-link-open).
+Such a node could still resign, which was fixed as part of [K34](k34-working-nodes-expelled.md#resignations-behind-a-narrow-link).
 
 - **Found by:** a model, as a tester of the fixes of [K34](k34-working-nodes-expelled.md), with six processes. 54dce99 has it too.
 - **Symptom:** one zone's link had 1 Mbit/s and a drop-tail queue. Its nodes were demoted and then expelled as silent, up to five times in 36 s, in 11 of 20 runs on a busy machine.

@@ -337,6 +337,11 @@ func (d *Detector) HasFailedDisk(incarnation clustermap.Incarnation) bool {
 	return state != nil && (state.report.IsDiskFailed || state.demotion.Has(clustermap.FailedDisk))
 }
 
+// GetStoredBytes returns what the member has last reported as the size of its replicas.
+func (d *Detector) GetStoredBytes(incarnation clustermap.Incarnation) int64 {
+	return d.byIncarnation[incarnation].report.StoredBytes
+}
+
 // Assess returns what a grant tells the member.
 func (d *Detector) Assess(incarnation clustermap.Incarnation, now time.Duration) Assessment {
 	state := d.byIncarnation[incarnation]

@@ -23,13 +23,20 @@ func TestMemberThatReceivesNothingIsExpelledAlthoughFewRenewalsArrive(t *testing
 }
 
 // The end whose back-off lasts longer would otherwise seem to be the only one with broken links (M8).
+// In an overload neither end has resigned yet, so both still test with a back-off.
 func TestBothEndsNoticeRepairTogether(t *testing.T) {
+	checkBothEndsNoticeRepair(t, 400*time.Millisecond, Assessment{NeedsLinkTests: true})
+	checkBothEndsNoticeRepair(t, 800*time.Millisecond, Assessment{NeedsLinkTests: true, IsOverloaded: true})
+}
+
+// The first end begins to test headStart before the second.
+func checkBothEndsNoticeRepair(t *testing.T, headStart time.Duration, assessment Assessment) {
 	for delay := time.Duration(0); delay < time.Second; delay += 100 * time.Millisecond {
 		n := startTestNetwork(t, 2)
 		n.breakLinks(0, 1)
-		n.run(400*time.Millisecond, flow{0, 1, wire.DataLane})
+		n.run(headStart, flow{0, 1, wire.DataLane})
 		for _, node := range n.nodes {
-			node.assessment.NeedsLinkTests = true
+			node.assessment = assessment
 		}
 		n.run(5*time.Second + delay)
 		isFailing := func(index int) bool { return n.nodes[index].GetReport().FailingLinkCount > 0 }

@@ -112,6 +112,8 @@ type Report struct {
 	HasUntestedLinks bool
 	// IsSyncOverdue says that a sync has been in progress for Config.OverdueSync. Each change causes a renewal at once (D6).
 	IsSyncOverdue bool
+	// StoredBytes is the size of the member's replicas, which is what its replacement would copy (D8).
+	StoredBytes int64
 }
 
 // Code implements wire.Codable.
@@ -125,6 +127,7 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.Int(c, &r.ReadDelay)
 	if c.Version() >= 6 {
 		wire.Bool(c, &r.IsSyncOverdue)
+		wire.Int(c, &r.StoredBytes)
 	}
 }
 

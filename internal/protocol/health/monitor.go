@@ -49,6 +49,7 @@ type Monitor struct {
 	reception       reception
 	readDelay       atomicTime
 	overdueSync     overdueSync
+	storedBytes     atomic.Int64
 }
 
 // NewMonitor returns the monitor of the node at address. Only TickControl calls isCoordinator.
@@ -114,10 +115,13 @@ func (m *Monitor) TickData(syncDelay time.Duration) {
 // SetReadDelay sets the ReadDelay of the following reports. It takes no lock.
 func (m *Monitor) SetReadDelay(delay time.Duration) { m.readDelay.store(delay) }
 
+// SetStoredBytes sets that field of the following reports. It takes no lock.
+func (m *Monitor) SetStoredBytes(byteCount int64) { m.storedBytes.Store(byteCount) }
+
 // GetReport takes no lock.
 func (m *Monitor) GetReport() Report {
 	report := *m.report.Load()
-	report.IsSyncOverdue = m.overdueSync.isOverdue.Load()
+	report.IsSyncOverdue, report.StoredBytes = m.overdueSync.isOverdue.Load(), m.storedBytes.Load()
 	return report
 }
 

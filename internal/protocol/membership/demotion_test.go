@@ -129,6 +129,18 @@ func TestOnlyLastingSlownessCausesCopy(t *testing.T) {
 	require.Equal(t, 1, c.countPersistent())
 }
 
+// D8.
+func TestSlownessMustOutlastCopyOfWhatMemberStores(t *testing.T) {
+	c := startCluster(t, 7)
+	slow := c.listPlainMembers()[0]
+	c.reportRoundTrips(c.nodes, slow)
+	slow.layer.SetHealth(health.Report{StoredBytes: 500 << 20})
+	c.run(48 * time.Second)
+	require.Zero(t, c.countPersistent())
+	c.run(5 * time.Second)
+	require.Equal(t, 1, c.countPersistent())
+}
+
 func (c *cluster) countPersistent() int {
 	return len(c.filterNodes(func(node *testNode) bool {
 		return c.latestMap.FindMemberByName(node.name).Demotion.Has(clustermap.Persistent)

@@ -227,7 +227,7 @@ func TestOnlyMemberWithMostFailingLinksResigns(t *testing.T) {
 
 		worst.layer.SetHealth(health.Report{IsInMinority: true, FailingLinkCount: 4})
 		c.waitUntilExpelled(worst.self)
-		c.run(200 * time.Millisecond)
+		c.run(500 * time.Millisecond)
 		for _, node := range others {
 			node.layer.SetHealth(health.Report{FailingLinkCount: 2})
 		}

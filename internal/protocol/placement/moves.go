@@ -2,18 +2,19 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// This file paces the copies that no failure requires: moves, conversions and repairs.
+// This file paces the copies that no failure requires: moves, conversions, repairs, and those after a demotion.
 
 // maxMovingFraction limits optional copies to 1/8 of the partitions at a time.
 const maxMovingFraction = 8
 
 // startMoves begins optional copies. A node receives at most one group's worth of partitions at a time.
 // In an overload it begins only those that add a zone, without which the loss of another could leave one copy.
-func (l *layout) startMoves(draft *clustermap.Map, isOverloaded bool) {
+func (l *layout) startMoves(draft *clustermap.Map, current conditions, now time.Duration) {
 	incomingCounts := map[clustermap.Incarnation]int{}
 	movingCount := 0
 	countMove := func(partition *clustermap.Partition) {
@@ -32,8 +33,15 @@ func (l *layout) startMoves(draft *clustermap.Map, isOverloaded bool) {
 		if movingCount >= max(1, len(draft.Partitions)/maxMovingFraction) {
 			return
 		}
+		if l.awaitsPacedCopy(draft, id, now) {
+			if !current.postponesWork && !slices.ContainsFunc(listReceivers(partition.GetCopiedSet(), partition.Voters), isBusy) {
+				draft.Partitions[id] = partition.StartCopy()
+				countMove(draft.Partitions[id])
+			}
+			continue
+		}
 		members := l.findMove(draft, id)
-		if isOverloaded && clustermap.CountZones(members) <= clustermap.CountZones(partition.Voters) {
+		if current.isOverloaded && clustermap.CountZones(members) <= clustermap.CountZones(partition.Voters) {
 			continue
 		}
 		if awaitsConversion(draft, partition) {
@@ -44,6 +52,12 @@ func (l *layout) startMoves(draft *clustermap.Map, isOverloaded bool) {
 			countMove(draft.Partitions[id])
 		}
 	}
+}
+
+// awaitsPacedCopy reports whether the open set of a partition should copy it, although that adds no redundancy (D8).
+func (l *layout) awaitsPacedCopy(draft *clustermap.Map, id int, now time.Duration) bool {
+	partition := draft.Partitions[id]
+	return isCopyDeferred(partition) && hasAllCopies(draft, partition) && !mayDeferCopy(draft, &l.assignments[id], partition, now)
 }
 
 // findMove returns the nodes of a partition's slots if all are healthy, and are not yet its voters.

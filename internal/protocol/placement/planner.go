@@ -114,10 +114,12 @@ type Input struct {
 // Planner computes the changes of the map during one leader term. It is not
 // safe for concurrent use.
 type Planner struct {
-	config  Config
-	layout  *layout // nil until the cluster can be placed
-	reports syncReports
-	logs    logPlanner
+	config   Config
+	layout   *layout // nil until the cluster can be placed
+	reports  syncReports
+	logs     logPlanner
+	budget   mapBudget
+	overload overloadTimer
 
 	rebalanceAt, repairAt time.Duration
 	repairStep            int
@@ -132,7 +134,7 @@ type Planner struct {
 
 // conditions summarizes the input that can postpone a change, so that a new plan follows when it ends.
 type conditions struct {
-	isOverloaded bool
+	isOverloaded, postponesWork bool
 	// The counts are 0 without hasPostponedSet, because silent members would cause a pass in each tick of an overload.
 	raftQuorumSize, unconfirmedCount int
 	hasPostponedSet                  bool
@@ -140,7 +142,7 @@ type conditions struct {
 
 // NewPlanner returns a planner for one leader term.
 func NewPlanner(config Config) *Planner {
-	return &Planner{config: config, reports: syncReports{}, logs: newLogPlanner(config), rebalanceAt: never, repairAt: never}
+	return &Planner{budget: mapBudget{-never}, overload: overloadTimer{-never, -never}, config: config, reports: syncReports{}, logs: newLogPlanner(config), rebalanceAt: never, repairAt: never}
 }
 
 // RecordSync records that from has copied partition under number (R5) or, if
@@ -175,17 +177,28 @@ func (p *Planner) SetMinLogMemberCount(count int) {
 // Plan returns the next change to current, or nil if there is none. If the
 // delta does not commit, a later call computes an equivalent one.
 func (p *Planner) Plan(current *clustermap.Map, input Input) *clustermap.Delta {
-	return p.logs.plan(current, p.planMembersAndPartitions(current, input), input)
+	p.observeConditions(input)
+	if !p.budget.hasToken(input.Now) && !p.conditions.hasPostponedSet && !isUrgent(current, input) {
+		return nil
+	}
+	delta := p.logs.plan(current, p.planMembersAndPartitions(current, input), input)
+	if delta != nil {
+		p.budget.recordChange(current, delta, pacedBatchFactor*p.config.BatchInterval, input.Now)
+	}
+	return delta
 }
 
-func (p *Planner) planMembersAndPartitions(current *clustermap.Map, input Input) *clustermap.Delta {
-	observed := conditions{isOverloaded: input.IsOverloaded}
+func (p *Planner) observeConditions(input Input) {
+	observed := conditions{isOverloaded: input.IsOverloaded, postponesWork: p.overload.postponesWork(&p.config, input.IsOverloaded, input.Now)}
 	if p.layout != nil && p.layout.hasPostponedSet {
-		observed = conditions{input.IsOverloaded, input.RaftQuorumSize, len(input.Unconfirmed), true}
+		observed.raftQuorumSize, observed.unconfirmedCount, observed.hasPostponedSet = input.RaftQuorumSize, len(input.Unconfirmed), true
 	}
 	if observed != p.conditions {
 		p.conditions, p.wakeAt = observed, 0
 	}
+}
+
+func (p *Planner) planMembersAndPartitions(current *clustermap.Map, input Input) *clustermap.Delta {
 	delta := planMembers(current, input)
 	if delta == nil {
 		if len(input.LostDisks) == 0 && !p.isDue(current.Epoch, input.Now) {
@@ -303,7 +316,10 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	}
 	if now >= p.rebalanceAt {
 		p.rebalanceAt = never
-		if p.layout.rebalance(now)+rebalanceHomes(draft, max(1, p.config.MaxHomeMoves)) > 0 {
+		// Each move of a home stops its grants until the slowest member has reported (O8).
+		if moveCount := p.layout.rebalance(now); p.conditions.postponesWork {
+			p.rebalanceAt = now + p.config.RebalanceDelay
+		} else if moveCount+rebalanceHomes(draft, max(1, p.config.MaxHomeMoves)) > 0 {
 			p.rebalanceAt = now + p.config.RebalanceInterval
 		}
 	}
@@ -311,7 +327,7 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	for id := range draft.Partitions {
 		draft.Partitions[id] = p.layout.reviseSets(draft, id, &input)
 	}
-	p.layout.startMoves(draft, input.IsOverloaded)
+	p.layout.startMoves(draft, p.conditions, now)
 	if now >= p.repairAt {
 		startRepairs(draft, p.repairStep)
 		if p.repairStep < len(draft.Partitions) {

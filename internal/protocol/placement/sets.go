@@ -13,6 +13,25 @@ import (
 // the sets that its writes need. The list itself has no limit, or a failure could block writes for ever.
 const maxOptionalSetCount = 4
 
+// hasTooManySets allows twice as many while no copy is missing, so that three voters that are late
+// in any order, each with one substitute, cause no full copy.
+func hasTooManySets(draft *clustermap.Map, partition *clustermap.Partition) bool {
+	count := len(partition.ClosedSets)
+	return count >= 2*maxOptionalSetCount || count >= maxOptionalSetCount && !hasAllCopies(draft, partition)
+}
+
+// hasAllCopies reports whether every set of partition has three members that stay, in as many zones as the open set.
+// Only a demotion or a move has then replaced a voter, and the copy adds no redundancy.
+func hasAllCopies(draft *clustermap.Map, partition *clustermap.Partition) bool {
+	for _, set := range partition.ListSets() {
+		if set.IsMajority || countWritableReplicas(draft, set.Members) < replicaCount || hasReplicaWhere(draft, set.Members, isDraining) ||
+			clustermap.CountZones(set.Members) < clustermap.CountZones(partition.Voters) {
+			return false
+		}
+	}
+	return true
+}
+
 // recordFacts applies the members' reports and the operator's declarations to a partition.
 func recordFacts(draft *clustermap.Map, partition *clustermap.Partition, report syncReport, lostDisks []string) *clustermap.Partition {
 	if !draft.HasReplicaSets() {
@@ -50,7 +69,7 @@ func (l *layout) reviseSets(draft *clustermap.Map, id int, input *Input) *cluste
 		}
 		partition = draft.OpenSet(partition, members)
 	}
-	if isCopyDeferred(partition) && !awaitsConversion(draft, partition) && !mayDeferCopy(draft, assigned, partition, now) {
+	if isCopyDeferred(partition) && !awaitsConversion(draft, partition) && !hasAllCopies(draft, partition) && !mayDeferCopy(draft, assigned, partition, now) {
 		partition = partition.StartCopy()
 	}
 	return partition
@@ -121,7 +140,7 @@ func (l *layout) needsNewSet(draft *clustermap.Map, partition *clustermap.Partit
 		return true
 	}
 	// A node that returns has only the differences to copy, and its substitute everything.
-	return len(partition.ClosedSets) > 0 && len(partition.ClosedSets) < maxOptionalSetCount &&
+	return len(partition.ClosedSets) > 0 && !hasTooManySets(draft, partition) &&
 		(isCopyDeferred(partition) && !awaitsConversion(draft, partition) || countNewcomers(partition, members) < countNewcomers(partition, partition.Voters))
 }
 
@@ -143,7 +162,7 @@ func isCopyDeferred(partition *clustermap.Partition) bool {
 // that it lacks may return. That leaves every write on at least two running nodes.
 func mayDeferCopy(draft *clustermap.Map, assigned *assignment, partition *clustermap.Partition, now time.Duration) bool {
 	isReplaced := func(replica clustermap.Replica) bool { return !hasNode(partition.Voters, replica.Name) }
-	if !assigned.awaitsReturn(now) || !slices.ContainsFunc(partition.GetCopiedSet(), isReplaced) || len(partition.ClosedSets) >= maxOptionalSetCount {
+	if !assigned.awaitsReturn(now) || !slices.ContainsFunc(partition.GetCopiedSet(), isReplaced) || hasTooManySets(draft, partition) {
 		return false
 	}
 	// The reservation of a node that is only late is long, so it must not postpone a third copy of any write.

@@ -84,7 +84,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"M8 a short silence counts in an overload", "health.TestSilenceMustLastLongerInOverload",
-		replaceText("protocol/health", " || m.isOverloaded.Load()", ""),
+		replaceText("protocol/health", " || m.isOverloaded.Load() || m.links.overloadedAt > since", " || since < 0"),
 	},
 	{
 		"M8 most members resign", "membership.TestResignationsThatAreBriefOrWidespreadExpelNobody",

@@ -74,7 +74,7 @@ var placementMutations = []mutation{
 	},
 	{
 		"R21 a late voter defers the copy of a set of two", "placement.TestLateVoterDefersNoCopyOfSetOfTwo",
-		replaceText("protocol/placement", "countWritableReplicas(draft, set.Members) < replicaCount", "countWritableReplicas(draft, set.Members) < len(set.Members)"),
+		replaceText("protocol/placement", "Late && countWritableReplicas(draft, set.Members) < replicaCount", "Late && countWritableReplicas(draft, set.Members) < len(set.Members)"),
 	},
 	{
 		"R21 a returning node waits for the copy to its substitute", "placement.TestLastCopyIsCopiedAtOnce",
@@ -82,7 +82,7 @@ var placementMutations = []mutation{
 	},
 	{
 		"R21 each return adds a set", "placement.TestRepeatedFaultsOfOneNodeKeepListShort",
-		forceTrue("protocol/placement", "len(partition.ClosedSets) < maxOptionalSetCount"),
+		forceTrue("protocol/placement", "!hasTooManySets(draft, partition)"),
 	},
 	{
 		"R21 each leader restarts the replacement delay", "membership.TestNewLeaderContinuesReplacementDelay",
@@ -94,7 +94,7 @@ var placementMutations = []mutation{
 	},
 	{
 		"R21 moves begin in an overload", "placement.TestOverloadPostponesMoves",
-		replaceText("protocol/placement", "startMoves(draft, input.IsOverloaded)", "startMoves(draft, false)"),
+		replaceText("protocol/placement", "if current.isOverloaded &&", "if false &&"),
 	},
 	{
 		"R21 an overload keeps partitions in two zones", "placement.TestOverloadPostponesNoMoveThatAddsZone",

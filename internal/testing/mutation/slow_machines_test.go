@@ -42,4 +42,36 @@ var slowMachineMutations = []mutation{
 		"M8 a resignation is withdrawn after its removal was proposed", "membership.TestResignationIsWithdrawnOnlyWhileLeaseRunsOut",
 		forceTrue("protocol/membership/leader", "entry.renewedAt > l.getExpiryCutoff()"),
 	},
+	{
+		"D8 a copy that adds no redundancy begins at once", "placement.TestCopiesThatAddNoRedundancyArePaced",
+		replaceText("protocol/placement", "!hasAllCopies(draft, partition) && !mayDeferCopy(", "!mayDeferCopy("),
+	},
+	{
+		"D8 such a copy begins in an overload", "placement.TestOverloadPostponesOnlyWorkThatAddsNoRedundancy",
+		forceTrue("protocol/placement", "!current.postponesWork"),
+	},
+	{
+		"D8 homes return in an overload", "placement.TestOverloadPostponesOnlyWorkThatAddsNoRedundancy",
+		forceFalse("protocol/placement", "p.conditions.postponesWork"),
+	},
+	{
+		"D8 an endless overload postpones copies for ever", "placement.TestOverloadPostponesOnlyWorkThatAddsNoRedundancy",
+		forceTrue("protocol/placement", "now < t.startedAt+config.RetirementDelay"),
+	},
+	{
+		"D8 overlapping lateness causes a full copy", "placement.TestOverlappingLatenessOfAllVotersCopiesNoPartition",
+		replaceText("protocol/placement", "count >= 2*maxOptionalSetCount", "count >= maxOptionalSetCount"),
+	},
+	{
+		"D8 the size of a copy does not count", "membership.TestSlownessMustOutlastCopyOfWhatMemberStores",
+		replaceText("protocol/membership/leader", "DemotionBackoff, copyTime)", "DemotionBackoff, 0*copyTime)"),
+	},
+	{
+		"D9 maps have no budget", "placement.TestLongCopyCommitsFewMaps",
+		forceFalse("protocol/placement", "!p.budget.hasToken(input.Now)"),
+	},
+	{
+		"D9 a demotion waits for the budget", "placement.TestLongCopyCommitsFewMaps",
+		forceFalse("protocol/placement", "demotion&^member.Demotion != 0"),
+	},
 }

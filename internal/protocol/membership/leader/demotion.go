@@ -28,6 +28,8 @@ const (
 	DemotionMemoryFactor = 16
 	// persistenceFactor is how long a member is slow before others copy its partitions, in the same unit.
 	persistenceFactor = 8
+	// persistenceBytesPerSecond lengthens that time for a member that stores much, so that a copy costs little beside the slowness.
+	persistenceBytesPerSecond = 10 << 20
 	// crashLoopRestartCount restarts without a drain, each within the leader's memory, are a crash loop (D5).
 	crashLoopRestartCount = 3
 
@@ -107,7 +109,8 @@ func (l *Leader) reviewDemotions() {
 		if shown := found[member.Incarnation]; shown|member.Demotion != 0 || table.records[member.Name] != nil {
 			record := l.getDemotionRecord(&member)
 			if l.reviewMember(record, shown, interval); (record.reasons & shown).Has(slowReasons) && !l.IsOverloaded() {
-				record.addSlowTime(interval, persistenceFactor*l.member.Config.DemotionBackoff)
+				copyTime := time.Duration(l.leases.detector.GetStoredBytes(member.Incarnation)/persistenceBytesPerSecond) * time.Second
+				record.addSlowTime(interval, max(persistenceFactor*l.member.Config.DemotionBackoff, copyTime))
 			}
 		}
 	}
