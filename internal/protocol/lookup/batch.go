@@ -24,6 +24,8 @@ type Call struct {
 	IsAbandoned   bool
 	Acknowledged  clientapi.EventID
 	Detached      Detachment
+	// MaxResultBytes, if not 0, limits the values of the results (B17). Format 5 lacks it.
+	MaxResultBytes int
 }
 
 // Code implements wire.Codable.
@@ -40,7 +42,9 @@ func (m *Call) Code(c *wire.Codec) {
 		wire.Bool(c, &m.IsAbandoned)
 	}
 	m.Acknowledged.Code(c)
-	m.Detached.Code(c)
+	if m.Detached.Code(c); c.Version() >= 6 {
+		wire.Int(c, &m.MaxResultBytes)
+	}
 }
 
 // IsRepeatable reports whether the call may run more than once.

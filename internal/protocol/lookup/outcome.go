@@ -21,6 +21,8 @@ const (
 	StatusRequestIDAhead
 	// StatusDiscardTooEarly asks for a repeat of the call's Detachment (H25).
 	StatusDiscardTooEarly
+	// StatusResultTooLarge has one result, whose Number is the size that exceeds Call.MaxResultBytes.
+	StatusResultTooLarge
 )
 
 // Outcome is the result of a call, in the form that is sent and remembered.

@@ -58,7 +58,7 @@ func (shard *Shard) executeTask(p *pipeline, t *task) error {
 	}
 	s := step{operations: request.GetOperations(), results: request.GetResults(), usesHandle: request.GetToken() != 0}
 	s.isFenced = isFenced(request, p.entry) && !shard.handles.isResuming(p.entry, request.GetToken())
-	s.token = request.GetToken()
+	s.token, s.maxResultBytes = request.GetToken(), request.getMaxResultBytes()
 	result, isWritten := shard.steps.applyOnce(p, request.GetRequestID(), s)
 	t.inDoubt = isWritten
 	if request.EndsHandle() && !s.isFenced {
@@ -77,8 +77,11 @@ func (shard *Shard) executeCall(p *pipeline, c *lookup.Call) string {
 		shard.sessions.acknowledgeEvent(p, c.Acknowledged)
 	}
 	s := step{operations: c.Operations, results: make([]record.Result, len(c.Operations)), token: c.Token, firstSeenAt: c.FirstSeenAt}
+	s.maxResultBytes = c.MaxResultBytes
 	s.isFenced = c.Fenced || c.ReleasedToken != 0 && !shard.sessions.releaseToken(p, c.ReleasedToken, c.IsAbandoned)
-	if result, _ := shard.steps.applyOnce(p, c.RequestID, s); result != lookup.StatusApplied {
+	if result, _ := shard.steps.applyOnce(p, c.RequestID, s); result == lookup.StatusResultTooLarge {
+		return shard.encodeString(&lookup.Outcome{Status: result, Results: s.results[:1]})
+	} else if result != lookup.StatusApplied {
 		return shard.encodeString(&lookup.Outcome{Status: result})
 	}
 	return shard.encodeString(&lookup.Outcome{Results: s.results})

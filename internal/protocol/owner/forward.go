@@ -70,7 +70,7 @@ func makeCall(request *Request) lookup.Call {
 		return lookup.Call{Detached: payload.detachment}
 	}
 	call := lookup.Call{Operations: request.GetOperations(), RequestID: request.GetRequestID(), Fenced: request.GetToken() != 0}
-	if call.RequestID != "" {
+	if call.MaxResultBytes = request.getMaxResultBytes(); call.RequestID != "" {
 		call.Token = request.GetToken()
 	}
 	return call

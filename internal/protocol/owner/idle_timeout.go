@@ -36,7 +36,7 @@ func (shard *Shard) applyChangesOfAcquire(p *pipeline, acquire *Acquire) lookup.
 	if hasChanged {
 		shard.setRecord(p, prepared)
 	}
-	s := step{operations: acquire.Operations, results: acquire.Results, isAcquire: true}
+	s := step{operations: acquire.Operations, results: acquire.Results, maxResultBytes: acquire.MaxResultBytes, isAcquire: true}
 	result, _ := shard.steps.applyOnce(p, acquire.RequestID, s)
 	if hasChanged && (result != lookup.StatusApplied || hasFailure(s.results)) {
 		shard.setRecord(p, previous)

@@ -48,10 +48,10 @@ func (tasks *taskTable) recordFailure(key string, failure error) {
 	}
 }
 
-// findFailure ignores the refusals that correct programs expect: fencing and failed conditions.
+// findFailure ignores the refusals that correct programs expect: fencing, failed conditions and limits on results.
 func findFailure(request *Request, err error) error {
 	if err != nil {
-		if errors.Is(err, clientapi.ErrFenced) || errors.Is(err, clientapi.ErrStaleGeneration) {
+		if _, isRepeated := errors.AsType[*ResultSizeError](err); isRepeated || errors.Is(err, clientapi.ErrFenced) || errors.Is(err, clientapi.ErrStaleGeneration) {
 			return nil
 		}
 		return err

@@ -48,6 +48,8 @@ func convertStatus(result lookup.Status, request *Request, config *Config) error
 			clientapi.ErrUnavailable, config.MaxRequestLogBytes)
 	case lookup.StatusAnswerFull:
 		return fmt.Errorf("%w: the batch exceeds its limit of work, or of %d bytes of results", clientapi.ErrUnavailable, config.MaxBatchBytes)
+	case lookup.StatusResultTooLarge:
+		return &ResultSizeError{int(request.GetResults()[0].Number)}
 	case lookup.StatusTimeAhead:
 		return errTimeAhead
 	case lookup.StatusDiscardTooEarly:

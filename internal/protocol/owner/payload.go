@@ -17,6 +17,9 @@ type Step struct {
 	// RequestID, if not empty, makes a repeat of Operations on any node return
 	// the first results, for Config.RetryWindow (O14).
 	RequestID string
+	// MaxResultBytes, if not 0, makes the step fail with a ResultSizeError, and apply nothing, if the
+	// values of its results are larger. Format 5 does not forward it.
+	MaxResultBytes int
 	// Results gets one element for each operation. Its capacity is reused.
 	Results []record.Result
 }

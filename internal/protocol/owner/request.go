@@ -106,6 +106,13 @@ func (r *Request) GetRequestID() string {
 	return ""
 }
 
+func (r *Request) getMaxResultBytes() int {
+	if step := r.GetStep(); step != nil {
+		return step.MaxResultBytes
+	}
+	return 0
+}
+
 // GetToken returns the token that the request uses or ends, or 0.
 func (r *Request) GetToken() uint64 {
 	switch payload := r.Payload.(type) {

@@ -28,7 +28,9 @@ func (r *stepRunner) applyOnce(p *pipeline, requestID string, s step) (result lo
 			}
 			return repeat.Status, false
 		}
-		copy(s.results, repeat.Results)
+		if copy(s.results, repeat.Results); s.dropOversizedResults() {
+			return lookup.StatusResultTooLarge, false
+		}
 		p.outsideChanges.inLatest = p.outsideChanges.inLatest || s.isAcquire // O18
 		return lookup.StatusApplied, true
 	}

@@ -10,6 +10,8 @@ type step struct {
 	operations []record.Operation
 	// results has one element for each operation.
 	results []record.Result
+	// maxResultBytes is Step.MaxResultBytes.
+	maxResultBytes int
 	// isFenced is set if the request's token is not current.
 	isFenced   bool
 	usesHandle bool
@@ -77,6 +79,9 @@ func (r *stepRunner) applyOperations(p *pipeline, s step) (result lookup.Status,
 
 // checkGrowth applies the limits to next, and to the results that s will log.
 func (r *stepRunner) checkGrowth(p *pipeline, s *step, next record.Record) lookup.Status {
+	if s.dropOversizedResults() {
+		return lookup.StatusResultTooLarge
+	}
 	addedBytes := len(next) - len(p.latest.record)
 	if s.hasRequestID && !record.HasFailedGuard(s.results) {
 		addedLogBytes, hasSpace := p.entry.requests.MakeSpace(new(r.buildWriteContext(p)), s.results, max(len(p.latest.record), len(next)))

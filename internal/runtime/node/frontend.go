@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
@@ -29,6 +30,8 @@ type (
 	Detach = owner.Detach
 	// Locate is the payload that finds a record's owner.
 	Locate = owner.Locate
+	// ResultSizeError refuses a step that exceeds its MaxResultBytes.
+	ResultSizeError = owner.ResultSizeError
 	// Handle is the result of an acquire.
 	Handle = owner.Handle
 	// EventSubscriber is one client of ReceiveEvents.
@@ -52,6 +55,9 @@ const MaxEventsPerReceive = inbox.MaxEventsPerReceive
 
 // WrapUnavailable is clientapi.WrapUnavailable.
 func WrapUnavailable(cause error) error { return clientapi.WrapUnavailable(cause) }
+
+// MeasureResults is owner.MeasureResults.
+func MeasureResults(results []record.Result) int { return owner.MeasureResults(results) }
 
 // CheckSafeToStop returns an error if stopping the named nodes at once could stall a partition of m.
 func CheckSafeToStop(m *clustermap.Map, names []string) error {

@@ -1,6 +1,6 @@
 package mutation
 
-// intakeMutations remove rules B14 to B16, and the parts of B3 and B7 that they need.
+// intakeMutations remove rules B14 to B17, and the parts of B3 and B7 that they need.
 var intakeMutations = []mutation{
 	{
 		"B14 a request waits in an origin", "owner.TestBacklogOfEachClassHasNoOrigins",
@@ -45,6 +45,18 @@ var intakeMutations = []mutation{
 	{
 		"B2 a backlog raises the round trip", "admission.TestRoundTripRisesOnlyWithoutBacklog",
 		forceTrue("protocol/admission", "!d.hasBacklog"),
+	},
+	{
+		"B17 an owner ignores the limit of the results", "owner.TestStepAboveItsResultLimitAppliesNothing",
+		forceTrue("protocol/owner", "s.maxResultBytes <= 0"),
+	},
+	{
+		"B17 every call reserves its largest result", "resp.TestAwaitedResultsOfManyConnectionsFitBudget",
+		skipStatement("frontend/resp/conn", "c.reserveResults(pending)"),
+	},
+	{
+		"B17 a command overtakes a repeat", "resp.TestLargeResultsOfWritesArriveOnceAndInOrder",
+		forceFalse("frontend/resp/conn", "c.pipeline.limited != nil"),
 	},
 	{
 		"B3 an acquire ignores the time of its load", "admission.TestDeadlineOfAcquireIncludesItsLoad",

@@ -40,7 +40,7 @@ func (c *Conn) updateUsage() {
 func (c *Conn) applyBackpressure() {
 	c.updateUsage()
 	c.flushLargeOutput()
-	for c.pipeline.isFull() || c.pipeline.count > 0 && c.exceedsAnyShare() {
+	for c.pipeline.isFull() || c.pipeline.limited != nil || c.pipeline.count > 0 && c.exceedsAnyShare() {
 		c.waitForCalls()
 	}
 }
@@ -147,12 +147,11 @@ func (pending *Call) isPureRead() bool {
 func (pending *Call) chargeResults() {
 	pending.usage.callCount.Add(-1)
 	defer pending.usage.addAwaitedBytes(-pending.maxResultBytes)
+	defer pending.endReservation()
 	if pending.Request.Err != nil {
 		return
 	}
-	for index := range pending.Request.GetResults() {
-		pending.resultBytes += len(pending.Request.GetResults()[index].Value)
-	}
+	pending.resultBytes = node.MeasureResults(pending.Request.GetResults())
 	if pending.resultBytes <= smallBytes {
 		return
 	}

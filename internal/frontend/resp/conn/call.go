@@ -43,7 +43,7 @@ type Call struct {
 	isDone    atomic.Bool
 	wake      wakeup.Signal
 	usage     *usage
-	// queryErr is the result of FindAppliedChanges, which replaces the request's error.
+	// queryErr is the final error of a call whose request has failed, after FindAppliedChanges or instead of a repeat.
 	queryErr  error
 	startedAt time.Time
 
@@ -56,6 +56,9 @@ type Call struct {
 	maxResultBytes int
 	// isResultRequired marks a call that may return a value and is not a pure read.
 	isResultRequired bool
+	// Until it is done, such a call adds reservedBytes to those of the budget, or prepaidBytes to its usedBytes.
+	reservedBytes int64
+	prepaidBytes  int
 }
 
 // InitCall prepares a call that is new or was reset.

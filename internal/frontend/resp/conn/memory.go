@@ -44,6 +44,8 @@ type budget struct {
 	usedBytes, callCount atomic.Int64
 	// awaitedBytes is the largest possible size of the results that have not arrived.
 	awaitedBytes atomic.Int64
+	// reservedBytes is the part of that which may arrive without a limit, and cannot be dropped.
+	reservedBytes atomic.Int64
 	// receivedBytes is the total size of the large results that have arrived.
 	receivedBytes atomic.Int64
 
@@ -153,21 +155,29 @@ func (u *usage) hasCapacity(size int) bool {
 }
 
 // waitForCapacity waits until the connection may make a large allocation, or ctx ends.
-func (u *usage) waitForCapacity(ctx context.Context) {
+func (u *usage) waitForCapacity(ctx context.Context) { u.chargeInTurn(ctx, 0) }
+
+// chargeInTurn is waitForCapacity, and adds size bytes before the next connection has its turn. It returns false if ctx ends first.
+func (u *usage) chargeInTurn(ctx context.Context, size int) (isCharged bool) {
 	select {
 	case u.queue <- struct{}{}:
 		defer func() { <-u.queue }()
 	case <-ctx.Done():
-		return
+		return false
 	}
-	for u.isExhausted() && !u.isExempt.Load() && ctx.Err() == nil {
+	for u.isExhausted() && !u.isExempt.Load() {
 		select {
 		case u.exemption <- struct{}{}:
 			u.isExempt.Store(true)
 		case <-u.released:
 		case <-ctx.Done():
+			return false
 		}
 	}
+	if size > 0 {
+		u.addBytes(size)
+	}
+	return true
 }
 
 // hasStalled reports whether a client that has made no progress since progressAt

@@ -18,6 +18,8 @@ const (
 // pipeline is the queue of a connection's calls.
 type pipeline struct {
 	head, tail *Call
+	// limited, if not nil, is a call that may be repeated. No command follows it, since that could overtake the repeat.
+	limited *Call
 	// count includes acquireCount.
 	count, acquireCount int
 	// size is the bytes of the calls and of their following replies, except for
@@ -56,7 +58,9 @@ func (p *pipeline) popDone() *Call {
 	if p.head = first.next; p.head == nil {
 		p.tail = nil
 	}
-	p.count--
+	if p.count--; first == p.limited {
+		p.limited = nil
+	}
 	if isAcquire(&first.Request) {
 		p.acquireCount--
 	}
@@ -106,6 +110,9 @@ func (c *Conn) SubmitCall(pending *Call) {
 	if pending.Request.Err = c.admitCall(pending); pending.Request.Err != nil {
 		pending.markDone()
 		return
+	}
+	if pending.isResultRequired {
+		c.reserveResults(pending)
 	}
 	if acquire := pending.Request.AsAcquire(); acquire != nil {
 		c.protectRetries(acquire)
@@ -165,6 +172,9 @@ func (c *Conn) writeCompletedCalls() {
 	for first := c.pipeline.head; first != nil && first.isDone.Load(); first = c.pipeline.head {
 		if first.queryErr == nil && node.MayHaveAppliedChanges(&first.Request, first.Request.Err) {
 			c.startAppliedChangesQuery(first)
+			return
+		}
+		if first == c.pipeline.limited && c.startRepeatIfRefused(first) {
 			return
 		}
 		done := c.pipeline.popDone()

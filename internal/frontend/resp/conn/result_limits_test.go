@@ -1,14 +1,17 @@
 package conn
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/resptest"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
@@ -44,9 +47,9 @@ func TestScanSplitsPartitionThatExceedsPage(t *testing.T) {
 	requireEmptyBudgetAfterClose(t, server)
 }
 
-// countSubmittedCommands sends a pipeline on each of several connections in turn, and returns how many
-// of those commands are then in progress together. Each could return 1 MiB.
-func countSubmittedCommands(t *testing.T, maxBytes, clientCount int, command string) int {
+// measureAwaitedResults sends a pipeline on each of several connections in turn, and returns how
+// many bytes the commands that are then in progress could return. A record has up to 1 MiB.
+func measureAwaitedResults(t *testing.T, maxBytes, clientCount int, command string) (byteCount int) {
 	store := &blockingStore{Node: testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)}
 	server, err := ListenWithCommands(Config{Address: "127.0.0.1:0", MaxMemoryBytes: maxBytes, MaxOutputBytes: maxBytes / 4, StallTimeout: longStallTimeout}, store)
 	require.NoError(t, err)
@@ -64,16 +67,69 @@ func countSubmittedCommands(t *testing.T, maxBytes, clientCount int, command str
 		require.Eventually(t, func() bool { return store.countRequests() > countBefore }, testcluster.Timeout, time.Millisecond)
 	}
 	time.Sleep(2 * blockedTimeout)
-	return store.countRequests()
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	for _, request := range store.requests {
+		byteCount += cmp.Or(request.GetStep().MaxResultBytes, 1<<20)
+	}
+	return byteCount
 }
 
 // The commands are writes, whose number does not grow while they are blocked.
 func TestAwaitedResultsOfManyPipelinesFitBudget(t *testing.T) {
-	require.LessOrEqual(t, countSubmittedCommands(t, DefaultMaxMemoryBytes, 50, "GETDEL blocked")<<20, DefaultMaxMemoryBytes)
+	require.LessOrEqual(t, measureAwaitedResults(t, DefaultMaxMemoryBytes, 50, "GETDEL blocked"), DefaultMaxMemoryBytes)
 }
 
 func TestAwaitedResultsOfManyConnectionsFitBudget(t *testing.T) {
 	const maxBytes = 16 << 20
-	awaitedBytes := countSubmittedCommands(t, maxBytes, 50, "GETDEL blocked") << 20
-	knownissue.ExpectFailure(t, "K432", func(t knownissue.T) { require.LessOrEqual(t, awaitedBytes, maxBytes) })
+	require.LessOrEqual(t, measureAwaitedResults(t, maxBytes, 50, "GETDEL blocked"), maxBytes)
+}
+
+// The owner is another node, and the budget has no space for any result of the largest size.
+func TestLargeResultsOfWritesArriveOnceAndInOrder(t *testing.T) {
+	const maxBytes, valueBytes, clientCount, commandCount = 1 << 20, 200_000, 20, 3
+	cluster := testcluster.Start(t, testcluster.Options{})
+	server := startServer(t, cluster, 0, Config{MaxMemoryBytes: maxBytes, StallTimeout: longStallTimeout})
+	value := strings.Repeat("x", valueBytes)
+	var clients []*resptest.Client
+	for index := range clientCount {
+		handle, err := cluster.Node(1).Acquire(t.Context(), fmt.Sprint("key", index))
+		require.NoError(t, err)
+		require.NoError(t, handle.Set(t.Context(), value))
+		clients = append(clients, resptest.ConnectClient(t, server))
+	}
+
+	stopWatching := watchPeak(server, server.budget.usedBytes.Load)
+	for index, client := range clients {
+		client.SendCommands(fmt.Sprintf("GETSET key%d first", index), fmt.Sprintf("GETSET key%d second", index), fmt.Sprintf("GETDEL key%d", index))
+	}
+
+	var readers sync.WaitGroup
+	for _, client := range clients {
+		readers.Go(func() {
+			assert.True(t, slices.Equal([]any{value, "first", "second"}, client.ReceiveElements(commandCount)))
+		})
+	}
+	readers.Wait()
+	require.Less(t, stopWatching(), int64(clientCount*valueBytes*3/4))
+	require.Zero(t, server.budget.reservedBytes.Load())
+	requireEmptyBudgetAfterClose(t, server)
+}
+
+func TestCallsForFailedNodeHoldUpNoLargeResult(t *testing.T) {
+	store := &blockingStore{Node: testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)}
+	server, err := ListenWithCommands(Config{Address: "127.0.0.1:0", MaxMemoryBytes: 8 << 20, StallTimeout: longStallTimeout}, store)
+	require.NoError(t, err)
+	defer server.Close()
+	defer store.releaseRequests()
+	const blockedCount = 20
+	for range blockedCount {
+		resptest.ConnectClient(t, server).SendCommands("GETDEL blocked")
+	}
+	require.Eventually(t, func() bool { return store.countRequests() == blockedCount }, testcluster.Timeout, time.Millisecond)
+	client, value := resptest.ConnectClient(t, server), strings.Repeat("x", 500_000)
+
+	client.RequireReply("SET key "+value, resptest.OKReply)
+	client.RequireReply("GETDEL key", value)
+	client.RequireReply("GETDEL key", nil)
 }
