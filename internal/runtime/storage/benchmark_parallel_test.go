@@ -28,7 +28,7 @@ const densePartitionCount, denseValueBytes = 256, 1024
 func newDenseLog(b *testing.B, keyCount int) *denseLog {
 	directory, err := Open(b.TempDir(), Options{})
 	require.NoError(b, err)
-	directory.AllowNewestFormat()
+	directory.replicas.SetSyncMark(basePartitionCount, 0)
 	l := &denseLog{Directory: directory, keys: make([]string, keyCount), counters: make([]uint64, keyCount)}
 	b.Cleanup(func() { require.NoError(b, l.Close()) })
 	copied := makeCounterCopy(0, denseValueBytes)

@@ -55,7 +55,7 @@ func (l *Log) computeCheckpointInterval() int64 {
 }
 
 func (l *Log) needsCheckpoint() bool {
-	if !l.hasCheckpoint() && (!l.mayCheckpoint.Load() || l.totals.liveBytes < l.options.MinCheckpointBytes) {
+	if !l.hasCheckpoint() && (!l.needsNewestFormat.Load() || l.totals.liveBytes < l.options.MinCheckpointBytes) {
 		return false
 	}
 	return sumSizes(l.listSegmentsBefore(l.appendedEnd.getSegment())) >= l.computeCheckpointInterval()
@@ -74,7 +74,7 @@ func (l *Log) writeDueCheckpoint() error {
 			return err
 		}
 	}
-	if err := errors.Join(l.raiseFormat(), l.removeOtherCheckpoints()); err != nil {
+	if err := l.removeOtherCheckpoints(); err != nil {
 		return err
 	}
 	file, err := l.options.FileSystem.Create(l.getCheckpointPath(first))

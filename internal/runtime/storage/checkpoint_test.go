@@ -52,7 +52,7 @@ func newMixedLog(t *testing.T, seed uint64, overwriteCount int) *mixedLog {
 	m := &mixedLog{T: t, fileSystem: newCrashFileSystem(random), random: random, state: newLogState()}
 	m.Directory = &Directory{path: testPath, options: Options{FileSystem: m.fileSystem, MinSegmentBytes: 2048, MinCheckpointBytes: 64 << 10}.applyDefaults()}
 	require.NoError(t, m.open())
-	m.AllowNewestFormat()
+	m.replicas.SetSyncMark(basePartitionCount, 0)
 	for index := range mixedKeyCount {
 		m.writeKey(index)
 		m.writeHotKeys(overwriteCount)
@@ -139,7 +139,7 @@ func TestRemovalsFreeColdSegments(t *testing.T) {
 	require.False(t, isQuarantined(t, m.fileSystem))
 }
 
-func TestFormatRisesOnlyWithFirstCheckpoint(t *testing.T) {
+func TestFormatRisesOnlyWithEntryThatNeedsIt(t *testing.T) {
 	fileSystem, d, expected := fillDirectory(t, rand.New(rand.NewPCG(1, 0)))
 	requireFormat := func(expectedFormat int) {
 		format, err := checkIdentity(fileSystem, testPath+"/"+identityFileName, newIdentity(FormatVersion, "", ""))
@@ -159,10 +159,12 @@ func TestFormatRisesOnlyWithFirstCheckpoint(t *testing.T) {
 	requireFormat(baseFormatVersion)
 	require.Zero(t, d.replicas.Stats().Checkpoints)
 
-	d.AllowNewestFormat()
-	requireFormat(baseFormatVersion)
+	d.replicas.SetSyncMark(basePartitionCount, 0)
+	syncLog(t, d.replicas)
+	requireFormat(FormatVersion)
 	writeLargeCopies()
 
+	require.Positive(t, d.replicas.Stats().Checkpoints)
 	require.True(t, expected.isEqual(readState(t, mustOpen(t, fileSystem).Replicas())))
 	requireFormat(FormatVersion)
 }

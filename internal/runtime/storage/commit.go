@@ -108,6 +108,11 @@ func (l *Log) writeBatch() error {
 	if batch.start.getOffset()+int64(len(batch.data)) > maxFileBytes {
 		return l.recordResult(committing, fmt.Errorf("segment %d would exceed %d bytes", target.number, int64(maxFileBytes)))
 	}
+	if l.needsNewestFormat.Load() {
+		if err := l.raiseFormat(); err != nil {
+			return l.recordResult(committing, err)
+		}
+	}
 	batch.assertFollows(previousEnd)
 	sealBatch(batch.data, target.tag, previousEnd)
 	startedAt := time.Now()

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -54,7 +55,7 @@ func newCrashTest(t *testing.T, random *rand.Rand) *crashTest {
 func (c *crashTest) useLog(d *Directory) {
 	c.checkRecovered(d)
 	if c.log = d.Replicas(); c.hasCheckpoints {
-		d.AllowNewestFormat()
+		c.log.requireNewestFormat()
 	}
 }
 
@@ -63,6 +64,10 @@ func (c *crashTest) mutateLog() {
 	switch {
 	case c.hasLongLogs:
 		state.appendToLongLog(c.random, c.log)
+	case c.hasCheckpoints && c.random.IntN(200) == 0:
+		partition := c.random.Uint32N(testPartitionCount)
+		maps.DeleteFunc(state.copies, func(target partitionKey, _ versioned.Copy) bool { return target.partition == partition })
+		c.log.RemoveAll(partition)
 	case c.hasCheckpoints && c.random.IntN(4) == 0:
 		state.mutateRandomly(c.random, c.log, 60)
 	default:

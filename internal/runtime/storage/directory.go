@@ -77,7 +77,7 @@ func (o Options) applyDefaults() Options {
 type Directory struct {
 	path    string
 	options Options
-	// format belongs to the maintenance goroutine of replicas while that runs.
+	// format is guarded by the commitMutex of replicas once the directory is open.
 	format int
 
 	lock           io.Closer
@@ -149,7 +149,7 @@ func (d *Directory) open() (err error) {
 	// Until now the previous release could still open the directory. It must
 	// refuse it before either log gets an entry of the new format.
 	d.format = format
-	d.replicas.mayCheckpoint.Store(format == FormatVersion)
+	d.replicas.needsNewestFormat.Store(format == FormatVersion)
 	return d.raiseFormat(baseFormatVersion)
 }
 
@@ -163,14 +163,6 @@ func (d *Directory) raiseFormat(format int) error {
 		d.format = format
 	}
 	return err
-}
-
-// AllowNewestFormat says that the node can no longer roll back to a release that lacks FormatVersion.
-func (d *Directory) AllowNewestFormat() {
-	if l := d.replicas; !l.mayCheckpoint.Load() {
-		l.mayCheckpoint.Store(true)
-		l.maintenanceSignal.Raise()
-	}
 }
 
 // makeDurableDirectory creates path and its missing parents, and syncs their names. It also syncs

@@ -7,7 +7,7 @@ import (
 
 const (
 	// FormatVersion covers everything that a data directory stores. Format 4 adds checkpoints and
-	// archive segments to the replica log, and a directory takes it only with its first checkpoint.
+	// archive segments to the replica log, and two kinds of mutations. A directory takes it only with the first of those.
 	FormatVersion = 4
 	// baseFormatVersion is what every directory has once it is open. Format 3 has the files
 	// of format 2, with new fields in records' metadata and control log entries.

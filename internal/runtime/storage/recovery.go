@@ -202,6 +202,10 @@ func (l *Log) replayEntry(e *entry, stored extent, state *replayState) error {
 		return nil
 	}
 	p := l.index.getPartition(e.partition)
+	if e.kind == clearKind {
+		l.totals.add(p.clear())
+		return nil
+	}
 	change := p.beginChange(e)
 	if e.kind == moveKind && (change.previous.length == 0 || change.previous.chain.cost > 0) {
 		return fmt.Errorf("%w: a move at offset %d has no whole copy", ErrCorrupt, stored.location.getOffset())

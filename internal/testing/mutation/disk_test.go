@@ -59,8 +59,8 @@ var diskMutations = []mutation{
 		forceTrue("runtime/storage", "!slices.Contains(names, damageFileName)"),
 	},
 	{
-		"M12 a checkpoint prevents a rollback", "storage.TestFormatRisesOnlyWithFirstCheckpoint",
-		forceFalse("runtime/storage", "!l.mayCheckpoint.Load() || l.totals.liveBytes < l.options.MinCheckpointBytes"),
+		"M12 a checkpoint prevents a rollback", "storage.TestFormatRisesOnlyWithEntryThatNeedsIt",
+		forceFalse("runtime/storage", "!l.needsNewestFormat.Load() || l.totals.liveBytes < l.options.MinCheckpointBytes"),
 	},
 	{
 		"R1 a read trusts a recycled segment", "storage.TestRaceSegmentIsRecycledDuringRead",
