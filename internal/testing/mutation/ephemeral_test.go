@@ -50,6 +50,14 @@ var ephemeralMutations = []mutation{
 	},
 	{"M26 links to ephemeral members count", "simulator.TestLinksToEphemeralMembersCauseNoResignation", forceFalse("protocol/health#surveyLinks", "!peer.isStable()")},
 	{
+		"M26 stable members are compared with ephemeral ones", "simulator.TestBusyStableMembersAreNotSlowBesideIdleEphemeralOnes",
+		replaceText("protocol/health", "summarizeRoundTrips(d.stableMembers,", "summarizeRoundTrips(d.members,"),
+	},
+	{
+		"M26 ephemeral members use up the demotions of stable ones", "simulator.TestEphemeralMembersDoNotUseUpDemotionsOfStableOnes",
+		forceTrue("protocol/membership/leader", "record.isStable == candidate.isStable"),
+	},
+	{
 		"M27 an ephemeral node takes a stable name", "simulator.TestEphemeralNodeCannotTakeNameOfAbsentStableNode",
 		forceFalse("protocol/membership/leader#handleJoinRequest", "request.IsEphemeral"),
 	},

@@ -305,6 +305,53 @@ func TestLinksToEphemeralMembersCauseNoResignation(t *testing.T) {
 	})
 }
 
+func newProductionSettingsWithThreeZones() settings {
+	chosen := newProductionSettings(6)
+	chosen.zoneCount, chosen.skipsRules = 3, true
+	return chosen
+}
+
+// startTraffic keeps every node writing, since idle members time no round trips.
+func (s *script) startTraffic() {
+	(&faultPairRun{experiment: &experiment{workload: s.workload}}).sendRequests()
+	s.runFor(2 * time.Second)
+}
+
+func (s *script) countSlowMembers(nodes []*node) (slowCount int) {
+	for _, n := range nodes {
+		if s.invariants.newest.FindMemberByName(n.name).Demotion.Has(clustermap.Slow) {
+			slowCount++
+		}
+	}
+	return slowCount
+}
+
+// M26, with D2
+func TestBusyStableMembersAreNotSlowBesideIdleEphemeralOnes(t *testing.T) {
+	runWithEphemeralNodes(t, newProductionSettingsWithThreeZones(), 18, func(s *script, stable, _ []*node) {
+		s.startTraffic()
+		for _, n := range stable {
+			n.process.beginSlowLink(30 * time.Millisecond)
+		}
+		s.runFor(6 * time.Second)
+		require.Zero(t, s.countSlowMembers(stable))
+	})
+}
+
+// M26, with D4
+func TestEphemeralMembersDoNotUseUpDemotionsOfStableOnes(t *testing.T) {
+	runWithEphemeralNodes(t, newProductionSettingsWithThreeZones(), 6, func(s *script, stable, ephemeral []*node) {
+		s.startTraffic()
+		for _, slow := range [][]*node{ephemeral[:2], stable[5:]} {
+			for _, n := range slow {
+				n.process.beginSlowLink(150 * time.Millisecond)
+			}
+			s.await("the demotions", func() bool { return s.countSlowMembers(slow) == len(slow) })
+		}
+		require.Equal(t, 2, s.countSlowMembers(ephemeral))
+	})
+}
+
 // M27
 func TestEphemeralNodeCannotTakeNameOfAbsentStableNode(t *testing.T) {
 	runWithEphemeralNodes(t, newSettingsWithThreeCoordinators(4), 1, func(s *script, stable, ephemeral []*node) {

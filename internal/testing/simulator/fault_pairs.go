@@ -72,7 +72,7 @@ type timedRequest struct {
 	startedAt, endedAt time.Duration
 }
 
-func runFaultPair(c *cluster) {
+func runFaultPair(c *cluster, addsEphemeralNodes bool) {
 	chosen := newProductionSettings(drawOne(c.random, 6, 7, 9))
 	chosen.zoneCount, chosen.partitionCount, chosen.immediateNoticeRate, chosen.skipsRules = fullCopyCount, 16, 1, true
 	chosen.maxLatency = drawOne(c.random, time.Millisecond, 4*time.Millisecond, 10*time.Millisecond, 15*time.Millisecond)
@@ -82,6 +82,10 @@ func runFaultPair(c *cluster) {
 	c.network.minLatency, c.network.lastArrivalTimes = chosen.maxLatency*3/4, map[connection]time.Duration{}
 	c.startNodes()
 	c.awaitHealth()
+	if addsEphemeralNodes {
+		c.startEphemeralNodes(1 + len(c.nodes))
+		c.awaitHealth()
+	}
 	r := &faultPairRun{
 		experiment: &experiment{workload: newWorkload(c), lease: chosen.leaseDuration},
 		faults:     map[*node]lastingFault{}, expulsionTimes: map[string][]time.Duration{}, demotedAt: map[string]time.Duration{},
@@ -94,6 +98,9 @@ func runFaultPair(c *cluster) {
 	for _, target := range r.shuffleNodes(func(*node) bool { return false })[:2] {
 		c.runFor(c.drawSkewedDuration(2 * time.Second))
 		fault := drawOne(c.random, lastingFaults...)
+		if target.isEphemeral && fault.demotion == clustermap.SlowDisk {
+			fault.demotion = 0
+		}
 		c.tracef("fault: %s, target %s", fault.name, target.name)
 		c.counters["lasting fault: "+fault.name]++
 		r.faults[target], r.faultNames, r.injectedAt = fault, append(r.faultNames, fault.name), c.now
@@ -200,14 +207,14 @@ func (r *faultPairRun) checkRequests() {
 	}
 }
 
-// hasMostLinks reports whether n and the running nodes that it reaches both ways are a majority of all.
+// hasMostLinks reports whether n and the running nodes that it reaches both ways are a majority of the stable ones.
 func (r *faultPairRun) hasMostLinks(n *node) bool {
 	reached := r.shuffleNodes(func(peer *node) bool {
-		return peer != n && (peer.process == nil || peer.process.paused.depth > 0 || slices.ContainsFunc(r.network.cuts, func(active *cut) bool {
+		return peer.isEphemeral || peer != n && (peer.process == nil || peer.process.paused.depth > 0 || slices.ContainsFunc(r.network.cuts, func(active *cut) bool {
 			return active.separates(n, peer) || active.separates(peer, n)
 		}))
 	})
-	return 2*len(reached) > len(r.nodes)
+	return 2*len(reached) > len(r.listStableNodes())
 }
 
 func (r *faultPairRun) cutLinks(sources, targets []*node) {

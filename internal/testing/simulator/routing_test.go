@@ -23,7 +23,8 @@ func TestRandomPairsOfLastingFaults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes minutes under the race detector")
 	}
-	for seed := range *faultPairCount {
+	// A further eighth have ephemeral nodes.
+	for seed := range *faultPairCount + *faultPairCount/8 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var trace io.Writer
@@ -31,7 +32,7 @@ func TestRandomPairsOfLastingFaults(t *testing.T) {
 				trace = os.Stdout
 			}
 			c := newCluster(seed, trace)
-			require.NoError(t, c.catchFailure(func() { runFaultPair(c) }))
+			require.NoError(t, c.catchFailure(func() { runFaultPair(c, seed >= *faultPairCount) }))
 		})
 	}
 }

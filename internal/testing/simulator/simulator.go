@@ -59,7 +59,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	err := c.catchFailure(func() {
 		switch {
 		case c.drawChance(faultPairRate):
-			runFaultPair(c)
+			runFaultPair(c, hasEphemeralNodes(seed))
 		case seed%2 == 1:
 			// In rotation, so that a short range of seeds has every experiment.
 			rotation, index := seed/2/uint64(len(experimentPlans)), seed/2%uint64(len(experimentPlans))
