@@ -96,9 +96,9 @@ func (n *testNode) handleQueues() {
 }
 
 func (n *testNode) syncStore() {
-	n.voter.mutex.Lock()
+	n.voter.shards[0].mutex.Lock()
 	position := n.store.Sync()
-	n.voter.mutex.Unlock()
+	n.voter.shards[0].mutex.Unlock()
 	n.OnSynced(position)
 }
 
@@ -221,8 +221,8 @@ func TestMembershipIgnoresBlockedDataPath(t *testing.T) {
 	n := newTestNode(t)
 	n.shards[0].mutex.Lock()
 	defer n.shards[0].mutex.Unlock()
-	n.voter.mutex.Lock()
-	defer n.voter.mutex.Unlock()
+	n.voter.shards[0].mutex.Lock()
+	defer n.voter.shards[0].mutex.Unlock()
 	for range 100 {
 		n.now.Add(int64(10 * time.Millisecond))
 		n.TickMembership()

@@ -11,8 +11,8 @@ import (
 
 // HasCaughtUp reports whether another node's disk may now be replaced by an old copy.
 func (v *Voter) HasCaughtUp() bool {
-	for index, configuration := range v.clusterMap.Partitions {
-		if v.namesEarlierIncarnation(configuration) && !v.mayServeBeforeCopy(clustermap.PartitionID(index)) {
+	for partition, configuration := range v.listPartitions() {
+		if v.namesEarlierIncarnation(configuration) && !v.mayServeBeforeCopy(partition) {
 			return false
 		}
 	}

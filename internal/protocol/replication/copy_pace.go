@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
@@ -27,11 +28,11 @@ type copyPace struct {
 }
 
 // recordLoad counts the load of a record whose token is attached, so that its owner has failed or left.
-func (p *copyPace) recordLoad(held versioned.Header) {
+func (p *copyPace) recordLoad(held versioned.Header, shard sharding.Assignment) {
 	if process, _ := versioned.DecodeHolder(held.Holder); process == 0 {
 		return
 	}
-	if p.loadCount++; p.loadCount >= minBusyLoadCount {
+	if p.loadCount++; p.loadCount >= shard.DivideLimit(minBusyLoadCount) {
 		p.busyUntil = p.tickCount + busyTickCount
 	}
 }

@@ -52,8 +52,7 @@ func (v *Voter) advanceDiscards(now time.Duration) {
 // isClearingFailedDisk reports whether this node's disk has failed, and needs to keep nothing. If the
 // disk is full, its backlog ends only once the store is empty.
 func (v *Voter) isClearingFailedDisk() bool {
-	return v.member.Demotion.Has(clustermap.FailedDisk) &&
-		!slices.ContainsFunc(v.partitions, func(state partitionState) bool { return state.discardAt == 0 })
+	return v.member.Demotion.Has(clustermap.FailedDisk) && !slices.ContainsFunc(v.clusterMap.Partitions, v.mustKeepData)
 }
 
 // discardBatch removes as many copies as budget allows, and reports whether the

@@ -29,6 +29,9 @@ func (v *Voter) GetDiskEpoch() uint64 { return v.diskEpoch.synced }
 
 // loadDiskMarks takes a disk for a new one if a set expects a later epoch of it.
 func (v *Voter) loadDiskMarks() {
+	if v.config.voterShard.Index > 0 {
+		return
+	}
 	v.firstProcess = clustermap.Incarnation(v.store.GetSyncMark(v.getFirstProcessIndex()))
 	v.diskEpoch = diskEpoch{stored: v.store.GetSyncMark(DiskEpochIndex), position: v.store.Position()}
 	member := v.clusterMap.FindMember(v.self)
@@ -39,6 +42,16 @@ func (v *Voter) loadDiskMarks() {
 			}
 		}
 	}
+}
+
+// updateDiskMarks writes the marks of the whole disk in the first shard, which installs each map before the others.
+func (v *Voter) updateDiskMarks() {
+	if v.config.voterShard.Index > 0 {
+		v.firstProcess = clustermap.Incarnation(v.store.GetSyncMark(v.getFirstProcessIndex()))
+		return
+	}
+	v.updateFirstProcess()
+	v.updateDiskEpoch()
 }
 
 // updateDiskEpoch follows updateFirstProcess, so that an old disk is marked as new before it loses its old epoch.

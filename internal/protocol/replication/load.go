@@ -104,7 +104,7 @@ func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, re
 		v.trackLoad(partition, message.Claim, found)
 	}
 	if readCopy == nil {
-		v.copies.pace.recordLoad(held)
+		v.copies.pace.recordLoad(held, v.config.voterShard)
 	}
 	switch {
 	case !v.checkSequence(from, message.Claim, held):

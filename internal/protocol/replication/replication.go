@@ -70,10 +70,14 @@ type VoterHost interface {
 
 // Store holds a node's copies and sync marks. Mutations are visible at once,
 // never block on the disk, and become durable in order: a crash keeps a prefix.
-// Values are read through Voter.TakeRead.
+// Values are read through Voter.TakeRead. The Voters of several shards may call it at once.
 type Store interface {
 	// GetHeader returns the header of the copy of key, from memory.
 	GetHeader(partition uint32, key string) (versioned.Header, bool)
+	// Prefetch makes the next calls for keys, which are in the corresponding partitions, cheaper.
+	Prefetch(partitions []uint32, keys []string)
+	// GetSummary describes the copies of partition, in constant time.
+	GetSummary(partition uint32) versioned.Summary
 	// Put replaces the copy of key, even with a lower version (R6). It must not
 	// retain copied.Value, which may refer to a network buffer.
 	Put(partition uint32, key string, copied versioned.Copy)

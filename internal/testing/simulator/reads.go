@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/protocol/core"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -10,17 +11,27 @@ const readerCount = 4
 
 // readers is the state of a process's reads of its replica store.
 type readers struct {
-	stall     stall
-	busyCount int
+	stall                     stall
+	busyCount, lastShardIndex int
 	// failureRate is the share of the reads that fail.
 	failureRate float64
+}
+
+// chooseShard takes the shards in turn. shards must not be empty.
+func (r *readers) chooseShard(shards sharding.Set) int {
+	for {
+		if r.lastShardIndex = (r.lastShardIndex + 1) % sharding.MaxCount; shards.Contains(r.lastShardIndex) {
+			return r.lastShardIndex
+		}
+	}
 }
 
 // startReads gives the voter's queued reads to the idle readers. Each takes its
 // copy at once, so that the result is as old as possible when it arrives.
 func (p *process) startReads() {
-	for p.readers.busyCount < readerCount && p.core.HasQueuedRead() {
-		read := p.core.ExchangeReads(nil, make([]*replication.Read, 1))[0]
+	for p.readers.busyCount < readerCount && p.core.GetReadingShards() != 0 {
+		shardIndex := p.readers.chooseShard(p.core.GetReadingShards())
+		read := p.core.ExchangeReads(shardIndex, nil, make([]*replication.Read, 1))[0]
 		copied, found, err := p.disk.replicas.Get(read.Partition, read.Key)
 		if p.cluster.drawChance(p.readers.failureRate) {
 			copied.Value, err = "", errDisk
@@ -29,7 +40,7 @@ func (p *process) startReads() {
 		p.cluster.schedule(p.cluster.drawSkewedDuration(p.cluster.settings.maxReadTime), func() {
 			p.runBehind(&p.readers.stall, func() {
 				p.readers.busyCount--
-				p.core.ExchangeReads([]core.FinishedRead{{Read: read, Copy: copied, Found: found, Err: err}}, nil)
+				p.core.ExchangeReads(shardIndex, []core.FinishedRead{{Read: read, Copy: copied, Found: found, Err: err}}, nil)
 			})
 		})
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
@@ -52,6 +54,17 @@ func NewStore() *Store {
 func (s *Store) GetHeader(partition uint32, key string) (versioned.Header, bool) {
 	copied, found := s.copies[partition][key]
 	return copied.Header, found
+}
+
+// Prefetch implements replication.Store.
+func (*Store) Prefetch([]uint32, []string) {}
+
+// GetSummary implements replication.Store.
+func (s *Store) GetSummary(partition uint32) (summary versioned.Summary) {
+	for key, copied := range s.copies[partition] {
+		summary.CountCopy(xxh3.HashString(key), &copied.Header, 1)
+	}
+	return summary
 }
 
 // Get implements replication.Store.
