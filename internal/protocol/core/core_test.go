@@ -34,11 +34,12 @@ const (
 // testNode is the host and the membership log of a one-node cluster.
 type testNode struct {
 	*Core
-	store    *replicationtest.Store
-	now      atomic.Int64
-	frames   mailbox[[]byte]
-	entries  [][]byte
-	logWrite atomic.Pointer[membership.LogWrite]
+	store     *lockedStore
+	syncMutex sync.Mutex
+	now       atomic.Int64
+	frames    mailbox[[]byte]
+	entries   [][]byte
+	logWrite  atomic.Pointer[membership.LogWrite]
 }
 
 func (n *testNode) Now() clock.Instant {
@@ -66,7 +67,7 @@ func newTestNode(t testing.TB) *testNode {
 	identity := &config.Membership
 	identity.Name, identity.Zone, identity.Address, identity.ClusterID = "node", "zone", testAddress, "test"
 	identity.Random = rand.New(rand.NewPCG(1, 2))
-	n := &testNode{store: replicationtest.NewStore()}
+	n := &testNode{store: &lockedStore{Store: replicationtest.NewStore()}}
 	n.frames.limit = 1 << 20
 	settings := clustermap.Settings{ClusterID: "test", PartitionCount: testPartitionCount, InitialNodeCount: 1, FirstHomeTerm: 1}
 	require.NoError(t, membership.CreateCluster(*identity, settings, nil, n))
@@ -96,10 +97,9 @@ func (n *testNode) handleQueues() {
 }
 
 func (n *testNode) syncStore() {
-	n.voter.shards[0].mutex.Lock()
-	position := n.store.Sync()
-	n.voter.shards[0].mutex.Unlock()
-	n.OnSynced(position)
+	n.syncMutex.Lock()
+	defer n.syncMutex.Unlock()
+	n.OnSynced(n.store.Sync())
 }
 
 func (n *testNode) runUntil(t testing.TB, condition func() bool) {

@@ -1,10 +1,9 @@
 package replication
 
-import "math"
-
 // The costs of background work, relative to visiting one key in the index.
 const (
 	mutationCost  = 16
+	lookupCost    = 4
 	bytesPerUnit  = 64
 	partitionCost = 2
 )
@@ -12,8 +11,6 @@ const (
 // workBudget paces a background activity, so that it leaves the Voter's lock
 // and the CPU to writes. A step may overdraw it; later ticks repay the debt.
 type workBudget int
-
-const unlimitedBudget = workBudget(math.MaxInt)
 
 func (b *workBudget) refill(workPerTick int) {
 	*b = min(*b+workBudget(workPerTick), workBudget(workPerTick))

@@ -28,6 +28,8 @@ type copyTask struct {
 	// maxHash limits the present page. It is at least firstHash.
 	maxHash uint32
 	page    copyPage
+	// summaryAttemptCount comparisons of summaries precede the first page.
+	summaryAttemptCount int
 
 	// exchangeID identifies the outstanding request, and is 0 if there is none.
 	exchangeID        uint64
@@ -45,6 +47,8 @@ type copyPage struct {
 	// hadHealthySources is set if only healthy voters were asked.
 	hadHealthySources bool
 	replies           []sourceReply
+	// differing has the sources that have answered a summary with another one, and are not in replies.
+	differing []clustermap.Incarnation
 	// compared is set once enough replies have determined the fields below.
 	compared bool
 	lastHash uint32
@@ -71,6 +75,7 @@ func (v *Voter) newCopyTask(partition clustermap.PartitionID) *copyTask {
 		v.planMajorityCopy(task)
 		return task
 	}
+	task.summaryAttemptCount = v.countSummaryAttempts(task)
 	for _, source := range listSources(v.clusterMap, configuration) {
 		if source != v.member {
 			task.peers = append(task.peers, source.Incarnation)
@@ -143,19 +148,11 @@ func (v *Voter) beginComparison(task *copyTask) {
 		return
 	}
 	page := &task.page
-	if page.request == nil {
-		entries, cost := v.listIndex(task.partition, task.firstHash, task.maxHash)
-		v.copies.budget.spend(cost)
-		page.bucketCount = min(1+len(entries)/v.config.KeysPerDigest, maxBucketCount)
-		page.sentAt = make(map[clustermap.Incarnation]time.Duration, len(task.peers))
-		page.request = &CompareRequest{
-			Exchange:         v.beginExchange(task),
-			FirstHash:        task.firstHash,
-			OmittedHashCount: math.MaxUint32 - task.maxHash,
-			Digests:          computeDigests(entries, page.bucketCount, task.configuration.ConfigNumber),
-		}
-	} else {
+	if page.request != nil && len(page.differing) == 0 {
 		v.awaitExchange(task, page.request.ID)
+	} else {
+		request := v.makeCompareRequest(task)
+		*page = copyPage{bucketCount: len(request.Digests), request: request, sentAt: make(map[clustermap.Incarnation]time.Duration, len(task.peers))}
 	}
 	sources := v.listHealthyPeers(task)
 	if page.hadHealthySources = sources != nil && task.timeout < v.config.MaxCopyTimeout; !page.hadHealthySources {
@@ -169,8 +166,23 @@ func (v *Voter) beginComparison(task *copyTask) {
 	}
 }
 
+func (v *Voter) makeCompareRequest(task *copyTask) *CompareRequest {
+	if task.summaryAttemptCount > 0 {
+		return v.makeSummaryRequest(task)
+	}
+	entries, cost := v.listIndex(task.partition, task.firstHash, task.maxHash)
+	v.copies.budget.spend(cost)
+	bucketCount := min(1+len(entries)/v.config.KeysPerDigest, maxBucketCount)
+	return &CompareRequest{
+		Exchange:         v.beginExchange(task),
+		FirstHash:        task.firstHash,
+		OmittedHashCount: math.MaxUint32 - task.maxHash,
+		Digests:          computeDigests(entries, bucketCount, task.configuration.ConfigNumber),
+	}
+}
+
 func (p *copyPage) hasReplyFrom(source clustermap.Incarnation) bool {
-	return slices.ContainsFunc(p.replies, func(reply sourceReply) bool { return reply.source == source })
+	return slices.Contains(p.differing, source) || slices.ContainsFunc(p.replies, func(reply sourceReply) bool { return reply.source == source })
 }
 
 func (v *Voter) handleCompareReply(from clustermap.Incarnation, reply *CompareReply) {
@@ -186,10 +198,17 @@ func (v *Voter) handleCompareReply(from clustermap.Incarnation, reply *CompareRe
 	if isDuplicate || len(reply.Differs) != page.bucketCount || reply.LastHash < task.firstHash {
 		return
 	}
-	page.replies = append(page.replies, sourceReply{source: from, CompareReply: reply})
+	if page.request.IsSummary && reply.Differs[0] {
+		page.differing = append(page.differing, from)
+	} else {
+		page.replies = append(page.replies, sourceReply{source: from, CompareReply: reply})
+	}
 	if v.hasEnoughReplies(task, page.replies) {
 		task.exchangeID = 0
 		v.finishComparison(task)
+		v.advanceCopies()
+	} else if v.hasSummaryFailed(task) {
+		task.exchangeID = 0
 		v.advanceCopies()
 	}
 }

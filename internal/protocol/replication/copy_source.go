@@ -23,6 +23,10 @@ func (v *Voter) handleCompare(from clustermap.Incarnation, message *CompareReque
 	if !v.checkSource(from, message.Exchange) {
 		return
 	}
+	if message.IsSummary {
+		v.answerSummaryRequest(from, message)
+		return
+	}
 	bucketCount := len(message.Digests)
 	reply := &CompareReply{
 		Exchange:  message.Exchange,

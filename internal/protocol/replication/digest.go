@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"encoding/binary"
-
 	"github.com/zeebo/xxh3"
 
 	"github.com/roamkv/roamkv/internal/model/versioned"
@@ -32,13 +30,9 @@ func makeIndexEntry(key string, version versioned.Version) indexEntry {
 // configuration number is the seed, so that a collision would not recur.
 func computeDigests(entries []indexEntry, bucketCount int, number uint64) []uint64 {
 	digests := make([]uint64, bucketCount)
-	var input [24]byte
 	for index := range entries {
 		entry := &entries[index]
-		binary.LittleEndian.PutUint64(input[0:], entry.fullHash)
-		binary.LittleEndian.PutUint64(input[8:], entry.Version.Sequence)
-		binary.LittleEndian.PutUint64(input[16:], entry.Version.Counter)
-		digests[entry.getBucket(bucketCount)] += xxh3.HashSeed(input[:], number)
+		digests[entry.getBucket(bucketCount)] += versioned.HashVersion(entry.fullHash, entry.Version, number)
 	}
 	return digests
 }

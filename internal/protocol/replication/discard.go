@@ -63,11 +63,6 @@ func (v *Voter) discardBatch(partition clustermap.PartitionID, budget *workBudge
 	if v.store.GetSyncMark(uint32(partition)) != 0 {
 		v.store.SetSyncMark(uint32(partition), 0)
 	}
-	return v.removeCopies(partition, budget)
-}
-
-// removeCopies is discardBatch without the sync mark.
-func (v *Voter) removeCopies(partition clustermap.PartitionID, budget *workBudget) bool {
 	var keys []string
 	budget.spend(partitionCost)
 	isComplete := true

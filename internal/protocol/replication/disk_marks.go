@@ -113,10 +113,11 @@ func (v *Voter) eraseStaleData(partition clustermap.PartitionID) {
 	if !state.isStale {
 		return
 	}
-	budget := unlimitedBudget
-	v.removeCopies(partition, &budget)
+	v.stats.DiscardedCopies += uint64(v.store.GetSummary(uint32(partition)).KeyCount)
+	v.store.RemoveAll(uint32(partition))
 	v.store.SetSyncMark(uint32(partition), v.clusterMap.Partitions[partition].ConfigNumber|erasedFlag)
-	state.isStale, state.expiryCheckAt = false, 0
+	state.isStale = false
+	state.lowerCheckTime(0)
 }
 
 // reportEmptyDisk tells the leader if readers of partition count on this node's disk in vain (R8).

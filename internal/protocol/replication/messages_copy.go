@@ -16,6 +16,8 @@ type CompareRequest struct {
 	OmittedHashCount uint32
 	// Digests has one element for each bucket of the requester's keys.
 	Digests []uint64
+	// IsSummary says that the only digest is that of versioned.Summary, and asks for no versions.
+	IsSummary bool
 }
 
 // Kind implements wire.Message.
@@ -29,7 +31,9 @@ func (m *CompareRequest) Code(c *wire.Codec) {
 	if m.OmittedHashCount > math.MaxUint32-m.FirstHash {
 		c.Fail("compare request omits %d hashes, which leaves none from %d", m.OmittedHashCount, m.FirstHash)
 	}
-	wire.Slice(c, &m.Digests, wire.Uint)
+	if wire.Slice(c, &m.Digests, wire.Uint); c.Version() >= 6 {
+		wire.Bool(c, &m.IsSummary)
+	}
 	if len(m.Digests) == 0 || len(m.Digests) > maxBucketCount {
 		c.Fail("compare request has %d digests, expected 1 to %d", len(m.Digests), maxBucketCount)
 	}

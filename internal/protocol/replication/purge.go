@@ -43,6 +43,9 @@ type listProgress struct {
 // its cost. It omits tombstones whose Deadline has not passed or exceeds the cutoff (O19),
 // and those with a Holder (H13).
 func (v *Voter) listTombstones(partition clustermap.PartitionID, number uint64) (cost int) {
+	if v.store.GetSummary(uint32(partition)).TombstoneCount == 0 {
+		return partitionCost
+	}
 	maxDeadline := min(v.host.Now().UnixMilli(), v.clusterMap.Partitions[partition].PurgeCutoff)
 	var tombstones []KeyVersion
 	v.store.Range(uint32(partition), func(key string, header versioned.Header) bool {

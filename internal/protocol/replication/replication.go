@@ -87,6 +87,8 @@ type Store interface {
 	PutPatch(partition uint32, key string, copied versioned.Copy, patch versioned.Patch) bool
 	// Remove deletes the copy of key.
 	Remove(partition uint32, key string)
+	// RemoveAll deletes the copies of partition. Only a cluster that has replica sets may call it.
+	RemoveAll(partition uint32)
 	// Range calls visit for each copy in any order, until visit returns false.
 	// visit must not call the store.
 	Range(partition uint32, visit func(key string, header versioned.Header) bool)

@@ -63,6 +63,30 @@ var diskMutations = []mutation{
 		forceFalse("runtime/storage", "!l.needsNewestFormat.Load() || l.totals.liveBytes < l.options.MinCheckpointBytes"),
 	},
 	{
+		"R5 different summaries count as equal", "replication.TestRepairFindsWhatSummariesShowToDiffer",
+		forceFalse("protocol/replication", "page.request.IsSummary && reply.Differs[0]"),
+	},
+	{
+		"R5 a repair visits the keys of equal voters", "replication.TestRepairOfEqualVotersVisitsNoKey",
+		skipStatement("protocol/replication", "task.summaryAttemptCount = v.countSummaryAttempts(task)"),
+	},
+	{
+		"H12 a key beyond the upcoming ones gets no hint", "replication.TestSteadyExpiriesDoNotVisitAllRecordsInEachRound",
+		skipStatement("protocol/replication", "state.unlistedCheckAt = min(state.unlistedCheckAt, checkAt)"),
+	},
+	{
+		"S2 a voter stores the write of another shard", "replication.TestVoterIgnoresPartitionOfAnotherShard",
+		forceFalse("protocol/replication", "!v.config.voterShard.HasPartition(partition)"),
+	},
+	{
+		"M1 a batch of writes shares the check of its first sender", "core.TestVoterBatchChecksEachFrameAsReceiveDoes",
+		forceTrue("protocol/core", "*accepted == *header"),
+	},
+	{
+		"B4 a marker overtakes the frames of a shard", "node.TestNoFrameOvertakesOneThatIsBeingDelivered",
+		replaceText("runtime/node", "return marker.remainingCount.Add(-1) > 0", "return false"),
+	},
+	{
 		"R1 a read trusts a recycled segment", "storage.TestRaceSegmentIsRecycledDuringRead",
 		forceFalse("runtime/storage", "container.isRetired.Load()"),
 	},

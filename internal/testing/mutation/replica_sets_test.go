@@ -96,7 +96,7 @@ var replicaSetMutations = []mutation{
 	},
 	{
 		"R6 a member that has missed a purge keeps its data", "replication.TestMemberThatHasMissedPurgeRevivesNoRecord",
-		skipStatement("protocol/replication#eraseStaleData", "v.removeCopies(partition, &budget)"),
+		skipStatement("protocol/replication#eraseStaleData", "v.store.RemoveAll(uint32(partition))"),
 	},
 	{
 		"R6 a member that has missed a purge serves its data", "replication.TestMemberThatHasMissedPurgeRevivesNoRecord",

@@ -16,7 +16,7 @@ var takeoverMutations = []mutation{
 	},
 	{
 		"B12 copies ignore takeovers", "replication.TestCopyYieldsForAsLongAsItsSourcesServeTakeovers",
-		skipStatement("protocol/replication", "v.copies.pace.recordLoad(held)"),
+		skipStatement("protocol/replication", "v.copies.pace.recordLoad(held, v.config.voterShard)"),
 	},
 	{
 		"B12 a new voter ignores the takeovers of its sources", "replication.TestCopyYieldsForAsLongAsItsSourcesServeTakeovers",

@@ -69,6 +69,12 @@ func (s observedStore) Remove(partition uint32, key string) {
 	s.invariants.cluster.schedule(0, func() { s.invariants.checkReplicas(key) })
 }
 
+func (s observedStore) RemoveAll(partition uint32) {
+	for _, key := range s.ListKeys(partition) {
+		s.Remove(partition, key)
+	}
+}
+
 func (s observedStore) checkValue(partition uint32, key string) {
 	if held, found, err := s.Get(partition, key); found && err == nil {
 		s.invariants.recordVersion(key, held)

@@ -110,6 +110,18 @@ func (s *Store) Remove(partition uint32, key string) {
 	delete(s.copies[partition], key)
 }
 
+// RemoveAll implements replication.Store.
+func (s *Store) RemoveAll(partition uint32) {
+	for _, key := range s.ListKeys(partition) {
+		s.Remove(partition, key)
+	}
+}
+
+// ListKeys returns the keys of partition in ascending order.
+func (s *Store) ListKeys(partition uint32) []string {
+	return slices.Sorted(maps.Keys(s.copies[partition]))
+}
+
 func (s *Store) logCopy(partition uint32, key string) {
 	copied, found := s.copies[partition][key]
 	s.undoLog = append(s.undoLog, undo{partition: partition, key: key, copied: copied, found: found})
@@ -118,7 +130,7 @@ func (s *Store) logCopy(partition uint32, key string) {
 // Range implements replication.Store. It visits keys in ascending order.
 func (s *Store) Range(partition uint32, visit func(key string, header versioned.Header) bool) {
 	copies := s.copies[partition]
-	for _, key := range slices.Sorted(maps.Keys(copies)) {
+	for _, key := range s.ListKeys(partition) {
 		if s.VisitedKeyCount++; !visit(key, copies[key].Header) {
 			return
 		}
