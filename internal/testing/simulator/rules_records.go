@@ -85,7 +85,10 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 	}
 	if previous != nil {
 		expected := previous.listEventIDs()
-		if before := &previous.getMetadata().Token; before.Token == token.Token && before.Options.ReportsExpiry && !token.Options.ReportsExpiry {
+		before := &previous.getMetadata().Token
+		// The proof of an earlier token may remove the request that a discarded one has taken over (H25).
+		isCorrected := before.LossToken != 0 && (before.Unproven != token.Unproven || before.DeliveredToken != token.DeliveredToken)
+		if before.Token == token.Token && before.Options.ReportsExpiry && !token.Options.ReportsExpiry && !isCorrected {
 			expiryToken := cmp.Or(before.ExpiryToken, before.Token)
 			own := clientapi.EventID{Kind: clientapi.RecordExpired, Token: expiryToken}
 			hasOwnEvent := slices.Contains(next.listEventIDs(), own) || h.acknowledged[clientapi.Event{Key: key, ID: own}]
