@@ -41,19 +41,34 @@ func (n *Node) Acquire(ctx context.Context, key string, options ...AcquireOption
 func (n *Node) AcquireAndApply(ctx context.Context, key string, changes []Change, options ...AcquireOption) (handle *Handle, previous Record, err error) {
 	c := calls.Get().(*call)
 	defer c.recycle()
-	c.acquire.Results = c.results[:0]
-	if c.acquire.Operations, err = appendOperations(append(c.operations[:0], record.Read()), changes); err != nil {
+	if err = c.setChangesOfAcquire(changes); err != nil {
 		return nil, Record{}, err
 	}
-	handle, err = n.acquire(ctx, c, key, options)
-	if err == nil {
-		return handle, Record{c.acquire.Results[0].Record()}, nil
+	var results []record.Result
+	if handle, err = n.acquire(ctx, c, key, options); err == nil {
+		results = c.acquire.Results
+	} else {
+		results, err = n.internal.FindAppliedChanges(ctx, &c.request, err)
 	}
-	results, err := n.internal.FindAppliedChanges(ctx, &c.request, err)
-	if results != nil {
-		previous = Record{results[0].Record()}
+	return handle, getPreviousRecord(results), err
+}
+
+// setChangesOfAcquire and getPreviousRecord keep their variables out of the frame of AcquireAndApply.
+// After a crash, 100,000 callers wait in that, and each larger stack has to be allocated and copied.
+//
+//go:noinline
+func (c *call) setChangesOfAcquire(changes []Change) (err error) {
+	c.acquire.Results = c.results[:0]
+	c.acquire.Operations, err = appendOperations(append(c.operations[:0], record.Read()), changes)
+	return err
+}
+
+//go:noinline
+func getPreviousRecord(results []record.Result) Record {
+	if len(results) == 0 {
+		return Record{}
 	}
-	return nil, previous, err
+	return Record{results[0].Record()}
 }
 
 func (n *Node) acquire(ctx context.Context, c *call, key string, options []AcquireOption) (*Handle, error) {
