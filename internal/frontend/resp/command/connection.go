@@ -20,6 +20,7 @@ var connectionCommands = []*command{
 	{name: "client", arity: -2, run: (*client).runClient},
 	{name: "quit", arity: -1, flags: allowedWithoutAuth | allowedInMulti, run: (*client).runQuit},
 	{name: "reset", arity: 1, flags: allowedWithoutAuth | allowedInMulti, run: (*client).runReset},
+	{name: "roam.unordered", arity: 1, run: (*client).runUnordered},
 }
 
 func answerPing(_ *client, w *codec.Writer, arguments []string) {
@@ -109,7 +110,8 @@ func (c *client) applyHelloOptions(options []string, name *string) (err error) {
 }
 
 func (c *client) writeHelloReply() {
-	w := &c.Output
+	w := c.GetWriter()
+	w.IsRESP3 = c.Output.IsRESP3
 	w.WriteMapHeader(7)
 	w.WriteBulkPair("server", "roamkv")
 	w.WriteBulkPair("version", compatibleRedisVersion)
@@ -183,9 +185,16 @@ func (c *client) runQuit([]string, requestOptions) error {
 
 // runReset returns the connection to its first state. Its handles stay.
 func (c *client) runReset([]string, requestOptions) error {
-	c.WaitUntilIdle()
+	c.SetUnordered(false)
 	c.transaction, c.name, c.Output.IsRESP3 = transaction{}, "", false
 	c.ResetRole()
-	c.Output.WriteStatus("RESET")
+	c.GetWriter().WriteStatus("RESET")
+	return nil
+}
+
+// runUnordered runs: ROAM.UNORDERED
+func (c *client) runUnordered([]string, requestOptions) error {
+	c.SetUnordered(true)
+	c.GetWriter().WriteOK()
 	return nil
 }

@@ -24,11 +24,14 @@ var serverCommands = []*command{
 type infoSection struct{ name, body string }
 
 func (s *Service) listInfoSections() []infoSection {
-	stats := s.server.Stats()
+	stats, drainingFlag := s.server.Stats(), 0
+	if s.node.IsDraining() {
+		drainingFlag = 1
+	}
 	return []infoSection{
-		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:roamkv\nroamkv_version:%s\nroamkv_node:%s\n"+
+		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:roamkv\nroamkv_version:%s\nroamkv_node:%s\nroamkv_draining:%d\n"+
 			"redis_mode:standalone\nprocess_id:%d\nuptime_in_seconds:%d\n",
-			compatibleRedisVersion, s.config.Version, s.node.Name(), os.Getpid(), time.Since(s.startedAt)/time.Second)},
+			compatibleRedisVersion, s.config.Version, s.node.Name(), drainingFlag, os.Getpid(), time.Since(s.startedAt)/time.Second)},
 		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", stats.OpenConnections, s.config.MaxConnections)},
 		{"Memory", "maxmemory_policy:noeviction\n"},
 		{"Persistence", "loading:0\n"},

@@ -41,6 +41,7 @@ type clusterMember interface {
 	Name() string
 	Self() clustermap.Incarnation
 	GetEpoch() uint64
+	IsDraining() bool
 	ResolveLocation(location clientapi.Location) node.Location
 	ListClientEndpoints(ctx context.Context) ([]node.ClientEndpoint, error)
 	WaitForContact(ctx context.Context) error

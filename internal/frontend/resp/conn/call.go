@@ -46,6 +46,8 @@ type Call struct {
 	// queryErr is the final error of a call whose request has failed, after FindAppliedChanges or instead of a repeat.
 	queryErr  error
 	startedAt time.Time
+	// commandIndex precedes the reply if the connection numbers its replies.
+	commandIndex int64
 
 	next *Call
 	// following holds the replies between this call and the next.
@@ -67,7 +69,7 @@ func (c *Conn) InitCall(pending *Call, command Command) {
 		pending.Request.Done = func(*node.Request) { pending.markDone() }
 	}
 	pending.Request.Payload = &pending.Execute
-	pending.command, pending.wake, pending.usage = command, c.wake, c.usage
+	pending.command, pending.wake, pending.usage, pending.commandIndex = command, c.wake, c.usage, c.numbering.commandIndex
 	pending.following.IsRESP3, pending.following.ReportRetryReason = c.Output.IsRESP3, c.Output.ReportRetryReason
 }
 

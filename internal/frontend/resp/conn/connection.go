@@ -4,7 +4,7 @@
 // A connection has two goroutines and none per command. The reader parses
 // everything that one read returned, lets the handler answer local reads at once and submit the
 // rest to the node, and flushes the node and the socket once. The responder
-// writes the replies of submitted commands as they complete, in order.
+// writes the replies of submitted commands as they complete, in order unless they are numbered.
 package conn
 
 import (
@@ -70,6 +70,7 @@ type Conn struct {
 	// pipelineShrank is signalled when calls leave the pipeline.
 	pipelineShrank sync.Cond
 	pipeline       pipeline
+	numbering      replyNumbering
 	// Output holds the replies that precede every call in the pipeline.
 	Output         codec.Writer
 	needsNodeFlush bool
@@ -183,7 +184,7 @@ func (c *Conn) runBatch(input []byte) (consumed int) {
 		c.runWindow(commands)
 		if err != nil && !c.isClosing {
 			c.server.protocolErrors.Add(1)
-			c.GetWriter().WriteError(err)
+			c.runNumbered(func() { c.GetWriter().WriteError(err) })
 			c.isClosing = true
 		}
 		if size == 0 {
@@ -228,7 +229,7 @@ func (c *Conn) runWindow(commands [][]string) {
 			return
 		}
 		c.Library.RecordCommand(arguments)
-		c.handler.RunCommand(arguments)
+		c.runNumbered(func() { c.handler.RunCommand(arguments) })
 		c.adaptErrors()
 		c.applyBackpressure()
 	}

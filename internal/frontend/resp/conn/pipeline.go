@@ -52,25 +52,37 @@ func (p *pipeline) pushCall(pending *Call) {
 	}
 }
 
-// popDone removes the first call, which must be done.
-func (p *pipeline) popDone() *Call {
-	first := p.head
-	if p.head = first.next; p.head == nil {
-		p.tail = nil
+// getCallAfter returns the call that follows previous, or the first one if previous is nil.
+func (p *pipeline) getCallAfter(previous *Call) *Call {
+	if previous == nil {
+		return p.head
 	}
-	if p.count--; first == p.limited {
+	return previous.next
+}
+
+// removeCallAfter removes the call that getCallAfter returns, which must be done.
+func (p *pipeline) removeCallAfter(previous *Call) {
+	done := p.getCallAfter(previous)
+	if previous == nil {
+		p.head = done.next
+	} else {
+		previous.next = done.next
+	}
+	if done.next == nil {
+		p.tail = previous
+	}
+	if p.count--; done == p.limited {
 		p.limited = nil
 	}
-	if isAcquire(&first.Request) {
+	if isAcquire(&done.Request) {
 		p.acquireCount--
 	}
-	p.size -= first.Size
-	if key := first.Request.Key; first.isSubmitted {
+	p.size -= done.Size
+	if key := done.Request.Key; done.isSubmitted {
 		if p.keyCounts[key]--; p.keyCounts[key] == 0 {
 			delete(p.keyCounts, key)
 		}
 	}
-	return first
 }
 
 func (p *pipeline) hasKey(key string) bool { return p.count > 0 && p.keyCounts[key] > 0 }
@@ -89,6 +101,9 @@ func (p *pipeline) measureCalls() int {
 
 // GetWriter returns the destination of the reply to the current command.
 func (c *Conn) GetWriter() *codec.Writer {
+	if c.numbering.isCapturing {
+		return &c.numbering.immediate
+	}
 	if tail := c.pipeline.tail; tail != nil {
 		return &tail.following
 	}
@@ -168,29 +183,46 @@ func (c *Conn) runResponder(stop <-chan struct{}) {
 	}
 }
 
+// writeCompletedCalls stops at the first call that is not done, unless the replies are numbered.
 func (c *Conn) writeCompletedCalls() {
-	for first := c.pipeline.head; first != nil && first.isDone.Load(); first = c.pipeline.head {
-		if first.queryErr == nil && node.MayHaveAppliedChanges(&first.Request, first.Request.Err) {
-			c.startAppliedChangesQuery(first)
-			return
+	var skipped *Call
+	for next := c.pipeline.head; next != nil; next = c.pipeline.getCallAfter(skipped) {
+		isDone := next.isDone.Load()
+		if isDone && next.queryErr == nil && node.MayHaveAppliedChanges(&next.Request, next.Request.Err) {
+			c.startAppliedChangesQuery(next)
+			isDone = false
 		}
-		if first == c.pipeline.limited && c.startRepeatIfRefused(first) {
-			return
+		if isDone && next == c.pipeline.limited {
+			isDone = !c.startRepeatIfRefused(next)
 		}
-		done := c.pipeline.popDone()
 		switch {
-		case done.Request.Err != nil:
-			done.command.WriteFailure(cmp.Or(done.queryErr, done.Request.Err))
-		case done.Request.GetHandle() != nil:
-			c.respondWithToken(done)
+		case isDone:
+			c.pipeline.removeCallAfter(skipped)
+			c.writeCallReply(next)
+		case c.numbering.isEnabled:
+			skipped = next
 		default:
-			done.command.WriteReply()
+			return
 		}
-		c.recordStall(done)
-		c.stalledAt = time.Time{}
-		c.Output.Buffer = append(c.Output.Buffer, done.following.Buffer...)
-		c.releaseResults(done)
-		done.command.Recycle()
-		c.flushLargeOutput()
 	}
+}
+
+func (c *Conn) writeCallReply(done *Call) {
+	if c.numbering.isEnabled {
+		c.writeReplyIndex(done.commandIndex)
+	}
+	switch {
+	case done.Request.Err != nil:
+		done.command.WriteFailure(cmp.Or(done.queryErr, done.Request.Err))
+	case done.Request.GetHandle() != nil:
+		c.respondWithToken(done)
+	default:
+		done.command.WriteReply()
+	}
+	c.recordStall(done)
+	c.stalledAt = time.Time{}
+	c.Output.Buffer = append(c.Output.Buffer, done.following.Buffer...)
+	c.releaseResults(done)
+	done.command.Recycle()
+	c.flushLargeOutput()
 }
