@@ -115,6 +115,8 @@ func TestRequestRidesOnEcho(t *testing.T) {
 
 	require.Equal(t, []Exchange{{Request: 1}, {Request: ticket, Echo: 77}}, f.sent[2])
 	require.Equal(t, []Exchange{{Echo: 88}}, f.sent[9])
+	f.echoRequests(2)
+	require.False(t, f.isConfirmed(0, ticket), "the echo is that of the first request")
 }
 
 func TestOnlyVoterAsksItself(t *testing.T) {

@@ -6,8 +6,8 @@ var readBarrierMutations = []mutation{
 		replaceText("protocol/readbarrier", "Ticket(b.lastTicket.Load() + 1)", "max(Ticket(b.lastTicket.Load()), 2) - 1"),
 	},
 	{
-		"O24 an echo answers the latest request", "readbarrier.TestLateWitnessDelaysOnlyItsPartitions",
-		replaceText("protocol/readbarrier", "w.answered, w.awaitedSince, w.isLate = echo, w.requestedAt, false", "w.answered, w.awaitedSince, w.isLate = w.requested+9, w.requestedAt, false"),
+		"O24 an echo answers the latest request", "readbarrier.TestRequestRidesOnEcho",
+		replaceText("protocol/readbarrier", "b.recordAnswer(w, message.Echo)", "b.recordAnswer(w, w.requested)"),
 	},
 	{
 		"O24 a read needs no round", "simulator.TestHoldersConfirmNoReadAfterStoppedClocks",

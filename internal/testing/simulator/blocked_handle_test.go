@@ -1,11 +1,13 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 )
@@ -14,7 +16,12 @@ const blockedHandleKey = "key"
 
 // runWithLoggingHolder gives steps the holder of a record, and its voters, which hold no copy of its log.
 func runWithLoggingHolder(t *testing.T, steps func(s *script, owner *node, token uint64, voters []*node)) {
+	runWithLoggingHolderInFormat(t, wire.Version, steps)
+}
+
+func runWithLoggingHolderInFormat(t *testing.T, format uint32, steps func(s *script, owner *node, token uint64, voters []*node)) {
 	chosen := newQuietSettings(12)
+	chosen.config.Membership.MaxFormatVersion = format
 	chosen.config.Membership.Placement.MinLogMemberCount = fullCopyCount
 	chosen.config.Commit.MaxRecordBytes = 1 << 10
 	runWithPlainVoters(t, chosen, func(s *script, _ string, _ []*node) {
@@ -46,7 +53,13 @@ func TestHandleOutlastsFailureOfAllVoters(t *testing.T) {
 
 // L2: the first confirmation goes to the voters before any map shows their failure.
 func TestReadInFlightOutlastsFailureOfAllVoters(t *testing.T) {
-	runWithLoggingHolder(t, func(s *script, owner *node, token uint64, voters []*node) {
+	for _, format := range []uint32{5, wire.Version} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { runReadThroughFailureOfVoters(t, format) })
+	}
+}
+
+func runReadThroughFailureOfVoters(t *testing.T, format uint32) {
+	runWithLoggingHolderInFormat(t, format, func(s *script, owner *node, token uint64, voters []*node) {
 		s.runFor(5 * s.settings.leaseDuration)
 		// Voters that are only late would all be replaced, and the new set would confirm the read.
 		s.settings.immediateNoticeRate = 1
