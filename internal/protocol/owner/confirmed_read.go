@@ -13,32 +13,33 @@ func (shard *Shard) GetSelf() clustermap.Incarnation { return shard.self }
 
 // ReadCommitted is ReadFenced or, if token is 0, ReadLocal, without the check of the lease.
 func (shard *Shard) ReadCommitted(key string, token uint64) (record.Record, bool) {
-	e, value := shard.loadCommitted(key, token)
-	if e != nil {
+	e := shard.entries.find(key)
+	value, isRead := e.loadCommitted(token)
+	if isRead {
 		e.countUse()
 	}
-	return value, e != nil
+	return value, isRead
 }
 
 // CanReadCommitted reports whether ReadCommitted would succeed now, and counts no use.
 func (shard *Shard) CanReadCommitted(key string, token uint64) bool {
-	e, _ := shard.loadCommitted(key, token)
-	return e != nil
+	_, isRead := shard.entries.find(key).loadCommitted(token)
+	return isRead
 }
 
-func (shard *Shard) loadCommitted(key string, token uint64) (*entry, record.Record) {
-	e := shard.entries.find(key)
+// loadCommitted accepts a nil entry.
+func (e *entry) loadCommitted(token uint64) (record.Record, bool) {
 	if e == nil {
-		return nil, ""
+		return "", false
 	}
 	value, isServed := e.readable.load()
-	if !isServed || shard.closed.Load() || token != 0 && !e.hasHandle(token) {
-		return nil, ""
+	if !isServed || e.shard.closed.Load() || token != 0 && !e.hasHandle(token) {
+		return "", false
 	}
-	if expiry := value.NextExpiry(); expiry != 0 && mayHaveExpired(expiry, shard.host.Now()) {
-		return nil, ""
+	if expiry := value.NextExpiry(); expiry != 0 && mayHaveExpired(expiry, e.shard.host.Now()) {
+		return "", false
 	}
-	return e, value
+	return value, true
 }
 
 // mayHaveExpired excludes a local read, because an expiry must commit as a write before anyone observes it.

@@ -21,16 +21,39 @@ func (c *missCache) addKey(key string) (isRepeated bool) {
 	return isRepeated
 }
 
-// answerMiss completes the reads that wait for a load that found nothing, and releases
-// the record. It reports whether it did. A key that is read again gets a tombstone
-// instead, so that later reads are local.
-func (shard *Shard) answerMiss(p *pipeline) bool {
-	if len(p.queued) == 0 || slices.ContainsFunc(p.queued, needsWriteBack) {
-		return false
+// isFirstMiss reports whether a load that has found nothing can do without a write-back. A key
+// that is read again gets a tombstone instead, so that later reads are local.
+func (c *missCache) isFirstMiss(p *pipeline) bool {
+	return p.hasOnlyPlainReads() && !c.addKey(p.entry.key)
+}
+
+func (p *pipeline) hasOnlyPlainReads() bool {
+	return len(p.queued) > 0 && !slices.ContainsFunc(p.queued, needsWriteBack) && p.entry.shard.now.IsSynchronized() && p.transfer == nil
+}
+
+// confirmMiss answers the reads of a first miss once the node has shown that it is still the owner (O7). The record counts as loading until then.
+func (shard *Shard) confirmMiss(p *pipeline) {
+	if shard.hasTrustedLease() && !slices.ContainsFunc(p.queued, func(j job) bool { return j.requiresConfirmation() }) {
+		shard.answerMiss(p)
+		return
 	}
-	if !shard.canExecute(p) || !shard.hasTrustedLease() || p.transfer != nil || shard.recentMisses.addKey(p.entry.key) {
-		return false
+	p.lastMissSerial, p.confirmID = p.queued[len(p.queued)-1].task.serial, shard.allocateID()
+	shard.stats.Confirmations++
+	shard.replicator.Confirm(p.entry.key, p.entry.sequence, p.confirmID)
+}
+
+// finishMiss follows that confirmation, which does not cover the jobs that have arrived since.
+func (shard *Shard) finishMiss(p *pipeline) {
+	lastSerial := p.lastMissSerial
+	if p.lastMissSerial = 0; p.hasOnlyPlainReads() && p.queued[len(p.queued)-1].task.serial == lastSerial {
+		shard.answerMiss(p)
+	} else {
+		shard.writeBackLoad(p, &versioned.Copy{}, false)
 	}
+}
+
+// answerMiss completes the reads, and releases the record.
+func (shard *Shard) answerMiss(p *pipeline) {
 	for _, j := range p.queued {
 		request := j.task.request
 		record.Apply("", request.GetOperations(), record.Context{Now: shard.now.UnixMilli()}, request.GetResults())
@@ -38,12 +61,11 @@ func (shard *Shard) answerMiss(p *pipeline) bool {
 		shard.stats.LocalOperations++
 		shard.tasks.complete(j.task, nil)
 	}
-	p.queued = nil
+	p.queued, p.isLoading = nil, false
 	p.slot.Complete(shard.now.Monotonic)
 	shard.replicator.Cancel(p.entry.key) // It awaits a write-back (R18).
 	shard.reporter.SendDisowns(shard.releaseEntry(p.entry))
 	shard.admitWaitingWork()
-	return true
 }
 
 // needsWriteBack reports whether j is more than a local client's plain read.
@@ -53,5 +75,5 @@ func needsWriteBack(j job) bool {
 	}
 	request := j.task.request
 	isPlain := request.GetAction() == clientapi.Execute && request.GetToken() == 0 && request.GetRequestID() == "" && request.GetTurn() == clientapi.NoTurn
-	return !isPlain || request.ConfirmRead || len(request.GetOperations()) == 0 || !record.AreReadOnly(request.GetOperations()) || readsRevision(request.GetOperations())
+	return !isPlain || len(request.GetOperations()) == 0 || !record.AreReadOnly(request.GetOperations()) || readsRevision(request.GetOperations())
 }

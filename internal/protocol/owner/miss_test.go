@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
 func TestOnlyRepeatedMissWritesTombstone(t *testing.T) {
@@ -21,11 +22,40 @@ func TestOnlyRepeatedMissWritesTombstone(t *testing.T) {
 	require.True(t, isLocal)
 }
 
-func TestMissWithoutLeaseNeedsWriteQuorum(t *testing.T) {
-	c := newTestCluster(t)
-	c.requireSuccess(c.call(nodeA, Request{Key: "confirmed", Payload: &Execute{Step: Step{Operations: []record.Operation{record.Get()}}}, ConfirmRead: true}))
-	c.nodes[nodeA].hasLease = false
-	c.execute(nodeA, record.Get())
+// startUnconfirmedMiss returns a read of testKey at nodeA whose load has found nothing, and whose confirmation is in flight.
+func startUnconfirmedMiss(c *testCluster, confirmRead bool) *testRequest {
+	node := c.nodes[nodeA]
+	node.hasLease, node.isQuorumBlocked = confirmRead, true
+	read := c.submit(nodeA, Request{Payload: &Execute{Step: Step{Operations: []record.Operation{record.Get()}}}, ConfirmRead: confirmRead})
+	c.runUntilIdle()
+	node.quorumCalls = nil
+	node.OnLoaded(testKey, node.entries.find(testKey).sequence, versioned.Copy{}, false)
+	return read
+}
 
-	require.Len(t, c.stored, 2)
+func TestMissWithoutTrustedLeaseNeedsConfirmation(t *testing.T) {
+	for _, confirmRead := range []bool{false, true} {
+		c := newTestCluster(t)
+		read := startUnconfirmedMiss(c, confirmRead)
+		require.False(t, read.isDone)
+
+		c.nodes[nodeA].isQuorumBlocked = false
+		c.runUntilIdle()
+
+		c.requireSuccess(read)
+		require.Empty(t, c.stored)
+	}
+}
+
+func TestRaceReadFollowsConfirmationOfMiss(t *testing.T) {
+	c := newTestCluster(t)
+	first := startUnconfirmedMiss(c, true)
+	second := c.submit(nodeA, Request{Payload: &Execute{Step: Step{Operations: []record.Operation{record.Get()}}}, ConfirmRead: true})
+
+	c.nodes[nodeA].isQuorumBlocked = false
+	c.runUntilIdle()
+
+	c.requireSuccess(first)
+	c.requireSuccess(second)
+	require.Len(t, c.stored, 1, "only the write-back follows the second read")
 }

@@ -76,6 +76,8 @@ type pipeline struct {
 	unconfirmed []job // waiting for a confirmation to be sent
 	confirming  []job // waiting for confirmation confirmID
 	confirmID   uint64
+	// lastMissSerial, if not 0, is the last task of a miss that waits for confirmation confirmID (O17).
+	lastMissSerial uint64
 	// queuedBuffer saves an allocation for the usual one job of a load.
 	queuedBuffer [1]job
 	// unconfirmedToken and confirmingToken are unknown tokens that wait likewise, or 0 (H4).
@@ -339,7 +341,7 @@ func (shard *Shard) findPipeline(key string) *pipeline {
 // OnLoaded chooses the value of a granted record, and writes it back (R4).
 func (shard *Shard) OnLoaded(key string, sequence uint64, copied versioned.Copy, found bool) {
 	p := shard.findPipeline(key)
-	if p == nil || !p.isLoading || p.entry.sequence != sequence {
+	if p == nil || !p.isLoading || p.lastMissSerial != 0 || p.entry.sequence != sequence {
 		return
 	}
 	if err := p.latest.validate(&copied); err != nil {
@@ -348,12 +350,17 @@ func (shard *Shard) OnLoaded(key string, sequence uint64, copied versioned.Copy,
 	}
 	shard.tasks.traceStage(p.acquirer, clientapi.StageCommit)
 	shard.sessions.stalls.recordSlowLoad(p)
-	p.isLoading, p.loaded, p.loadedBuffer = false, &p.loadedBuffer, copied
+	if !found && shard.recentMisses.isFirstMiss(p) {
+		shard.confirmMiss(p)
+	} else {
+		shard.writeBackLoad(p, &copied, found)
+	}
+}
+
+func (shard *Shard) writeBackLoad(p *pipeline, copied *versioned.Copy, found bool) {
+	p.isLoading, p.loaded, p.loadedBuffer = false, &p.loadedBuffer, *copied
 	p.entry.requests = requestlog.Open(copied.Log)
 	p.unreportedProcess, p.unreportedLimit = session.DecodeAttachment(copied.Holder)
-	if !found && shard.answerMiss(p) {
-		return
-	}
 	if !found {
 		// A tombstone and its completed batches may have been purged (O13).
 		p.latest = state{}
@@ -401,6 +408,10 @@ func (shard *Shard) OnCommitted(key string, version versioned.Version) {
 func (shard *Shard) OnConfirmed(key string, id uint64) {
 	p := shard.findPipeline(key)
 	if p == nil || p.confirmID != id {
+		return
+	}
+	if p.lastMissSerial != 0 {
+		shard.finishMiss(p)
 		return
 	}
 	for _, j := range p.confirming {

@@ -389,8 +389,12 @@ var ownershipMutations = []mutation{
 		replaceText("protocol/owner", " || s.isAcquire", ""),
 	},
 	{
-		"O17 a miss needs no lease", "owner.TestMissWithoutLeaseNeedsWriteQuorum simulator.TestRaceMissArrivesAfterExpulsion",
-		forceFalse("protocol/owner#answerMiss", "!shard.hasTrustedLease()"),
+		"O17 a miss needs no lease", "owner.TestMissWithoutTrustedLeaseNeedsConfirmation simulator.TestRaceMissArrivesAfterExpulsion",
+		forceTrue("protocol/owner#confirmMiss", "shard.hasTrustedLease()"),
+	},
+	{
+		"O17 the confirmation of a miss covers a later read", "owner.TestRaceReadFollowsConfirmationOfMiss",
+		forceTrue("protocol/owner#finishMiss", "p.queued[len(p.queued)-1].task.serial == lastSerial"),
 	},
 	{
 		"O13 a retried batch runs twice", "owner.TestForwardIsResolvedAfterOwnersCrash",

@@ -157,11 +157,11 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R4 a loaded copy is not written back", "owner.TestLoadedCopyIsWrittenBack",
-		replaceText("protocol/owner#OnLoaded", "p.markChanged()", "if found { shard.setCommitted(p.entry, &copied) } else { p.markChanged() }"),
+		replaceText("protocol/owner#writeBackLoad", "p.markChanged()", "if found { shard.setCommitted(p.entry, copied) } else { p.markChanged() }"),
 	},
 	{
 		"R4 an absent key is not written back", "owner.TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight",
-		replaceText("protocol/owner#OnLoaded", "p.markChanged()", "if found { p.markChanged() } else { shard.setCommitted(p.entry, &copied) }"),
+		replaceText("protocol/owner#writeBackLoad", "p.markChanged()", "if found { p.markChanged() } else { shard.setCommitted(p.entry, copied) }"),
 	},
 	{
 		"R2 a scan needs only a read quorum", "replication.TestRaceLaggingFormerVotersAnswerScan replication.TestScanNeedsEveryMemberOfOpenSet",

@@ -18,10 +18,10 @@ type barrierRead struct {
 	round readbarrier.Round
 }
 
-// startBarrierRead reports whether the attempt has joined a round. Every other read is submitted instead, as one with several operations is.
+// startBarrierRead reports whether the attempt has joined a round. A later request of the process may overtake it, so it must be unordered.
 func (a *attempt) startBarrierRead(timeout time.Duration) (hasJoined bool) {
 	p, o := a.process, a.operation
-	if o.action != actionRead || o.turn != clientapi.NoTurn || o.hasID || o.id%2 == 0 || p.paused.depth > 0 {
+	if o.action != actionRead || o.turn != clientapi.NoTurn || o.hasID || !o.isUnordered || p.paused.depth > 0 {
 		return false
 	}
 	read := &barrierRead{attempt: a, ticket: p.core.TakeReadTicket(), timeout: timeout}

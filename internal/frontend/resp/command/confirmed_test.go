@@ -59,3 +59,30 @@ func TestPipelinedWriteDoesNotOvertakeRead(t *testing.T) {
 		require.Equal(t, []any{strconv.FormatInt(count, 10), count + 1, strconv.FormatInt(count+1, 10)}, client.ReceiveElements(3))
 	}
 }
+
+func TestReadThatLeavesBarrierKeepsItsOrder(t *testing.T) {
+	for name, isExpelled := range map[string]bool{"late witnesses": false, "expelled owner": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, servers := startThreeNodes(t)
+			owner, other := resptest.ConnectClient(t, servers[0]), resptest.ConnectClient(t, servers[1])
+			owner.RequireReply("SET key first", resptest.OKReply)
+			expected, lateCount := "first", cluster.Internal(0).Stats().ReadBarrier.LateWitnesses
+			if cluster.Isolate(0); isExpelled {
+				expected = "second"
+				require.Eventually(t, func() bool { return other.CallCommand("SET key second") == resptest.OKReply }, testcluster.Timeout, testcluster.PollInterval)
+			}
+
+			owner.SendCommands("GET key", "SET key last")
+			require.Eventually(t, func() bool {
+				return isExpelled || cluster.Internal(0).Stats().ReadBarrier.LateWitnesses > lateCount || !cluster.Internal(0).Stats().HasLease
+			}, testcluster.Timeout, testcluster.PollInterval)
+			cluster.Heal(0)
+
+			// The read fails if the node loses the record after the write has run.
+			if reply := owner.ReceiveReply(); reply != expected {
+				resptest.RequireErrorReply(t, reply, "TRYAGAIN")
+			}
+		})
+	}
+}
