@@ -23,6 +23,7 @@ func TestCommandsKnowEphemeralNodes(t *testing.T) {
 	require.Contains(t, output, "3 stable, 2 ephemeral")
 	firstName, secondName := cluster.Internal(first).Name(), cluster.Internal(second).Name()
 	require.Regexp(t, firstName+` .* ephemeral `, output)
+	require.Zero(t, cluster.Internal(first).Stats().Storage.DiskBytes)
 	requireExitCode(t, exitSuccess, "safe-to-stop", firstName, secondName)
 	require.Contains(t, requireExitCode(t, exitNegative, "safe-to-stop", "--zone", cluster.Config(first).Zone), "only ephemeral ones")
 	output = requireExitCode(t, exitFailure, "roll", "--", "false", "{node}")

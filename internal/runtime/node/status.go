@@ -30,6 +30,9 @@ func (n *Node) Stats() monitor.Stats {
 	stats := monitor.Stats{
 		Stats: n.core.Stats(), Transport: n.transport.Stats(), Storage: n.logs.addSyncs(n.replicas.Stats()),
 	}
+	if n.config.Ephemeral {
+		stats.Storage.DiskBytes = 0 // Its empty logs are in memory.
+	}
 	stats.QueuedEvents, stats.EventAcknowledgements = n.GetEventUsage()
 	return stats
 }

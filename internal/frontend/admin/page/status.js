@@ -49,8 +49,10 @@ function renderTotals({ status: { nodes, absent, partitions, failing_partitions:
   /** @type {(label: string, count: number, detail: string, className?: string) => HTMLElement} */
   const createTotal = (label, count, detail, className = "") => createElement("div", `card ${count > 0 ? className : ""}`,
     createElement("dt", "", label), createElement("dd", "", formatCount(Math.round(count))), createElement("dd", "muted", detail));
+  const reporting = nodes.filter((node) => node.report), stable = reporting.filter((node) => !node.ephemeral);
+  const zones = `in ${new Set(stable.map((node) => node.zone)).size} zones`;
   setChildren("totals",
-    createTotal("Nodes", totals.reporting_nodes, `in ${new Set(nodes.filter((node) => node.report).map((node) => node.zone)).size} zones`),
+    createTotal("Nodes", totals.reporting_nodes, stable.length < reporting.length ? `${stable.length} stable ${zones}` : zones),
     createTotal("Not running", absent.length, "or not reachable", "unavailable"),
     createTotal("Unavailable", failingCount, `of ${formatCount(partitions)} partitions`, "unavailable"),
     ...(health.blocked_logs > 0 ? [createTotal("Blocked logs", health.blocked_logs, "their records wait", "unavailable")] : []),
