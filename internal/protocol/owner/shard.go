@@ -65,6 +65,7 @@ type Shard struct {
 	shardState
 	replicator Replicator
 	closed     atomic.Bool
+	isInBatch  bool
 	process    *Process
 	memory     *memoryAccount
 
@@ -155,9 +156,15 @@ func (shard *Shard) connectParts(router *events.Router) {
 
 // beginCall starts a call into the shard, and reports whether the shard is open.
 func (shard *Shard) beginCall() bool {
-	shard.now = shard.host.Now()
+	if !shard.isInBatch {
+		shard.now = shard.host.Now()
+	}
 	return !shard.closed.Load()
 }
+
+// BeginBatch makes the calls until FinishCalls share one reading of the clock. They must submit
+// requests that have already arrived, so that this time lies within each. Leases use a new reading.
+func (shard *Shard) BeginBatch() { shard.now, shard.isInBatch = shard.host.Now(), true }
 
 // Receive handles a message from a current member.
 func (shard *Shard) Receive(from clustermap.Incarnation, message wire.Message) {

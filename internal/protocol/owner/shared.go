@@ -84,6 +84,7 @@ func (s *sharedSum) publish(own, limit int64) {
 // FinishCalls must follow the calls under one hold of the shard's lock. It tells the other shards what they have changed.
 func (shard *Shard) FinishCalls() {
 	memory, tasks := shard.memory, &shard.tasks
+	shard.isInBatch = false
 	memory.used.publish(memory.getUsedBytes(), memory.maxBytes)
 	memory.reserved.publish(memory.getReservedBytes(), memory.maxBytes)
 	tasks.acquireSum.publish(tasks.acquireBytes, shard.config.MaxPendingBytes)

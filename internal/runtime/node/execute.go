@@ -57,11 +57,21 @@ type completion struct {
 	onDone func(*owner.Request)
 	// stepCount is 1 for the request, plus 1 for a cancellation that refers to it.
 	stepCount atomic.Int32
+	callState
+}
+
+// callState is the part of a completion that belongs to one call of Execute.
+type callState struct {
 	// pacer is nil unless the caller waits for done alone. It then raises done after a retryable failure.
 	pacer *failurePacer
 	ctx   context.Context
 	// batch is the one that has held the failure, or nil.
 	batch *failureBatch
+	// hasShortTimeout is set if the caller counts in callerCounts.shortTimeoutCount.
+	hasShortTimeout bool
+	ticket          *owner.Ticket
+	// contextDone is the channel that the caller watches, or nil.
+	contextDone <-chan struct{}
 }
 
 var completions = sync.Pool{New: func() any {
@@ -85,69 +95,81 @@ func (c *completion) finishStep() {
 // Execute runs request to completion and returns its error. It overwrites request.Done,
 // request.Unordered and request.Deadline, and request.Timeout if ctx has a deadline.
 // If ctx ends first, the error also matches ctx.Err().
+//
+// Its steps are separate functions, so that the frames of a waiting caller are few and small.
+// Each caller whose stack grows costs a copy, and twice the memory.
 func (n *Node) Execute(ctx context.Context, request *owner.Request) error {
 	// A release that fails still ends its handle, so it is always submitted.
 	if err := ctx.Err(); err != nil && request.GetAction() != clientapi.Release {
 		return WrapUnavailable(err)
 	}
-	deadline, hasDeadline := ctx.Deadline()
-	if request.Deadline = 0; hasDeadline {
-		// A Timeout of 0 would select the default.
-		request.Timeout = max(time.Until(deadline), time.Nanosecond)
-		request.FinishTimeout = min(request.Timeout/finishTimeoutDivisor, maxFinishTimeout)
+	waiter := n.beginCall(ctx, request)
+	n.postCall(request, waiter)
+	isPaced := waiter.pacer != nil
+	if !n.waitForResult(waiter) {
+		isPaced = n.abandonCall(ctx, request, waiter)
 	}
-	acquire := request.AsAcquire()
-	if acquire != nil {
-		acquire.SubmittedAt = n.ReadMonotonicTime()
-		n.callers.acquireCount.Add(1)
-		defer n.callers.acquireCount.Add(-1)
-		if trace := clientapi.FindTrace(ctx); trace != nil {
-			acquire.Trace = trace
-			trace.BeginCall(n.clock.getElapsed())
-			defer func() { trace.EndCall(n.clock.getElapsed()) }()
-		}
-	}
-	waiter := completions.Get().(*completion)
-	waiter.stepCount.Store(1)
-	request.Done, request.Unordered = waiter.onDone, true
-	if hasDeadline && request.Timeout <= maxUnwatchedTimeout {
-		defer n.callers.shortTimeoutCount.Add(-1)
-		if n.callers.shortTimeoutCount.Add(1) >= floodCallerCount {
-			waiter.pacer, waiter.ctx = n.failures, ctx
-			if acquire != nil {
-				acquire.IsCancelled = func() bool { return isCancelled(ctx) } // H23
-			}
-		}
-	}
-	isPaced := n.submitAndWait(ctx, request, waiter)
-	waiter.pacer, waiter.ctx, waiter.batch = nil, nil, nil
-	completions.Put(waiter)
-	if request.Err == nil {
+	if n.endCall(request, waiter); request.Err == nil {
 		n.failures.recordSuccess()
 		return nil
 	}
 	return n.reportFailure(ctx, request.Err, isPaced)
 }
 
-// submitAndWait returns once the node no longer refers to request. It reports whether a failure has had its permit (B7).
-func (n *Node) submitAndWait(ctx context.Context, request *owner.Request, waiter *completion) (isPaced bool) {
-	ticket := request.IssueTicket()
-	if n.postCommand(command{request: request, ticket: ticket}) {
+// beginCall prepares request, and returns what its caller waits on.
+func (n *Node) beginCall(ctx context.Context, request *owner.Request) *completion {
+	waiter := completions.Get().(*completion)
+	waiter.stepCount.Store(1)
+	request.Done, request.Unordered, request.Deadline = waiter.onDone, true, 0
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		// A Timeout of 0 would select the default.
+		request.Timeout = max(time.Until(deadline), time.Nanosecond)
+		request.FinishTimeout = min(request.Timeout/finishTimeoutDivisor, maxFinishTimeout)
+		waiter.hasShortTimeout = request.Timeout <= maxUnwatchedTimeout
+	}
+	if waiter.hasShortTimeout && n.callers.shortTimeoutCount.Add(1) >= floodCallerCount {
+		waiter.pacer, waiter.ctx = n.failures, ctx
+	} else {
+		waiter.contextDone = ctx.Done()
+	}
+	if acquire := request.AsAcquire(); acquire != nil {
+		acquire.SubmittedAt = n.ReadMonotonicTime()
+		n.callers.acquireCount.Add(1)
+		if acquire.Trace = clientapi.FindTrace(ctx); acquire.Trace != nil {
+			acquire.Trace.BeginCall(n.clock.getElapsed())
+		}
+		if waiter.pacer != nil {
+			acquire.IsCancelled = func() bool { return isCancelled(ctx) } // H23
+		}
+	}
+	waiter.ticket = request.IssueTicket()
+	return waiter
+}
+
+func (n *Node) postCall(request *owner.Request, waiter *completion) {
+	if n.postCommand(command{request: request, ticket: waiter.ticket, contextDone: waiter.contextDone}) {
 		n.flushSoon()
 		n.expediteControl()
 	}
-	if waiter.pacer != nil {
-		if <-waiter.done; waiter.batch != nil {
-			waiter.batch.callers.Done()
-		}
+}
+
+// waitForResult returns false if the watched context ends first.
+func (n *Node) waitForResult(waiter *completion) bool {
+	if waiter.contextDone == nil {
+		<-waiter.done
 		return true
 	}
 	select {
 	case <-waiter.done:
+		return true
+	case <-n.sharedContexts.choose(waiter.contextDone):
 		return false
-	case <-ctx.Done():
 	}
-	if err := ticket.Withdraw(); err != nil {
+}
+
+// abandonCall returns once the node no longer refers to request. It reports whether a failure has had its permit (B7).
+func (n *Node) abandonCall(ctx context.Context, request *owner.Request, waiter *completion) (isPaced bool) {
+	if err := waiter.ticket.Withdraw(); err != nil {
 		request.Err = err
 		return false
 	}
@@ -158,6 +180,23 @@ func (n *Node) submitAndWait(ctx context.Context, request *owner.Request, waiter
 	}
 	<-waiter.done
 	return true
+}
+
+// endCall undoes beginCall.
+func (n *Node) endCall(request *owner.Request, waiter *completion) {
+	if waiter.batch != nil {
+		waiter.batch.callers.Done()
+	}
+	if waiter.hasShortTimeout {
+		n.callers.shortTimeoutCount.Add(-1)
+	}
+	if acquire := request.AsAcquire(); acquire != nil {
+		if n.callers.acquireCount.Add(-1); acquire.Trace != nil {
+			acquire.Trace.EndCall(n.clock.getElapsed())
+		}
+	}
+	waiter.callState = callState{}
+	completions.Put(waiter)
 }
 
 func isRetryable(err error) bool {

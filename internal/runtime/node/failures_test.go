@@ -68,7 +68,7 @@ func TestBatchWakesSleepingCallers(t *testing.T) {
 		cancelled, cancel := context.WithCancel(t.Context())
 		cancel()
 		finish := func(ctx context.Context, err error) time.Duration {
-			waiter := &completion{done: wakeup.NewSignal(), pacer: pacer, ctx: ctx}
+			waiter := &completion{done: wakeup.NewSignal(), callState: callState{pacer: pacer, ctx: ctx}}
 			waiter.stepCount.Store(1)
 			waiter.handleDone(&Request{Err: err})
 			if <-waiter.done; waiter.batch != nil {

@@ -4,7 +4,7 @@ package mutation
 var backPressureMutations = []mutation{
 	{
 		"B1 a caller queues on the core's mutex", "node.TestCallersDoNotWaitForBusyCore",
-		replaceText("runtime/node", "hasRun = q.isClosed ||", "hasRun = true ||"),
+		replaceText("runtime/node", "case q.isClosed ||", "case true ||"),
 	},
 	{
 		"B2 a backlog of writes takes the share of acquires", "admission.TestWindowOfAcquiresWidensOnlyDuringBacklogOfWrites",

@@ -8,7 +8,7 @@ var confirmedReadMutations = []mutation{
 	},
 	{
 		"O7 ConfirmReads lets another owner trust its lease", "integration.TestReadIsConfirmedUnlessBothNodesTrustLease",
-		forceFalse("protocol/core", "c.config.Ownership.ConfirmReads"),
+		forceFalse("protocol/core#submit", "p.core.config.Ownership.ConfirmReads"),
 	},
 	{
 		"O7 ConfirmReads lets another node's request trust the lease", "owner.TestOwnerConfirmsReadOfNodeThatTrustsLeases",

@@ -12,7 +12,7 @@ var intakeMutations = []mutation{
 	},
 	{
 		"B14 a caller waits for the core", "node.TestCallsReturnAtTheirDeadlinesWhileCoreIsBusy",
-		replaceText("runtime/node", "ticket := request.IssueTicket()", "var ticket *owner.Ticket"),
+		skipStatement("runtime/node", "waiter.ticket = request.IssueTicket()"),
 	},
 	{
 		"B14 an acquire overtakes the writes of its key", "owner.TestRequestsOfOneKeyKeepTheirOrderAcrossClasses",
