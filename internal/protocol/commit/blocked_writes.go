@@ -74,15 +74,6 @@ func (r *Router) logBlockedRequests() {
 	r.logBlockedConfirmations()
 }
 
-// logBlockedConfirmations may repeat those that are in a batch already, since that may have been lost.
-func (r *Router) logBlockedConfirmations() {
-	for _, key := range slices.Sorted(maps.Keys(r.confirmations)) {
-		if r.mayLackQuorum(key) {
-			r.appender.AppendConfirmation(r.confirmations[key].Confirmation, r.host.Now().Monotonic)
-		}
-	}
-}
-
 // logBlockedWrites logs the direct writes of dirty records that began before their voters failed.
 func (r *Router) logBlockedWrites() {
 	var keys []string

@@ -176,43 +176,6 @@ func (r *Router) OnLoaded(key string, sequence uint64, copied versioned.Copy, fo
 	r.Listener.OnLoaded(key, sequence, copied, found)
 }
 
-type outstandingConfirmation struct {
-	ownerlog.Confirmation
-	// isDirect is set once the Client has it, which then does the retransmissions.
-	isDirect bool
-}
-
-// confirmDirectly gives requested to the voters, unless it is answered or they have it.
-func (r *Router) confirmDirectly(requested ownerlog.Confirmation) {
-	if outstanding := r.confirmations[requested.Key]; outstanding.Confirmation == requested && !outstanding.isDirect {
-		r.confirmations[requested.Key] = outstandingConfirmation{requested, true}
-		r.client.Confirm(requested.Key, requested.Sequence, requested.ID)
-	}
-}
-
-// Confirm shares the open batch, whose commit proves ownership (L3). Without one it asks
-// the voters, which need no sync. Without a lease or a quorum, it starts a batch instead, as for an unbatched write.
-func (r *Router) Confirm(key string, sequence, id uint64) {
-	requested := ownerlog.Confirmation{Key: key, Sequence: sequence, ID: id}
-	r.confirmations[key] = outstandingConfirmation{Confirmation: requested}
-	now := r.host.Now()
-	if !r.HasOpenBatch() && (!r.appender.HasReserve() || r.host.HasLease(now) && !r.lacksQuorum(key) && !r.client.HasLateVoter(key)) {
-		r.confirmDirectly(requested)
-		return
-	}
-	r.appender.AppendConfirmation(requested, now.Monotonic)
-}
-
-// OnConfirmed implements replication.Listener. The voters also get the confirmations of
-// a late batch, so this passes on only the first answer. The other request must not outlast the record.
-func (r *Router) OnConfirmed(key string, id uint64) {
-	if r.confirmations[key].ID == id {
-		delete(r.confirmations, key)
-		r.client.CancelConfirmation(key)
-		r.Listener.OnConfirmed(key, id)
-	}
-}
-
 // Cancel stops all requests for key, which must not be dirty (L5).
 func (r *Router) Cancel(key string) {
 	if r.records[key] != nil {
@@ -244,13 +207,7 @@ func (l logListener) OnLogged(key string, version versioned.Version) {
 	l.router.Listener.OnCommitted(key, version)
 }
 
-func (l logListener) OnConfirmed(key string, id uint64) { l.router.OnConfirmed(key, id) }
-
 func (l logListener) BypassWrite(key string) { l.router.Flush(key) }
-
-func (l logListener) BypassConfirmation(requested ownerlog.Confirmation) {
-	l.router.confirmDirectly(requested)
-}
 
 // bypassStalledLog sends the writes in flight to the voters too, in rounds (L3). The later the
 // voters answer, the more writes share a round's packets or commit in the log before it.

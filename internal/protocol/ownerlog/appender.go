@@ -82,12 +82,6 @@ func (l *ownedLog) dropBefore(start uint64) {
 	}
 }
 
-// Confirmation is a request to prove ownership (O7).
-type Confirmation struct {
-	Key          string
-	Sequence, ID uint64
-}
-
 // AppendListener receives the results of an Appender. It may call the Appender.
 type AppendListener interface {
 	// OnLogged and OnConfirmed report the requests of a batch that every holder has acknowledged (L3).
@@ -224,12 +218,6 @@ func (a *Appender) AppendWrite(record *Record, copied *versioned.Copy, patch *ve
 func (a *Appender) ReplaceEntries(record *Record, copied *versioned.Copy, now time.Duration) int {
 	record.logged, record.repeatedAt = *copied, now
 	return a.appendEntry(record, &versioned.Patch{}, true, now)
-}
-
-// AppendConfirmation adds requested to the open batch, whose commit proves ownership (L3).
-func (a *Appender) AppendConfirmation(requested Confirmation, now time.Duration) {
-	open := a.joinBatch(now)
-	open.confirmations = append(open.confirmations, requested)
 }
 
 // appendEntry logs record.logged, as patch unless that is zero, and returns the entry's size.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/readbarrier"
 )
 
@@ -143,5 +144,48 @@ func TestHoldersConfirmReadsWithoutLeaseAndVoters(t *testing.T) {
 		for range 2 {
 			require.EqualValues(t, 1, s.readValue(s.owner, s.key))
 		}
+	})
+}
+
+// measureReadsThroughPause returns the longest of the reads that owner starts while witness is paused for witnessPauseTime.
+func (s *script) measureReadsThroughPause(owner, witness *node, key string) (longest time.Duration) {
+	s.acquireAndIncrement(owner, key)
+	s.schedule(witnessPauseTime, witness.process.beginStall(&witness.process.paused))
+	pendingCount := 0
+	for index := range int(witnessPauseTime / tickInterval) {
+		o, startedAt := &operation{key: key, isUnordered: index%2 == 0}, s.now
+		pendingCount++
+		s.history.recordCall(o)
+		s.history.submit(owner.process, o, time.Minute, func() {
+			require.NoError(s.t, o.err)
+			longest, pendingCount = max(longest, s.now-startedAt), pendingCount-1
+		})
+		s.runFor(tickInterval)
+	}
+	s.await("the reads", func() bool { return pendingCount == 0 })
+	return longest
+}
+
+const witnessPauseTime = 250 * time.Millisecond
+
+func TestPauseOfVoterDelaysNoReadByMore(t *testing.T) {
+	runOnHealthyCluster(t, withConfirmedReads(newProductionSettings(3)), func(s *script) {
+		others := s.listOthers()
+		require.InDelta(t, witnessPauseTime, s.measureReadsThroughPause(others[0], others[1], "key"), float64(tickInterval))
+	})
+}
+
+func TestPauseOfHolderHardlyDelaysReads(t *testing.T) {
+	chosen := withConfirmedReads(newProductionSettings(12))
+	chosen.config.Membership.Placement.MinLogMemberCount = fullCopyCount
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		s.runFor(5 * chosen.leaseDuration)
+		voters := s.listVoters("key")
+		owner := s.listOthers(voters...)[0]
+		holders := s.listLogs(owner)[0].Holders
+		index := slices.IndexFunc(s.nodes, func(n *node) bool {
+			return n != owner && !slices.Contains(voters, n) && clustermap.HasReplica(holders, n.process.core.Self())
+		})
+		require.Less(t, s.measureReadsThroughPause(owner, s.nodes[index], "key"), witnessPauseTime/5, "the voters stand in for a holder")
 	})
 }
