@@ -34,7 +34,7 @@ A holder that restarts loses all its logs to the others. Nothing moved them back
 
 ## Figures
 
-Commit 1bf5335f before its rebase, one idle machine with 32 cores, `--gomaxprocs 2`, 22 s of `ephemeral-*-66`, two runs of each. 60 ephemeral and 6 stable nodes, 60,000 devices, 12,000 operations/s.
+The commit that added `stable_nodes`, before shards and the read barrier. One idle machine with 32 cores, `--gomaxprocs 2`, 22 s of `ephemeral-*-66`, two runs of each. 60 ephemeral and 6 stable nodes, 60,000 devices, 12,000 operations/s.
 Fifty nodes stop at 8 s, and their devices reconnect over 2 s. No run had a violation, a lost handle, an unfinished operation or a false expulsion.
 
 | The fifty nodes | `healthy_s` | `resume_s` | Highest p99 of 100 ms | p99 of the other records |
@@ -43,7 +43,7 @@ Fifty nodes stop at 8 s, and their devices reconnect over 2 s. No run had a viol
 | Are killed | 0.9, 0.9 | 2.01, 2.01 | 126, 113 ms | 48, 32 ms |
 | Are killed with their watchers | 1.6, 1.7 | 2.01, 2.02 | 1,074, 1,141 ms | 137, 109 ms |
 
-A stable node took 0.52 cores. The machine used 12 to 14 cores before the event and 5 after it, so an ephemeral node with its load generator took about 0.16 cores at 200 operations/s. That was not profiled.
+A stable node took 0.52 cores. The machine used 12 to 14 cores before the event and 5 after it, so an ephemeral node with its load generator took about 0.16 cores at 200 operations/s. A profile showed wake-ups and system calls, and no single cause.
 An idle one beside three stable nodes took 0.02 cores and 35 MB.
 
 On 10 cores that other work saturated, the crash also lost nothing, but had one false expulsion and `healthy_s` 13.8: a stable node was demoted as saturated, and its homes moved back afterwards.

@@ -123,7 +123,11 @@ func (w *workload) awaitCopies(problem string, isSettled func(key string, held v
 		for _, k := range w.keys {
 			id := newest.HashKey(k.name)
 			if !slices.ContainsFunc(newest.Partitions[id].Voters, func(replica clustermap.Replica) bool {
-				held, isStored := w.findNode(replica.Incarnation).disk.replicas.GetHeader(uint32(id), k.name)
+				voter := w.findNode(replica.Incarnation)
+				if voter == nil {
+					return false // It has yet to learn of its admission.
+				}
+				held, isStored := voter.disk.replicas.GetHeader(uint32(id), k.name)
 				// A voter that has copied the partition and has no copy has purged the tombstone, or else never received it.
 				hasCopied := clustermap.HasReplica(newest.Partitions[id].GetCopiedSet(), replica.Incarnation)
 				if !isStored && hasCopied && w.invariants.removedSequences[k.name] >= w.invariants.commits[k.name].Version.Sequence {
