@@ -47,6 +47,7 @@ require (
 	github.com/munnerz/goautoneg v0.0.0-20191010083416-a7dc8b61c822 // indirect
 	github.com/rivo/uniseg v0.4.7 // indirect
 	github.com/roamkv/roamkv v0.0.0
+	github.com/roamkv/roamkv/clients/goredis v0.0.0
 	go.uber.org/atomic v1.12.0 // indirect
 	go.yaml.in/yaml/v3 v3.0.6
 )
@@ -54,3 +55,5 @@ require (
 replace github.com/roamkv/roamkv => ..
 
 tool github.com/roamkv/roamkv/cmd/roamkv
+
+replace github.com/roamkv/roamkv/clients/goredis => ../clients/goredis

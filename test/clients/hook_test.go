@@ -1,0 +1,132 @@
+package clients
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/clients/goredis"
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
+)
+
+// lossyConnection closes instead of reading, if losesReply is set.
+type lossyConnection struct {
+	net.Conn
+	losesReply *atomic.Bool
+	// waitForCommit returns once the write has been applied.
+	waitForCommit func()
+}
+
+func (c lossyConnection) Read(buffer []byte) (int, error) {
+	if !c.losesReply.Swap(false) {
+		return c.Conn.Read(buffer)
+	}
+	c.waitForCommit()
+	_ = c.Close()
+	return 0, io.EOF
+}
+
+func TestHookAppliesResentWritesOnce(t *testing.T) {
+	ctx, cluster := t.Context(), testcluster.Start(t, testcluster.Options{Settings: testcluster.LongLease})
+	addresses := []string{startServer(t, cluster, 0, access.Policy{}).Address(), startServer(t, cluster, 1, access.Policy{}).Address()}
+	observer := redis.NewClient(&redis.Options{Addr: addresses[1]})
+	defer observer.Close()
+	incrementIn := func(run func(context.Context, func(redis.Pipeliner) error) ([]redis.Cmder, error), key string) (int64, error) {
+		commands, err := run(ctx, func(pipeline redis.Pipeliner) error {
+			pipeline.Exists(ctx, key)
+			pipeline.IncrBy(ctx, key, 1)
+			pipeline.IncrBy(ctx, key, 9)
+			return nil
+		})
+		return commands[2].(*redis.IntCmd).Val(), err
+	}
+	writes := map[string]func(client *redis.Client, key string) (int64, error){
+		"command":     func(client *redis.Client, key string) (int64, error) { return client.IncrBy(ctx, key, 10).Result() },
+		"pipeline":    func(client *redis.Client, key string) (int64, error) { return incrementIn(client.Pipelined, key) },
+		"transaction": func(client *redis.Client, key string) (int64, error) { return incrementIn(client.TxPipelined, key) },
+	}
+	// runWithLostReply returns the value of key after a write whose first reply is lost, and whose resend reaches another node.
+	runWithLostReply := func(name, key string, hooks ...redis.Hook) (value string, err error) {
+		var losesReply atomic.Bool
+		var dialCount atomic.Int32
+		waitForCommit := func() {
+			require.Eventually(t, func() bool { return observer.Get(ctx, key).Val() == "10" }, testcluster.Timeout, testcluster.PollInterval)
+		}
+		client := redis.NewClient(&redis.Options{
+			ReadTimeout: testcluster.Timeout, IdentitySuffix: "read_timeout=" + testcluster.Timeout.String(),
+			Dialer: func(context.Context, string, string) (net.Conn, error) {
+				dialed, err := net.Dial("tcp", addresses[min(dialCount.Add(1)-1, 1)])
+				return lossyConnection{dialed, &losesReply, waitForCommit}, err
+			},
+		})
+		defer client.Close()
+		for _, hook := range hooks {
+			client.AddHook(hook)
+		}
+		_, err = writes[name](client, key+":warm-up")
+		require.NoError(t, err)
+		losesReply.Store(true)
+		reply, err := writes[name](client, key)
+		value = observer.Get(ctx, key).Val()
+		if err == nil {
+			require.Equal(t, value, strconv.FormatInt(reply, 10), name)
+		}
+		return value, err
+	}
+	for name := range writes {
+		value, err := runWithLostReply(name, "hooked:"+name, goredis.RequestIDHook{})
+		require.Equal(t, "10", value, name)
+		// go-redis does not resend a transaction that it has written.
+		require.Equal(t, name == "transaction", err != nil, "%s: %v", name, err)
+	}
+	value, err := runWithLostReply("command", "unhooked")
+	require.NoError(t, err)
+	require.Equal(t, "20", value, "the lost reply must cause a resend")
+}
+
+// listRequestIDIndexes returns the indexes of the commands to which the hook adds a request id.
+func listRequestIDIndexes(t *testing.T, lines ...[]any) (indexes []int) {
+	var commands []redis.Cmder
+	for _, line := range lines {
+		commands = append(commands, redis.NewCmd(t.Context(), line...))
+	}
+	require.NoError(t, goredis.RequestIDHook{}.ProcessPipelineHook(func(_ context.Context, sent []redis.Cmder) error {
+		for index, command := range sent {
+			if len(command.Args()) > len(lines[index]) {
+				require.Equal(t, lines[index], command.Args()[2:])
+				indexes = append(indexes, index)
+			}
+		}
+		return nil
+	})(t.Context(), commands))
+	return indexes
+}
+
+func TestHookGivesOneRequestIDToEachCommit(t *testing.T) {
+	multi, exec, read, write := []any{"MULTI"}, []any{"exec"}, []any{"get", "key"}, []any{[]byte("INCR"), "key"}
+	require.Equal(t, []int{0, 3, 6}, listRequestIDIndexes(t, write, multi, read, write, write, exec, write))
+	require.Empty(t, listRequestIDIndexes(t, multi, read, exec, []any{"ROAM.FENCED"}, []any{}))
+	require.Empty(t, listRequestIDIndexes(t, multi, write, []any{"ROAM.ONCE", "id", "exec"}))
+	require.Equal(t, []int{0}, listRequestIDIndexes(t,
+		[]any{"ROAM.FENCED", 7, "ROAM.CONFIRMED", "incr", "key"}, []any{"ROAM.FENCED", 7, "ROAM.ONCE", "id", "incr", "key"}))
+}
+
+func TestHookCoversEveryWriteOfServer(t *testing.T) {
+	client := redis.NewClient(&redis.Options{Addr: startServer(t, testcluster.Start(t, testcluster.Options{Nodes: 1}), 0, access.Policy{}).Address()})
+	defer client.Close()
+	commands, err := client.Command(t.Context()).Result()
+	require.NoError(t, err)
+	require.Contains(t, commands, "incr")
+	for name, info := range commands {
+		acceptsRequestID := info.FirstKeyPos == 1 && !slices.Contains([]string{"roam.acquire", "roam.release", "roam.ack"}, name)
+		require.Equal(t, acceptsRequestID && slices.Contains(info.Flags, "write"), listRequestIDIndexes(t, []any{name, "key"}) != nil, name)
+	}
+}
