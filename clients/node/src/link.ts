@@ -1,0 +1,152 @@
+import { setTimeout as sleep } from 'node:timers/promises';
+import type { ClusterClock } from './clock.js';
+import { type Command, Connection, type Reply } from './connection.js';
+import { UnavailableError } from './errors.js';
+import type { Settings } from './options.js';
+
+const HEARTBEAT_INTERVAL_MS = 500;
+const WATCHDOG_INTERVAL_MS = 250;
+const MIN_OPEN_TIMEOUT_MS = 5000;
+/** A connection that has had no reply for this time gets a PING. After twice this time it counts as broken. */
+const PING_DELAY_MS = 10_000;
+const NOTICE_WAIT_MS = '5000';
+/** A node stops reading from a connection that has 1,024 commands or 64 reads in progress. */
+const MAX_CONNECTION_LOAD = 1000;
+export const READ_WEIGHT = 16;
+const MAX_POOL_SIZE = 32;
+
+export interface LinkListener {
+  handleNotice(key: string, token: string, reason: string): void;
+  /** Follows each heartbeat, and the close. */
+  handleLinkUpdate(link: Link): void;
+}
+
+/** The connections and the client lease on one node. If one of its connections breaks, all close and the lease expires. */
+export class Link {
+  isClosed = false;
+  isDraining = false;
+  memberAddresses: string[] = [];
+  /** The number of sessions and event subscribers that need the link. */
+  userCount = 0;
+  readonly #connections = new Set<Connection>();
+  #pool: Connection[] = [];
+  readonly #control: Connection;
+  readonly #watchdog = setInterval(() => this.#checkSilence(), WATCHDOG_INTERVAL_MS);
+  #controlTimeoutMs: number;
+  #lease: Promise<string> | undefined;
+
+  constructor(readonly address: string, private readonly settings: Settings, private readonly clock: ClusterClock, private readonly listener: LinkListener) {
+    this.#controlTimeoutMs = Math.max(settings.failoverMs, MIN_OPEN_TIMEOUT_MS);
+    this.#control = this.openConnection();
+  }
+
+  get isIdle(): boolean {
+    return this.userCount === 0 && this.#pool.every((connection) => connection.load === 0);
+  }
+
+  /** Fails unless the node has contact with its cluster and is not draining. */
+  async open(): Promise<void> {
+    try {
+      await this.#sendHeartbeat();
+      if (this.isDraining) throw new UnavailableError(`the node at ${this.address} is draining`);
+    } catch (error) {
+      this.close(error);
+      throw error;
+    }
+    this.#controlTimeoutMs = this.settings.failoverMs;
+    this.#repeatHeartbeats().catch((error: unknown) => this.close(error));
+  }
+
+  close(cause: unknown): void {
+    if (this.isClosed) return;
+    this.isClosed = true;
+    clearInterval(this.#watchdog);
+    for (const connection of this.#connections) connection.close(cause);
+    this.listener.handleLinkUpdate(this);
+  }
+
+  send(commands: Command[], weight = 1): Promise<Reply> {
+    return this.#pickConnection(weight * commands.length).send(commands, weight);
+  }
+
+  /** Creates the lease at the first call, because a client without sessions needs none, and a read-only user gets none. */
+  getLease(): Promise<string> {
+    return (this.#lease ??= this.#createLease());
+  }
+
+  openConnection(): Connection {
+    if (this.isClosed) throw new UnavailableError(`no connection to ${this.address}`);
+    const connection = new Connection(this.address, this.settings, (closed, cause) => {
+      this.#pool = this.#pool.filter((pooled) => pooled !== closed);
+      // A token may have been lost with the connection. Only the expiry of the lease ends its handle.
+      if (this.#connections.delete(closed) && closed.isReady) this.close(cause);
+    });
+    this.#connections.add(connection);
+    return connection;
+  }
+
+  /** Closes a connection that has had no acquire, and keeps the link. */
+  closeConnection(connection: Connection): void {
+    this.#connections.delete(connection);
+    connection.close(new Error('the connection is no longer needed'));
+  }
+
+  #pickConnection(addedLoad: number): Connection {
+    for (const connection of this.#pool) {
+      if (connection.load === 0 || connection.load + addedLoad <= MAX_CONNECTION_LOAD) return connection;
+    }
+    if (this.#pool.length === MAX_POOL_SIZE) return this.#pool.reduce((best, other) => (other.load < best.load ? other : best));
+    const added = this.openConnection();
+    this.#pool.push(added);
+    return added;
+  }
+
+  async #createLease(): Promise<string> {
+    const connection = this.openConnection();
+    try {
+      const lease = (await connection.send([['ROAM.LEASE', String(this.settings.leaseMs)]]) as Buffer).toString();
+      this.#receiveNotices(connection, lease).catch((error: unknown) => this.close(error));
+      return lease;
+    } catch (error) {
+      this.#lease = undefined;
+      this.closeConnection(connection);
+      throw error;
+    }
+  }
+
+  async #receiveNotices(connection: Connection, lease: string): Promise<void> {
+    for (let cursor = 0; ;) {
+      const reply = await connection.send([['ROAM.NOTICES', lease, String(cursor), NOTICE_WAIT_MS]]) as [number, [Buffer, Buffer, Buffer][]];
+      cursor = reply[0];
+      for (const [key, token, reason] of reply[1]) this.listener.handleNotice(key.toString(), token.toString(), reason.toString());
+    }
+  }
+
+  async #repeatHeartbeats(): Promise<void> {
+    while (!this.isClosed) {
+      await sleep(HEARTBEAT_INTERVAL_MS, undefined, { ref: false });
+      await this.#sendHeartbeat();
+      this.listener.handleLinkUpdate(this);
+    }
+  }
+
+  /** ROAM.NODES fails on a node that is cut off. */
+  async #sendHeartbeat(): Promise<void> {
+    const [info, members] = await Promise.all([this.#control.send([['INFO', 'server']]), this.#control.send([['ROAM.NODES']])]);
+    this.isDraining = (info as Buffer).includes('roamkv_draining:1');
+    this.memberAddresses = (members as [Buffer, Buffer, Buffer][]).map((member) => member[2].toString());
+    const sentAt = performance.now();
+    const [seconds, microseconds] = await this.#control.send([['TIME']]) as [Buffer, Buffer];
+    this.clock.addSample(Number(seconds.toString()) * 1000 + Number(microseconds.toString()) / 1000, sentAt);
+  }
+
+  /** Counts ticks instead of time, so that a blocked event loop is not taken for a silent node. */
+  #checkSilence(): void {
+    for (const connection of this.#connections) {
+      connection.silentMs = connection.load === 0 ? 0 : connection.silentMs + WATCHDOG_INTERVAL_MS;
+      const timeoutMs = connection === this.#control ? this.#controlTimeoutMs : 2 * PING_DELAY_MS;
+      if (connection.silentMs > timeoutMs) connection.close(new Error(`no reply for ${timeoutMs} ms`));
+      else if (connection.silentMs === PING_DELAY_MS && connection !== this.#control) connection.send([['PING']]).catch(() => undefined);
+    }
+  }
+}

@@ -1,0 +1,125 @@
+"""The state that a client shares with its sessions."""
+
+import asyncio
+import contextlib
+import inspect
+from collections import deque
+from collections.abc import Callable
+from time import monotonic
+from typing import Any, Protocol, TypeVar
+
+from .errors import UnavailableError
+from .link import Link
+from .request import CommandTable
+from .retry import Attempt, RetryState, retry_attempts
+from .router import Router
+from .settings import Settings
+from .tasks import TaskSet
+
+MOVE_BATCH_SIZE = 500
+MOVE_BATCH_TIMEOUT_SECONDS = 0.25
+
+T = TypeVar("T")
+
+
+class TrackedSession(Protocol):
+    """What the core needs of a session."""
+
+    generation: int
+
+    def move_to_current_link(self) -> asyncio.Task[None]: ...
+    def handle_notice(self, token: bytes, reason: bytes) -> bool: ...
+    def mark_lost(self) -> None: ...
+
+
+async def run_callback(callback: Callable[[T], object], argument: T) -> None:
+    if inspect.isawaitable(result := callback(argument)):
+        await result
+
+
+class Core:
+    def __init__(self, addresses: list[str], settings: Settings) -> None:
+        self.settings = settings
+        self.router = Router(addresses, settings, self._handle_notice, self._handle_new_link)
+        self.tasks = TaskSet()
+        """Has the tasks that the close of the client cancels."""
+        self.shielded_tasks = TaskSet()
+        """Has the acquires and releases, which outlast the cancellation of their callers."""
+        self.command_table: CommandTable = {}
+        self.sessions: dict[bytes, TrackedSession] = {}
+        """In the order of their latest acquires, so that a second failover starts with the oldest grace periods."""
+        # Has an entry for each key with an operation in progress. It is None until another waits.
+        self._key_queues: dict[bytes, deque[asyncio.Future[None]] | None] = {}
+
+    async def lock_key(self, key: bytes) -> None:
+        """Admit one operation of key at a time. Otherwise a retry could be applied after a later write."""
+        if key not in self._key_queues:
+            self._key_queues[key] = None
+            return
+        queue = self._key_queues[key] = self._key_queues[key] or deque()
+        queue.append(turn := asyncio.get_running_loop().create_future())
+        try:
+            await turn
+        except asyncio.CancelledError:
+            if not turn.cancelled():
+                self.unlock_key(key)
+            raise
+
+    def unlock_key(self, key: bytes) -> None:
+        queue = self._key_queues[key]
+        while queue:
+            if not (turn := queue.popleft()).cancelled():
+                turn.set_result(None)
+                return
+        del self._key_queues[key]
+
+    async def run_call(self, key: bytes, is_write: bool, attempt: Attempt[T]) -> T:
+        """The timeout starts with this call, and includes the wait for earlier calls on key."""
+        state = self.create_retry_state(is_write)
+        await self.lock_key(key)
+        try:
+            if monotonic() > state.deadline:
+                raise UnavailableError("the call has timed out behind earlier calls on its key")
+            return await retry_attempts(self.router, state, attempt)
+        finally:
+            self.unlock_key(key)
+
+    def create_retry_state(self, is_write: bool) -> RetryState:
+        return RetryState(monotonic() + self.settings.timeout_seconds, is_write)
+
+    async def close(self) -> None:
+        self.tasks.cancel_tasks()
+        await self.router.close()
+        await self.shielded_tasks.wait_for_tasks()
+
+    def _deliver_notice(self, key: bytes, token: bytes, reason: bytes) -> bool:
+        return key in self.sessions and self.sessions[key].handle_notice(token, reason)
+
+    def _handle_notice(self, key: bytes, token: bytes, reason: bytes) -> None:
+        """A notice can overtake the reply with its token, so it then waits for the acquire in progress."""
+
+        async def deliver_in_order() -> None:
+            await self.lock_key(key)
+            self._deliver_notice(key, token, reason)
+            self.unlock_key(key)
+
+        if not self._deliver_notice(key, token, reason) and key in self._key_queues:
+            self.tasks.start_task(deliver_in_order())
+
+    def _handle_new_link(self, link: Link) -> None:
+        self.tasks.start_task(self._move_sessions(link))
+
+    async def _move_sessions(self, link: Link) -> None:
+        """Pace the moves by the faster half of each batch, so that unavailable keys do not slow them down."""
+        sessions = list(self.sessions.values())
+        for start in range(0, len(sessions), MOVE_BATCH_SIZE):
+            if link is not self.router.current or link.is_closed:
+                return
+            batch = sessions[start : start + MOVE_BATCH_SIZE]
+            finished: asyncio.Queue[Any] = asyncio.Queue()
+            for session in batch:
+                session.move_to_current_link().add_done_callback(finished.put_nowait)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(MOVE_BATCH_TIMEOUT_SECONDS):
+                    for _ in range(len(batch) // 2):
+                        await finished.get()
