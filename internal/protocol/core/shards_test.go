@@ -47,7 +47,7 @@ func takeSent[M wire.Message](t *testing.T, n *testNode) (messages []M) {
 func TestEveryMessageHasRoute(t *testing.T) {
 	n, header := newBusyNode(t)
 	for kind := wire.FirstReplicationKind; kind != 0; kind++ {
-		if message := newMessage(kind); message != nil && n.selectPlane(newMessage(kind)) == nil {
+		if message := newMessage(kind); message != nil && n.selectPlane(message) == nil {
 			require.NotPanics(t, func() { n.deliverToShards(delivery{header: header, message: message}) }, "kind %d", kind)
 		}
 	}

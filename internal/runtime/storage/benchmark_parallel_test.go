@@ -126,3 +126,31 @@ func prepareWrites() []preparedWrite {
 	}
 	return writes
 }
+
+// BenchmarkRestart opens a log of five million copies, most of them cold, which needs 9 GB of disk.
+// Run it with -benchtime 1x. The time on a slow disk follows from the bytes read.
+func BenchmarkRestart(b *testing.B) {
+	const keyCount, hotKeyCount, writeCount = 5_000_000, 1_500_000, 2_500_000
+	l, writes := newDenseLog(b, keyCount), prepareWrites()
+	for count := range writeCount {
+		if l.write(rand.IntN(hotKeyCount), 50, writes); count%4096 == 0 {
+			syncLog(b, l.replicas)
+		}
+	}
+	require.NoError(b, l.Close())
+	path, stats := l.path, l.replicas.Stats()
+	*l = denseLog{}
+	fileSystem, heapBytes := &readCountingFileSystem{FileSystem: OSFileSystem{}}, readHeapBytes()
+	cpuTime := readProcessCPUTime()
+	for b.Loop() {
+		fileSystem.readBytes, l.Directory = 0, &Directory{path: path, options: Options{FileSystem: fileSystem}.applyDefaults()}
+		require.NoError(b, l.open())
+		require.NoError(b, l.Close())
+	}
+	b.ReportMetric((readProcessCPUTime()-cpuTime).Seconds()/float64(b.N), "cpu-s/op")
+	b.ReportMetric(float64(fileSystem.readBytes)/1e6, "read-MB")
+	b.ReportMetric(float64(stats.DiskBytes)/1e6, "disk-MB")
+	b.ReportMetric(float64(stats.WrittenBytes)/1e6, "written-MB")
+	b.ReportMetric(float64(stats.CompactedBytes)/1e6, "compacted-MB")
+	b.ReportMetric((readHeapBytes()-heapBytes)/keyCount, "index-B/key")
+}
