@@ -94,6 +94,8 @@ The others cover separate resources: the Go scheduler, clients' buffers and the 
 The [write path](design/write-path.md) found that syncs and wake-ups dominate the cost of a write. The entries on syncs and on paced polling continue from there.
 
 - [A log with an index in memory, instead of Pebble](design/storage-engine.md)
+- [Checkpoints and archive segments](design/cold-data.md)
+- [The voter and its log on all cores](design/voter-shards.md)
 - [Syncs without a timer, asynchronous in a busy process](design/group-commit.md)
 - [A pool of goroutines reads the disk](design/disk-reads.md)
 - [Every I/O error is retried](design/io-errors.md)

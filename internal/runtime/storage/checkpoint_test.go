@@ -47,8 +47,8 @@ type mixedLog struct {
 const mixedKeyCount, hotKeyInterval = 1000, 10
 
 // newMixedLog interleaves the first writes of the keys with overwriteCount overwrites each.
-func newMixedLog(t *testing.T, seed uint64, overwriteCount int) *mixedLog {
-	random := rand.New(rand.NewPCG(seed, 0))
+func newMixedLog(t *testing.T, overwriteCount int) *mixedLog {
+	random := rand.New(rand.NewPCG(1, 0))
 	m := &mixedLog{T: t, fileSystem: newCrashFileSystem(random), random: random, state: newLogState()}
 	m.Directory = &Directory{path: testPath, options: Options{FileSystem: m.fileSystem, MinSegmentBytes: 2048, MinCheckpointBytes: 64 << 10}.applyDefaults()}
 	require.NoError(t, m.open())
@@ -96,7 +96,7 @@ func (m *mixedLog) listColdLocations() (locations []location) {
 func TestCompactionLeavesColdCopiesAlone(t *testing.T) {
 	t.Parallel()
 	for _, overwriteCount := range []int{0, 3} {
-		m := newMixedLog(t, 1, overwriteCount)
+		m := newMixedLog(t, overwriteCount)
 		m.writeHotKeys(4 * mixedKeyCount)
 		before, locations := m.replicas.Stats(), m.listColdLocations()
 		m.writeHotKeys(8 * mixedKeyCount)
@@ -111,7 +111,7 @@ func TestCompactionLeavesColdCopiesAlone(t *testing.T) {
 
 func TestRestartReadsCheckpointAndLaterSegmentsOnly(t *testing.T) {
 	t.Parallel()
-	m := newMixedLog(t, 1, 2)
+	m := newMixedLog(t, 2)
 	expected := m.replicas.Stats()
 	m.fileSystem.root.losePower()
 	fileSystem := &readCountingFileSystem{FileSystem: m.fileSystem}
@@ -128,7 +128,7 @@ func TestRestartReadsCheckpointAndLaterSegmentsOnly(t *testing.T) {
 
 func TestRemovalsFreeColdSegments(t *testing.T) {
 	t.Parallel()
-	m := newMixedLog(t, 1, 2)
+	m := newMixedLog(t, 2)
 	fullBytes := m.fileSystem.root.countBytes()
 	for target := range m.state.copies {
 		m.replicas.Remove(target.partition, target.key)
@@ -172,7 +172,7 @@ func TestFormatRisesOnlyWithEntryThatNeedsIt(t *testing.T) {
 // A restart does not read the segments before the checkpoint, so their damage shows in a read or a scrub.
 func TestDamageBeforeCheckpointIsDetectedOrHarmless(t *testing.T) {
 	t.Parallel()
-	original, lateCount, quarantineCount := newMixedLog(t, 1, 2), 0, 0
+	original, lateCount, quarantineCount := newMixedLog(t, 2), 0, 0
 	require.NoError(t, original.Close())
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -200,7 +200,7 @@ func TestDamageBeforeCheckpointIsDetectedOrHarmless(t *testing.T) {
 
 func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
 	t.Parallel()
-	m := newMixedLog(t, 1, 0)
+	m := newMixedLog(t, 0)
 	scrubAll := func() (err error) {
 		for count := len(m.replicas.checkpointed); count > 0 && err == nil; count-- {
 			err = m.replicas.scrubNextSegment()
@@ -215,7 +215,7 @@ func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
 // A checksum mismatch can come from faulty memory, so the restart decides.
 func TestIntactLogOpensAfterFalseReportOfDamage(t *testing.T) {
 	t.Parallel()
-	m := newMixedLog(t, 1, 0)
+	m := newMixedLog(t, 0)
 	_ = m.replicas.recordResult(reading, ErrCorrupt)
 	_ = m.Close()
 	_, err := m.fileSystem.findInode(m.replicas.path + "/" + damageFileName)
