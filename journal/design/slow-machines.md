@@ -23,6 +23,27 @@ Both ran on three shared cores, so they show causes and no rates.
 | 32 s of slowness moved any amount of data | A second for each 10 MiB | 3 GB wait for the limit of 5 minutes |
 | Every finished copy of a partition made a map, up to ten a second | A budget (D9) | Two a second after the first 20 |
 
+## Together
+
+`dense-6` with 1.8 million records and 30 s, one node at 60% of its CPU, and a crash during 17 s of twice the load. Three alternating runs on an idle machine of 32 cores, of 3a57c5ee with and without the changes above:
+
+| | Before | After |
+|---|---|---|
+| Maps | 375, 344, 205 | 122, 113, 95 |
+| Changes of demotion | 19, 10, 8 | 11, 6, 4 |
+| Unfinished operations | 1,861,271; 473,920; 0 | 0, 0, 0 |
+| 99% of the lost devices resume, s | 27.4, 24.0, 15.7 | 13.8, 14.4, 10.4 |
+| False expulsions | 0 | 0 |
+
+The first run before had the busiest host, and in the last run after, the crash hit no voter. The machine is overloaded in all of them.
+In three of the six, the slow node's only neighbour in its zone was demoted next, because it had taken twice the writes. Requiring more evidence against such a substitute would also delay the demotion of a whole slow zone, so that was not tried.
+
+## Slow handshakes
+
+At 1,000 nodes, handshakes with the slowest machines took over 10 s, and their peers kept routing around those links. By the code, each such switch made its node test all 999 links, which opens them at once instead of one by one. Each search also tried new relays in every round, with a handshake for each.
+The transport now says that a link waits for a handshake, and M15 treats that as a queue. A script of 30 monitors then opens no further connection, where it opened all. This was not measured on a large cluster.
+Session resumption was not built: it shortens only a pair's second handshake, and a new cluster has only first ones.
+
 ## Options that were not taken
 
 - **Homes report their overdue transfers.** That measures the harm directly. But an owner may rightly defer a transfer while its voters are down, and only a marker tells that from a queue, which is the round trip again. It would also expel on one member's word.

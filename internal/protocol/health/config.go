@@ -39,6 +39,8 @@ type Config struct {
 	// IsLosingPackets reports whether the direct link to address needs many retransmissions (M15).
 	// It may be nil, and must not block.
 	IsLosingPackets func(address string, lane wire.Lane) bool
+	// IsHandshaking reports whether its frames wait for a handshake (M15). The same applies to it.
+	IsHandshaking func(address string, lane wire.Lane) bool
 }
 
 // DefaultConfig returns the production settings.

@@ -207,7 +207,7 @@ func (r *router) beginRound(peer *Peer, now time.Duration) {
 	s := &current.search
 	s.roundCount++
 	factor := min(s.roundCount, maxBackoffFactor)
-	if now < current.queueingUntil || m.expectsQueue(peer) {
+	if now < current.queueingUntil || m.expectsQueue(peer) || r.awaitsHandshake(peer) {
 		factor = maxBackoffFactor
 	}
 	s.waited, s.timeout = s.waited+s.timeout, time.Duration(factor)*m.testTimeout.load()
@@ -293,12 +293,13 @@ func (r *router) selectRelay(target *Peer, seed uint64, isEligible func(*Peer) b
 	m, currentRelay := r.monitor, target.getPath(r.lane).relay.Load()
 	seed = xxh3.HashStringSeed(target.address, xxh3.HashStringSeed(m.self.address, seed))
 	var highestScore uint64
+	avoidsHandshakes := r.awaitsHandshake(target)
 	for _, relay := range m.directory.Load().members {
 		firstHop := relay.getPath(r.lane)
 		if relay == m.self || relay == target || !relay.isStable() || relay == currentRelay || firstHop.relay.Load() != nil || firstHop.search.roundCount > 1 {
 			continue
 		}
-		if score := xxh3.HashStringSeed(relay.address, seed); score >= highestScore && isEligible(relay) {
+		if score := xxh3.HashStringSeed(relay.address, seed); score >= highestScore && isEligible(relay) && (!avoidsHandshakes || relay.wasHeard.Load()) {
 			selected, highestScore = relay, score
 		}
 	}
@@ -379,6 +380,13 @@ func (r *router) isLosingPackets(peer *Peer) bool {
 	return isLosingPackets != nil && isLosingPackets(peer.address, r.lane)
 }
 
+// awaitsHandshake reports whether the data lane to peer waits for a handshake. Tests of further
+// links would add handshakes to that queue, and each of those would cause more tests.
+func (r *router) awaitsHandshake(peer *Peer) bool {
+	isHandshaking := r.monitor.config.IsHandshaking
+	return r.lane != wire.ControlLane && isHandshaking != nil && isHandshaking(peer.address, r.lane)
+}
+
 // setRelay ends the search. A nil relay selects the direct link.
 func (r *router) setRelay(peer, relay *Peer, now time.Duration) {
 	m, current := r.monitor, peer.getPath(r.lane)
@@ -394,7 +402,9 @@ func (r *router) setRelay(peer, relay *Peer, now time.Duration) {
 		if current.replyCount = 0; r.lane != wire.ControlLane {
 			peer.lastMarkerAt.store(0) // The outstanding marker is lost, so its repetition need not wait.
 			peer.markerRepeatCount.Store(0)
-			m.testAllLinks(now)
+			if !r.awaitsHandshake(peer) {
+				m.testAllLinks(now)
+			}
 		}
 	}
 }

@@ -53,8 +53,10 @@ func (l *link) dialPeer() (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.setHandshaking(true)
 	slot := t.dialWindow.acquireSlot(t.ctx, l.lane, connectSlotTimeout)
 	defer slot.close()
+	l.setHandshaking(false)
 	if !l.advanceDial(dialConnecting) {
 		return nil, errDuplicate
 	}
@@ -63,6 +65,8 @@ func (l *link) dialPeer() (*connection, error) {
 		return nil, err
 	}
 	slot.extend(handshakeSlotTimeout)
+	l.setHandshaking(true)
+	defer l.setHandshaking(false)
 	established, err := t.runHandshake(conn, l.lane, func(c *connection) error {
 		err := l.exchangeAsDialer(c)
 		switch {
@@ -84,6 +88,20 @@ func (l *link) dialPeer() (*connection, error) {
 		t.closeOtherInstances(l.address, established.peerInstanceID)
 	}
 	return established, err
+}
+
+func (l *link) setHandshaking(isHandshaking bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isHandshaking = isHandshaking
+}
+
+// IsHandshaking reports whether the frames to address on lane wait for a handshake, or for their turn to
+// begin one. That is a queue at one of the two nodes, and says nothing against the link. It does not block.
+func (t *Transport) IsHandshaking(address string, lane wire.Lane) bool {
+	link := t.lockLink(linkKey{address, lane})
+	defer link.mutex.Unlock()
+	return link.isHandshaking && link.connection == nil
 }
 
 // advanceDial sets the dial state, unless the peer has connected meanwhile.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"net"
 	"testing"
 	"time"
 
@@ -30,4 +31,22 @@ func TestExpiredDialSlotIsReleasedOnce(t *testing.T) {
 	defer held.close()
 	expired.close()
 	require.Len(t, window, 1)
+}
+
+func TestOnlyAcceptedDialIsHandshaking(t *testing.T) {
+	dialer := startPeer(t, createCredentials(t))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	address := listener.Addr().String()
+	require.False(t, dialer.IsHandshaking(address, wire.ControlLane))
+
+	dialer.sendAndFlush(address, "frame")
+	silent, err := listener.Accept()
+	require.NoError(t, err)
+	waitUntil(t, func() bool { return dialer.IsHandshaking(address, wire.ControlLane) })
+
+	require.NoError(t, listener.Close())
+	require.NoError(t, silent.Close())
+	waitUntil(t, func() bool { return !dialer.IsHandshaking(address, wire.ControlLane) })
 }

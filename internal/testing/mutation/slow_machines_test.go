@@ -74,4 +74,16 @@ var slowMachineMutations = []mutation{
 		"D9 a demotion waits for the budget", "placement.TestLongCopyCommitsFewMaps",
 		forceFalse("protocol/placement", "demotion&^member.Demotion != 0"),
 	},
+	{
+		"M15 a relay around a handshake tests all links", "health.TestSlowHandshakeCausesNoFurtherHandshakes",
+		forceTrue("protocol/health", "!r.awaitsHandshake(peer)"),
+	},
+	{
+		"M15 a handshake is bypassed through further handshakes", "health.TestSlowHandshakeCausesNoFurtherHandshakes",
+		replaceText("protocol/health", "avoidsHandshakes := r.awaitsHandshake(target)", "avoidsHandshakes := false"),
+	},
+	{
+		"M15 a handshake gets no more time", "health.TestSlowHandshakeCausesNoFurtherHandshakes",
+		replaceText("protocol/health", " || r.awaitsHandshake(peer) {", " {"),
+	},
 }
