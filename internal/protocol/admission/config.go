@@ -91,6 +91,12 @@ const (
 	// roundTripPeriod is the time over which the fastest commit measures the round trip.
 	roundTripPeriod = 10 * time.Second
 
+	// A backlog of minRecoveredBacklogAge is examined once in each recoveryPeriod. In a recovery, new
+	// work may fill recoveryFactor windows.
+	minRecoveredBacklogAge = time.Second
+	recoveryPeriod         = 200 * time.Millisecond
+	recoveryFactor         = 2
+
 	// medianStepDivisor makes each sample move a median by a sixteenth.
 	medianStepDivisor = 16
 	minMedian         = 100 * time.Microsecond

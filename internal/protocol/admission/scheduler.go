@@ -51,8 +51,11 @@ func NewScheduler(config Config, start StartFunc) *Scheduler {
 
 // CountFreeSlots returns how much new work of class may start without waiting.
 func (s *Scheduler) CountFreeSlots(class Class) int {
-	if c := &s.classes[class]; len(c.groups) == 0 {
+	switch c := &s.classes[class]; {
+	case len(c.groups) == 0:
 		return max(0, c.getLimit()-c.heldWeight)
+	case c.recovery.isActive:
+		return max(0, recoveryFactor*c.getLimit()-c.heldWeight)
 	}
 	return 0
 }
@@ -93,6 +96,7 @@ func (s *Scheduler) Admit(work Work, class Class, peers Peers, now time.Duration
 func (s *Scheduler) Enqueue(work Work, class Class, peers Peers) {
 	c := &s.classes[class]
 	c.add(work, peers, c.getMaxGroupSize())
+	c.recovery.queuedCount++
 }
 
 // Hold gives slot to work that must not wait, even if the window of class is full.
@@ -161,6 +165,7 @@ func (s *Scheduler) StartWaiting(now time.Duration) {
 		for c := &s.classes[class]; len(c.groups) > 0 && (c.hasFreeSlot() || !c.groups[0].isAwaited()); {
 			c.takeOldestGroup(func(work Work) {
 				c.acquireSlot(work.GetSlot(), now)
+				c.recovery.dequeuedCount++
 				s.start(work, class)
 			})
 		}
@@ -198,6 +203,8 @@ func (s *Scheduler) ExpireSlots(now time.Duration) {
 		s.classes[Acquires].stallTimeout = 0
 	}
 	for class := range classCount {
-		s.classes[class].expireSlots(now, &s.config)
+		c := &s.classes[class]
+		c.expireSlots(now, &s.config)
+		c.recovery.tick(now, len(c.groups) == 0)
 	}
 }

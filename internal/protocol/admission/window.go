@@ -14,6 +14,7 @@ type window struct {
 	class             Class
 	limit, heldWeight int
 	distance          *distance
+	recovery          recovery
 	// competitor, if not nil, is a class whose backlog makes all work slow. This window then
 	// follows that class's, because each gets throughput in proportion to its slots.
 	competitor *classState
@@ -88,7 +89,7 @@ func (w *window) acquireSlot(s *Slot, now time.Duration) {
 }
 
 func (w *window) recordLatency(latency time.Duration) {
-	if w.class == Writes || w.class == Commits {
+	if w.recovery.completedCount++; w.class == Writes || w.class == Commits {
 		w.distance.recordCommit(latency)
 	}
 	w.hasFastCompletion = w.hasFastCompletion || latency <= targetLatency

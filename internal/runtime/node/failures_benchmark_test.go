@@ -27,22 +27,23 @@ func BenchmarkDelayAfterDeadline(b *testing.B) {
 	})
 	b.Run("outage", func(b *testing.B) {
 		cluster := testcluster.Start(b, testcluster.Options{})
-		increment := acquireDevices(b, cluster.Node(0))
+		increment := acquireDevices(b, cluster.Node(0), deviceCount)
 		cluster.Isolate(0)
 		measureCalls(b, shortTimeout, increment)
 	})
 	for _, timeout := range []time.Duration{shortTimeout, time.Second, time.Minute} {
 		b.Run(fmt.Sprint("overload/timeout=", timeout), func(b *testing.B) {
-			measureCalls(b, timeout, acquireDevices(b, testcluster.Start(b, testcluster.Options{}).Node(0)))
+			measureCalls(b, timeout, acquireDevices(b, testcluster.Start(b, testcluster.Options{}).Node(0), deviceCount))
 		})
 	}
 }
 
 type deviceCall func(ctx context.Context, deviceIndex int) error
 
-func acquireDevices(b *testing.B, node *roamkv.Node) (increment deviceCall) {
+func acquireDevices(b *testing.B, node *roamkv.Node, deviceCount int) (increment deviceCall) {
 	handles := make([]*roamkv.Handle, deviceCount)
 	var callers errgroup.Group
+	callers.SetLimit(4096)
 	for index := range handles {
 		callers.Go(func() (err error) {
 			handles[index], err = node.Acquire(b.Context(), strconv.Itoa(index))

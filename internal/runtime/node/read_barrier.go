@@ -46,7 +46,7 @@ func (n *Node) ReadAfterRound(ctx context.Context, key string, token uint64) (re
 		}
 		select {
 		case <-round:
-		case <-ctx.Done():
+		case <-n.sharedContexts.choose(ctx.Done()):
 			return "", false
 		}
 		if current, isRead := n.ReadConfirmed(key, token, ticket); isRead {

@@ -59,6 +59,14 @@ var intakeMutations = []mutation{
 		forceFalse("frontend/resp/conn", "c.pipeline.limited != nil"),
 	},
 	{
+		"B2 new work waits behind the rest of a backlog", "admission.TestLightLoadOvertakesRemainingBacklog",
+		forceFalse("protocol/admission", "c.recovery.isActive"),
+	},
+	{
+		"B2 new work overtakes a backlog in an overload", "admission.TestLastingOverloadIsServedInOrder",
+		forceTrue("protocol/admission", "2*r.queuedCount < r.completedCount"),
+	},
+	{
 		"B3 an acquire ignores the time of its load", "admission.TestDeadlineOfAcquireIncludesItsLoad",
 		forceTrue("protocol/admission", "next.heldWeight == 0"),
 	},
