@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// The input behind the first write may have minBurstLimitBytes, or a burstMemoryDivisor-th of the budget if that is more.
 	minBurstLimitBytes, burstMemoryDivisor = maxBulkLoadBytes, 6
 	pieceBytes                             = 64 << 10
+	// A pause of up to maxPolledTime is polled, because the timers of an idle Go runtime take a millisecond.
+	maxPolledTime = 150 * time.Microsecond
 	// goRecordBytes divides the sizes of the first TLS 1.3 records that a Go program sends.
 	goRecordBytes = 1186
 )
@@ -162,7 +165,6 @@ func (c *Conn) checkBurst() error {
 // readPiece holds what arrives within timeout. It fails with os.ErrDeadlineExceeded if nothing does.
 func (c *Conn) readPiece(timeout time.Duration) (size int, err error) {
 	b, buffer := &c.burst, piecePool.Get().(*[pieceBytes]byte)
-	defer piecePool.Put(buffer)
 	size, err = c.readUntil(buffer[:], time.Time{})
 	mustWait := timeout > 0 && size == 0 && errors.Is(err, os.ErrDeadlineExceeded)
 	if mustWait {
@@ -175,23 +177,39 @@ func (c *Conn) readPiece(timeout time.Duration) (size int, err error) {
 	if size > 0 {
 		c.Library.RecordInput(goredis.Input{Size: size, OverlapsCalls: b.IsBetweenCommands && c.pipeline.count > 0})
 		c.recordPiece(buffer[:size], mustWait, false)
-		b.held.pushChunk(inputChunk{slices.Clone(buffer[:size]), c.socket.arrival})
 		c.usage.addBurstBytes(size)
 	}
+	if size == pieceBytes {
+		b.held.pushChunk(inputChunk{data: buffer[:], arrival: c.socket.arrival, pooled: buffer})
+		return size, err
+	}
+	if size > 0 {
+		b.held.pushChunk(inputChunk{data: slices.Clone(buffer[:size]), arrival: c.socket.arrival})
+	}
+	piecePool.Put(buffer)
 	return size, err
 }
 
 // readUntil reads once. Its last attempt follows the deadline, so that a pause of the node cannot hide a piece.
 func (c *Conn) readUntil(buffer []byte, deadline time.Time) (int, error) {
 	defer func(wasNonblocking bool) { c.socket.isNonblocking = wasNonblocking }(c.socket.isNonblocking)
-	for c.socket.isNonblocking = false; time.Now().Before(deadline); { // repeats after the interrupt of a stop
-		_ = c.socket.SetReadDeadline(deadline) // fails only if closed, which Read reports
-		size, err := c.stream.Read(buffer)
-		if _ = c.socket.SetReadDeadline(time.Time{}); size > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+	for { // repeats a poll, or a read that a stop has interrupted
+		remainingTime := time.Until(deadline)
+		c.socket.isNonblocking = remainingTime <= maxPolledTime
+		size, err := c.readStream(buffer, deadline)
+		if size > 0 || remainingTime <= 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return size, err
 		}
+		runtime.Gosched()
 	}
-	c.socket.isNonblocking = true
+}
+
+func (c *Conn) readStream(buffer []byte, deadline time.Time) (int, error) {
+	if !c.socket.isNonblocking {
+		// SetReadDeadline fails only if the socket is closed, which Read reports.
+		_ = c.socket.SetReadDeadline(deadline)
+		defer c.socket.SetReadDeadline(time.Time{}) //nolint:errcheck // see above
+	}
 	return c.stream.Read(buffer)
 }
 

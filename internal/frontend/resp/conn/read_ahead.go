@@ -24,6 +24,8 @@ const (
 type inputChunk struct {
 	data    []byte
 	arrival arrival
+	// pooled, if not nil, is the memory of data.
+	pooled *[pieceBytes]byte
 }
 
 // inputQueue is such input, oldest first.
@@ -41,6 +43,9 @@ func (q *inputQueue) takeInput(buffer []byte) (size int, arrived arrival) {
 	first := &q.chunks[0]
 	size, arrived = copy(buffer, first.data), first.arrival
 	if first.data, q.size = first.data[size:], q.size-size; len(first.data) == 0 {
+		if first.pooled != nil {
+			piecePool.Put(first.pooled)
+		}
 		*first, q.chunks = inputChunk{}, q.chunks[1:]
 	}
 	return size, arrived
@@ -58,7 +63,7 @@ func (s *socket) readAheadUpTo(maxBytes int) {
 				s.burstBytes = 0
 				return
 			}
-			s.unread.pushChunk(inputChunk{slices.Clone(chunk[:size]), arrival})
+			s.unread.pushChunk(inputChunk{data: slices.Clone(chunk[:size]), arrival: arrival})
 			s.usage.addBytes(size)
 			s.recordInput(size)
 		}
