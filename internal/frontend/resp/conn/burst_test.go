@@ -1,8 +1,10 @@
 package conn
 
 import (
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,26 +80,45 @@ func TestPipelineThatArrivesAtOnceIsNotDelayed(t *testing.T) {
 	})
 }
 
+// discardingConn keeps only its first output, because virtual time stops while a socket is full.
+type discardingConn struct {
+	net.Conn
+	firstOutput *atomic.Pointer[string]
+}
+
+func (c discardingConn) Write(data []byte) (int, error) {
+	c.firstOutput.CompareAndSwap(nil, new(string(data)))
+	return len(data), nil
+}
+
+func discardOutput(c *Conn) (firstOutput *atomic.Pointer[string]) {
+	firstOutput = new(atomic.Pointer[string])
+	c.stream = discardingConn{c.stream, firstOutput}
+	return firstOutput
+}
+
 func TestPipelinePastItsLimitIsRefusedWhole(t *testing.T) {
-	const maxCommandCount = 20_000
-	server := startSingleNode(t, Config{})
+	const maxCommandCount, largeCommandBytes = 20_000, 1 << 20
 	for name, test := range map[string]struct {
-		readTimeout, command string
-		count                int
+		readTimeout, input string
+		expectedCount      int64
 	}{
-		"commands": {"200ms", resptest.EncodeCommand("incr", "counter"), maxCommandCount + 1},
-		"bytes":    {"1h", resptest.EncodeCommand("append", "counter", strings.Repeat("1", 1<<19)), 2*minBurstLimitBytes>>20 + 4},
+		"at the limit":      {"200ms", encodeProbes(t, maxCommandCount, 32), maxCommandCount},
+		"too many commands": {"200ms", encodeProbes(t, maxCommandCount+1, 32), 0},
+		"too many bytes":    {"1h", strings.Repeat(resptest.EncodeCommand("set", probeKey, strings.Repeat("x", largeCommandBytes)), minBurstLimitBytes/largeCommandBytes+3), 0},
 	} {
-		client := resptest.ConnectClient(t, server)
-		client.RequireReply("CLIENT SETINFO LIB-NAME go-redis(read_timeout="+test.readTimeout+",go1.26)", resptest.OKReply)
+		synctest.Test(t, func(t *testing.T) {
+			store := &virtualStore{timeout: defaultNodeTimeout}
+			client := connectInVirtualTime(t, store, "go-redis(read_timeout="+test.readTimeout+",go1.26)")
+			synctest.Wait()
+			firstOutput := discardOutput(store.connection)
 
-		client.SendRaw(strings.Repeat(test.command, test.count))
+			sendInPieces(client, test.input, pieceBytes, 0)
+			time.Sleep(time.Second)
 
-		// On a slow machine, the time of 200 ms runs out first.
-		for _, reply := range client.ReceiveElements(int64(test.count)) {
-			require.Regexp(t, "^(ERR pipeline too large|TRYAGAIN)", reply, name)
-		}
-		resptest.ConnectClient(t, server).RequireReply("EXISTS counter", int64(0))
+			require.Equal(t, test.expectedCount, store.probeCount.Load(), name)
+			require.Equal(t, test.expectedCount == 0, strings.HasPrefix(*firstOutput.Load(), "-ERR pipeline too large: "), name)
+		})
 	}
 }
 

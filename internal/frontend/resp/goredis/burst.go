@@ -12,6 +12,8 @@ const (
 	transferTimeFactor = 4
 	// minWindowBytes is about what TCP sends before it waits for an acknowledgement.
 	minWindowBytes = 3 * minSplitBytes
+	// A long burst is more likely to go on, and takes long to run anyway. So each command beyond maxPromptCommands adds pausePerCommand.
+	maxPromptCommands, pausePerCommand = 2048, 2 * time.Microsecond
 	// A burst may have one command for each timePerCommand of ReadTimeout, so that all of them can still be refused in time.
 	// Half of that is reserved for each command that has not run.
 	timePerCommand = 10 * time.Microsecond
@@ -57,6 +59,7 @@ func (c *Client) GetFinalPause(burst Burst, link Link) (pause time.Duration, end
 	case burst.Size >= minWindowBytes:
 		pause = 2 * link.RoundTrip
 	}
+	pause += pausePerCommand * time.Duration(max(burst.CommandCount-maxPromptCommands, 0))
 	return min(pause+transferTimeFactor*burst.TransferTime, maxPause), true
 }
 
