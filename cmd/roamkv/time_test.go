@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
@@ -40,7 +41,9 @@ func TestStepTimeEndsWaitForTimeDaemons(t *testing.T) {
 	reader, writer := serveWithPasswords(t, cluster.Node(0))
 
 	const reason = "cluster time waits until a time daemon has synchronized the wall clocks of most coordinators"
-	require.Contains(t, cluster.Internal(0).Monitor().DescribeUnreadiness(), reason)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { // The node may not have joined yet.
+		require.Contains(t, cluster.Internal(0).Monitor().DescribeUnreadiness(), reason)
+	}, testcluster.Timeout, testcluster.PollInterval)
 	require.Contains(t, runTransfer(t, exitSuccess, reader, "status"), reason)
 	require.Contains(t, runTransfer(t, exitSuccess, writer, "step-time"), "would start at")
 	require.Contains(t, runTransfer(t, exitSuccess, writer, "step-time", "--apply"), "Started cluster time at")

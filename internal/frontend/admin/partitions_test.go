@@ -145,26 +145,46 @@ func TestStatusAccountsForOwnerLogs(t *testing.T) {
 	}
 	// The holders store no partition, so that their failure blocks nothing but logs.
 	var holders []int
-	c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) {
-		require.Equal(t, admin.StateHealthy, overview.Status.State)
-		require.True(t, slices.ContainsFunc(c.Internal(0).Map().Logs, func(log clustermap.Log) bool {
-			holders = nil
-			for index := 1; index < c.Len(); index++ {
-				if member := overview.Status.FindMember(c.Config(index).Name); member != nil && member.Replicas == 0 && log.FindHolder(member.Name) != nil {
-					holders = append(holders, index)
+	selectHolders := func() {
+		c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) {
+			require.Equal(t, admin.StateHealthy, overview.Status.State)
+			require.True(t, slices.ContainsFunc(c.Internal(0).Map().Logs, func(log clustermap.Log) bool {
+				holders = nil
+				for index := 1; index < c.Len(); index++ {
+					if member := overview.Status.FindMember(c.Config(index).Name); member != nil && member.Replicas == 0 && log.FindHolder(member.Name) != nil {
+						holders = append(holders, index)
+					}
 				}
-			}
-			remaining := slices.DeleteFunc(slices.Clone(coordinators), func(index int) bool { return slices.Contains(holders, index) })
-			return len(holders) == len(log.Holders) && 2*len(remaining) > len(coordinators)
-		}))
-	})
+				remaining := slices.DeleteFunc(slices.Clone(coordinators), func(index int) bool { return slices.Contains(holders, index) })
+				return len(holders) == len(log.Holders) && 2*len(remaining) > len(coordinators)
+			}))
+		})
+	}
+	selectHolders()
 
 	require.NoError(t, c.Node(holders[0]).Set(t.Context(), "logged", "value"))
 	_, body := sendRequest(t, startServer(t, c.Cluster, admin.Config{}), "GET /v1/exists?key=logged")
 	require.JSONEq(t, `{"exists": true}`, body)
 
-	for _, index := range holders {
-		c.Isolate(index)
+	hasSameHolders := func(log clustermap.Log) bool {
+		return !slices.ContainsFunc(c.listNames(holders), func(name string) bool { return log.FindHolder(name) == nil })
+	}
+	// On a busy machine, a demotion or its end can replace the log before its holders fail.
+	for attempt := 1; ; attempt++ {
+		for _, index := range holders {
+			c.Isolate(index)
+		}
+		require.Eventually(t, func() bool {
+			return !slices.ContainsFunc(c.listNames(holders), func(name string) bool { return c.Internal(0).Map().FindMemberByName(name) != nil })
+		}, testcluster.Timeout, testcluster.PollInterval)
+		if slices.ContainsFunc(c.Internal(0).Map().Logs, hasSameHolders) {
+			break
+		}
+		require.Less(t, attempt, 4, "no log outlasted the failure of its holders")
+		for _, index := range holders {
+			c.Heal(index)
+		}
+		selectHolders()
 	}
 	status := c.waitForState(0, admin.StateUnavailable, holders...).Status
 	require.Zero(t, status.Health.UnavailablePartitions)

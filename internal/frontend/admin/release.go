@@ -9,7 +9,6 @@ import (
 	"strconv"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -51,8 +50,8 @@ func (s *Server) selectToken(ctx context.Context, key string, query url.Values) 
 	if location, err := s.store.Locate(ctx, key); err != nil || location.Token != 0 {
 		return location.Token, err
 	}
-	// A handle on a node outside the cluster can still resume. Its token is in the record, which a read gives an owner.
-	if err := s.store.Execute(ctx, &node.Request{Key: key, Payload: &node.Execute{Step: node.Step{Operations: []record.Operation{record.GetType()}}, KeepsOwner: true}}); err != nil {
+	// A handle on a node outside the cluster can still resume. Its token is in the record, which an empty call gives an owner. A read may not (O17).
+	if err := s.store.Execute(ctx, &node.Request{Key: key, Payload: &node.Execute{KeepsOwner: true}}); err != nil {
 		return 0, err
 	}
 	locate := node.Request{Key: key, Payload: &node.Locate{}}
