@@ -1,0 +1,47 @@
+# Takeovers after a crash stay single, and get cheaper
+
+## Problem
+
+A lost node's 500,000 devices come back within seconds, and each takeover pays for a lookup, a load and a write-back. At 596ef666 one took 141 µs and 59 allocations over the whole cluster, against a limit of 10 µs.
+The first idea was to do these steps in bulk, with one message for many keys.
+
+## Where the time went
+
+Four nodes with 100,000 records of 1 KB each, one of them killed, on four shared cores. Shares are of the survivors' CPU time, generator included.
+
+| Part | Share |
+|---|---|
+| The owner and the home, without their sends | 19% |
+| Voters: writes, loads and copies | 13% |
+| Reads of the replica log, and their replies | 12% |
+| The callers, of which 5% is the growth of their stacks | 12% |
+| Garbage collection | 10% |
+| Decoding, mostly its allocations | 6% |
+| Syncs and acknowledgements | 6% |
+| TLS and sockets | 6% |
+| **What a frame costs beyond its fields: header, lock, clock and link** | **4%** |
+
+No function had over 6%. Frames already share packets, and a shard handles up to 128 under one lock. So a message for many keys could save at most the last row.
+
+## Options
+
+`BenchmarkTakeovers` moves 100,000 records to three nodes, after a crash or from a running owner.
+
+| Option | Outcome | Kept |
+|---|---|---|
+| Decode the metadata once and into the pipeline. Reuse messages, contexts and the home's queues. One allocation for the keys of a reply. No timer for a token that an acquire is about to replace | 64 to 37 allocations after a crash, and 55 to 35 for a move. 9.4 to 7.5 KB, and 7.1 to 5.4 KB | Yes |
+| A new voter gets small values whole (R11) | Before, 0.6 refusals for each takeover, each with two messages and a second round trip. Now none. It sends more for a key that is written twice before the copy | Yes |
+| A load uses the node's own copy if another node has granted it (R4) | No value crosses the network for two fifths of the loads on five nodes, but for only 6% on 47 | Yes |
+| The client's requests in a flat array instead of a heap | The heap was 2% of the profile, for every write | Yes |
+| A filter in front of the count of flapping keys | One allocation and one map insertion fewer at the home | Yes |
+| A smaller frame for `AcquireAndApply` | 536 to 152 bytes. Each waiting caller had passed 4 KiB of stack by a few hundred bytes, and then copied it to 8 KiB | Yes |
+| Copies yield for as long as takeovers last, also at the word of their source (B12) | They had yielded for 2 s, and only to loads at their own voter. A substitute serves none | Yes |
+| Messages with many lookups, grants or loads | At most 4%, for new formats and a split by shard | No |
+| A write-back without the value | It was a patch already, unless the record had entries in a log | No change |
+| The home prefetches a dead owner's records, and sends each with its grant | The value would cross the network twice, and the home would hold 100 MB for devices that may not return. It saves a round trip but no CPU time, which is the limit | No |
+| The home passes the grant through a voter, which adds the value | One message of seven fewer. But the origin would need a second way to load, with its own hedges and reloads (R18) | No |
+
+## Wrong guesses
+
+- **Copies were blamed for a single crash.** They begin only when the reservation of 6 s has ended (R21), so they matter for a lost zone, and for a recovery that is late already.
+- **A grant's log entries looked expensive.** Only the keys of the last second's writes have any, which is about 4% of a dense node's.
