@@ -1,11 +1,9 @@
 package core
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -119,12 +117,9 @@ func (p *ownerPlane) handleQueuedMessages() {
 	p.lock()
 	defer p.unlock()
 	batch, byteCount := p.queue.takeBatch(), 0
-	for chunk := range slices.Chunk(batch, clientapi.MaxPrefetchKeys) {
-		p.prefetchDeliveries(chunk)
-		for index := range chunk {
-			p.handleDelivery(&chunk[index])
-			byteCount += chunk[index].byteCount
-		}
+	for index := range batch {
+		p.handleDelivery(&batch[index])
+		byteCount += batch[index].byteCount
 	}
 	clear(batch)
 	p.queue.pendingBytes.Add(-int64(byteCount))

@@ -3,11 +3,9 @@ package home
 import (
 	"iter"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/support/keytable"
-	"github.com/roamkv/roamkv/internal/support/prefetch"
 )
 
 // listing names the owner of one record. It is void if the owner is no member (O9).
@@ -50,22 +48,6 @@ func (t *listingTable) all() iter.Seq2[string, listing] {
 		for key, row := range t.rows.All() {
 			if !yield(key, decodeListing(row)) {
 				return
-			}
-		}
-	}
-}
-
-// Prefetch precedes the lookups of up to clientapi.MaxPrefetchKeys keys, so that their cache misses overlap.
-func (h *Home) Prefetch(keys []string) {
-	var directories [clientapi.MaxPrefetchKeys]*directory
-	for index, key := range keys {
-		directories[index] = h.findDirectory(key)
-		prefetch.Object(directories[index])
-	}
-	for _, prefetchStage := range [...]func(*keytable.Table, string){(*keytable.Table).PrefetchSlot, (*keytable.Table).PrefetchRow} {
-		for index, key := range keys {
-			if d := directories[index]; d != nil {
-				prefetchStage(&d.listings.rows, key)
 			}
 		}
 	}
