@@ -15,8 +15,8 @@ type unsettledCopies struct {
 	// incarnation of the process may have left writes of any key below it.
 	inheritedPosition uint64
 	// reconfigured has the keys stored while this node is in a closed set of each partition. The
-	// open set may have copied the partition earlier.
-	reconfigured map[clustermap.PartitionID]map[string]bool
+	// open set may have copied the partition earlier. A false match only makes a scan read the key through its owner.
+	reconfigured map[clustermap.PartitionID]*keyFilter
 	// loads covers the current number of each partition. Owners repeat earlier loads (R18).
 	loads map[clustermap.PartitionID]*pendingLoads
 	// misses has the latest loads that found no copy. Most get no write-back (O17).
@@ -45,7 +45,7 @@ type unsyncedWrite struct {
 func newUnsettledCopies(storePosition uint64) unsettledCopies {
 	return unsettledCopies{
 		inheritedPosition: storePosition,
-		reconfigured:      map[clustermap.PartitionID]map[string]bool{},
+		reconfigured:      map[clustermap.PartitionID]*keyFilter{},
 		loads:             map[clustermap.PartitionID]*pendingLoads{},
 	}
 }
@@ -86,10 +86,12 @@ func (u *unsettledCopies) recordSequence(partition clustermap.PartitionID, key s
 func (v *Voter) trackStoredCopy(partition clustermap.PartitionID, key string) {
 	u, configuration := &v.unsettled, v.clusterMap.Partitions[partition]
 	if v.partitions[partition].isBeingCopied {
-		if u.reconfigured[partition] == nil {
-			u.reconfigured[partition] = map[string]bool{}
+		filter := u.reconfigured[partition]
+		if filter == nil {
+			filter = new(keyFilter)
+			u.reconfigured[partition] = filter
 		}
-		u.reconfigured[partition][key] = true
+		filter.add(key)
 	}
 	if v.needsSync(configuration) {
 		u.unsynced = append(u.unsynced, unsyncedWrite{v.store.Position(), partitionKey{partition, key}})
@@ -135,7 +137,7 @@ func (v *Voter) listUnsettledKeys(partition clustermap.PartitionID, entries []En
 	for index := range entries {
 		key, sequence := entries[index].Key, entries[index].Copy.Version.Sequence
 		isUnsynced := unsynced[key] || u.inheritedPosition > 0
-		if isUnsynced || reconfigured[key] || loads != nil && loads.sequences[key] > sequence || withValues && v.storesLaterSequence(partition, key, sequence) {
+		if isUnsynced || reconfigured.mayContain(key) || loads != nil && loads.sequences[key] > sequence || withValues && v.storesLaterSequence(partition, key, sequence) {
 			keys = append(keys, key)
 		}
 	}

@@ -181,7 +181,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R16 a scan trusts copies that the open set may lack", "replication.TestRaceWriteReachesOnlyClosedMembersAfterCopy",
-		forceFalse("protocol/replication", "reconfigured[key]"),
+		forceFalse("protocol/replication", "reconfigured.mayContain(key)"),
 	},
 	{
 		"R16 a scan trusts copies that a load has missed", "replication.TestRaceAbandonedWriteReachesMajorityAfterLoad",
