@@ -8,6 +8,7 @@ Decisions are in `design/`, series of measurements in `measurements/`, and bugs 
 - [A home, an owner and voters, instead of Raft for each partition](design/architecture.md)
 - [Copies stay where they are when a record moves](design/fixed-voters.md): R1 to R9
 - [One mutex for each role](design/locking.md)
+- [Shards, whose count no peer knows](design/shards.md): S1 to S5
 - [No call visits all records](design/bounded-calls.md): H26
 - [An own wire codec and Redis parser](design/codecs.md)
 - [One format version and one set of limits for the cluster](design/formats-and-settings.md): M11, M12

@@ -29,7 +29,9 @@ func (f flowControl) IsCongested(to clustermap.Incarnation) bool {
 // send sends message, and a marker behind it if one is due.
 func (f flowControl) send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
 	isReply := to == f.endpoint.sender || message.Kind() == owner.KindTokenReport
-	if receiver, frameBytes := f.endpoint.send(to, lane, message, !isReply); receiver != nil {
-		receiver.CountFrame(frameBytes)
+	if output := f.endpoint.output; output != nil && lane == wire.DataLane {
+		output.addFrame(f.endpoint.view, to, message, !isReply)
+	} else if receiver, frameBytes := f.endpoint.send(to, lane, message, !isReply); receiver != nil {
+		receiver.CountFrames(1, frameBytes)
 	}
 }

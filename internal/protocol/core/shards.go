@@ -7,9 +7,13 @@ import (
 
 // This file finds and locks the shards of the owner (S1).
 
-func (c *Core) createShards() {
+func (c *Core) createShards(host Host) {
 	for index := range c.config.ShardCount {
-		c.shards = append(c.shards, &ownerPlane{core: c, index: index})
+		plane := &ownerPlane{core: c, index: index}
+		if batchHost, takesBatches := host.(BatchHost); takesBatches {
+			plane.output = &shardOutput{host: batchHost, shardIndex: index}
+		}
+		c.shards = append(c.shards, plane)
 	}
 }
 
@@ -118,10 +122,13 @@ func (p *ownerPlane) tryLock() bool {
 	return p.mutex.TryLock()
 }
 
-// unlock also publishes the state that is read without the mutex.
+// unlock first sends the shard's frames, so that no later ones overtake them. It also publishes the state that is read without the mutex.
 func (p *ownerPlane) unlock() {
 	if p.shard != nil {
 		p.shard.FinishCalls()
+	}
+	if p.output != nil {
+		p.output.flush()
 	}
 	heldFormat5Mutex := p.holdsFormat5Mutex
 	p.holdsFormat5Mutex = false

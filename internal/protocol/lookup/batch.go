@@ -1,6 +1,8 @@
 package lookup
 
 import (
+	"encoding/binary"
+
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -139,4 +141,17 @@ func (d *Detachment) codeUnsentReply(c *wire.Codec) {
 	if wire.Bool(c, &isUnsent); isUnsent {
 		d.IsDiscarded = true
 	}
+}
+
+// PeekForwardedKey returns the key of frame, as a part of it, if that is a ForwardedBatch.
+func PeekForwardedKey(frame []byte) (key []byte, isForwarded bool) {
+	if len(frame) == 0 || wire.Kind(frame[0]) != KindForwardedBatch {
+		return nil, false
+	}
+	_, body, err := wire.SplitFrame(frame)
+	length, lengthBytes := binary.Uvarint(body)
+	if err != nil || lengthBytes <= 0 || length > uint64(len(body)-lengthBytes) {
+		return nil, false
+	}
+	return body[lengthBytes:][:length], true
 }

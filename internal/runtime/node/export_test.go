@@ -11,10 +11,20 @@ func (n *Node) SetControlHook(hook func()) { n.controlHook.Store(&hook) }
 // SetDataLoopbackBusy acts as a goroutine that starts or stops delivering the data
 // lane's frames. It returns false if the loopback was already in that state.
 func (n *Node) SetDataLoopbackBusy(isBusy bool) (hasChanged bool) {
-	n.dataLoopback.mutex.Lock()
-	defer n.dataLoopback.mutex.Unlock()
-	hasChanged, n.dataLoopback.delivering = n.dataLoopback.delivering != isBusy, isBusy
-	return hasChanged
+	queues := n.dataLoopback.queues
+	for index := range queues {
+		queues[index].mutex.Lock()
+		defer queues[index].mutex.Unlock()
+		if queues[index].delivering == isBusy {
+			return false
+		}
+	}
+	for index := range queues {
+		if queues[index].delivering = isBusy; !isBusy {
+			n.dataLoopback.markPending(index)
+		}
+	}
+	return true
 }
 
 // DelayLivenessReplies makes the node confirm every liveness query, after delay.

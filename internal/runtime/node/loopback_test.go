@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 func TestLoopbackDeliversCopiesInOrder(t *testing.T) {
@@ -64,4 +66,25 @@ func TestLoopbackDeliversEveryFrameOfConcurrentSenders(t *testing.T) {
 	}
 	senders.Wait()
 	require.EqualValues(t, senderCount*framesPerSender, frameCount.Load())
+}
+
+func TestShardsDeliverTheirLoopbackFramesIndependently(t *testing.T) {
+	data := dataLoopback{queues: make([]loopback, 3)}
+	var received []string
+	record := func(frame []byte) { received = append(received, string(frame)) }
+	data.pushBatch(0, wire.AppendDelimited(wire.AppendDelimited(nil, []byte("first")), []byte("second")))
+
+	hasMore := data.deliver(maxLoopbackRounds, func(frame []byte) {
+		if record(frame); string(frame) != "first" {
+			return
+		}
+		// Another goroutine runs while this one delivers the frames of shard 0.
+		data.pushBatch(0, wire.AppendDelimited(nil, []byte("third")))
+		data.pushBatch(1, wire.AppendDelimited(nil, []byte("other shard")))
+		data.push([]byte("voter"))
+		require.False(t, data.deliver(maxLoopbackRounds, record))
+	})
+
+	require.False(t, hasMore)
+	require.Equal(t, []string{"first", "other shard", "voter", "second", "third"}, received)
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/core"
 )
 
@@ -99,7 +100,7 @@ func (q *voterQueue) offer(fromAddress string, frame []byte) bool {
 	shard.mutex.Lock()
 	q.pendingCost.Add(cost)
 	queued := &shard.queued
-	queued.frames, queued.senders, queued.cost = appendFrame(queued.frames, frame), append(queued.senders, fromAddress), queued.cost+cost
+	queued.frames, queued.senders, queued.cost = wire.AppendDelimited(queued.frames, frame), append(queued.senders, fromAddress), queued.cost+cost
 	isFull := len(queued.frames) > maxVoterQueueBytes
 	if !shard.isScheduled {
 		shard.isScheduled = true
@@ -190,7 +191,7 @@ func (q *voterQueue) deliver(shard *voterShardQueue) (cost int64) {
 	*batch, shard.queued = shard.queued, frameBatch{frames: batch.frames[:0], senders: batch.senders[:0]}
 	shard.mutex.Unlock()
 	shard.frames = shard.frames[:0]
-	visitFrames(batch.frames, func(frame []byte) {
+	wire.VisitDelimited(batch.frames, func(frame []byte) {
 		shard.frames = append(shard.frames, core.ReceivedFrame{FromAddress: batch.senders[len(shard.frames)], Frame: frame})
 	})
 	q.receive(shard.frames)

@@ -12,11 +12,7 @@ import (
 //	+----------------------------+--------------------------+
 //	| length: 4 bytes big endian | 1 to MaxFrameBytes bytes |
 //	+----------------------------+--------------------------+
-const lengthBytes = 4
-
-func appendDelimited(output, frame []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(output, uint32(len(frame))), frame...)
-}
+const lengthBytes = wire.LengthBytes
 
 func parseLength(prefix []byte, maxBytes uint32) (int, error) {
 	length := binary.BigEndian.Uint32(prefix)

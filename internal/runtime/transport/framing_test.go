@@ -27,7 +27,7 @@ func parseReference(stream []byte) (frames []string, isMalformed bool) {
 }
 
 func FuzzFrameParser(f *testing.F) {
-	valid := appendDelimited(appendDelimited(nil, []byte("first")), bytes.Repeat([]byte("x"), 300))
+	valid := wire.AppendDelimited(wire.AppendDelimited(nil, []byte("first")), bytes.Repeat([]byte("x"), 300))
 	for _, chunkSize := range []uint16{0, 2, 6, 1000} {
 		f.Add(valid, chunkSize)
 		f.Add(slices.Concat(valid, []byte{0, 0, 0, 0}), chunkSize)
@@ -55,7 +55,7 @@ func FuzzFrameParser(f *testing.F) {
 }
 
 func FuzzHello(f *testing.F) {
-	f.Add(appendDelimited(nil, []byte(`{"cluster_id":"a","min_version":1,"max_version":2,"address":"h:1"}`)))
+	f.Add(wire.AppendDelimited(nil, []byte(`{"cluster_id":"a","min_version":1,"max_version":2,"address":"h:1"}`)))
 	f.Add([]byte("GET / HTTP/1.1\r\n"))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		local := hello{ClusterID: "a", MinVersion: 1, MaxVersion: 1}

@@ -69,7 +69,7 @@ func (h hello) checkPeer(peer hello) error {
 func writeHello(writer io.Writer, message hello) error {
 	encoded, err := json.Marshal(message)
 	if err == nil {
-		_, err = writer.Write(appendDelimited(nil, encoded))
+		_, err = writer.Write(wire.AppendDelimited(nil, encoded))
 	}
 	return err
 }

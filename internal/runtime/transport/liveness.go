@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 // The kernel notices a peer that stops acknowledging, but not a proxy that
@@ -146,7 +148,7 @@ func (c *connection) handleOwnFrame(frame []byte) bool {
 // nothing else orders its writes.
 func (c *connection) sendOwnFrame(frame string) {
 	if c.link == nil {
-		c.encryptToSocket(appendDelimited(nil, []byte(frame)))
+		c.encryptToSocket(wire.AppendDelimited(nil, []byte(frame)))
 		c.tryWrite(nil)
 		return
 	}

@@ -48,7 +48,7 @@ func (s *Sender) GetPeerAddress() string { return s.peer.Address }
 
 // Send writes one frame.
 func (s *Sender) Send(frame []byte) error {
-	_, err := s.conn.Write(appendDelimited(nil, frame))
+	_, err := s.conn.Write(wire.AppendDelimited(nil, frame))
 	return err
 }
 

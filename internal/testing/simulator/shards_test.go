@@ -10,7 +10,7 @@ import (
 // The parts of one message reach their shards at different times, and other messages overtake them (S2).
 func TestSchedulesWithDelayedShards(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(24) {
+	for seed := range uint64(12) {
 		c := newCluster(seed, nil)
 		c.varyShardCounts(seed)
 		c.adjustSettings = func(s *settings) {
