@@ -42,3 +42,27 @@ With 75,000 callers, batches of 200, 400 and 1,000 kept 29,000, 19,000 and 8,000
 
 The single wake-up has a price: such a caller does not watch its context, so it notices a cancellation only at its deadline. Hence it applies only from 4,096 callers with at most a second left.
 Polling their contexts would cost 7% of a core for each 25,000 (estimated).
+
+## Windows from the round trip
+
+Three nodes in regions 30, 60 and 80 ms apart, with four shards each, of which one takes over 15,000 devices at once. Two alternating runs each, which differ only in `MaxWindowGrowth`.
+
+| Windows | Takeovers/s | Last device, s |
+|---|---|---|
+| Fixed | 3,830; 3,820 | 3.7, 3.7 |
+| **In proportion to the fastest commit** | 17,700; 19,400 | 0.65, 0.60 |
+
+The median latency of lightly loaded windows was considered as the round trip, and not built. On a saturated node it includes queueing, so wider windows would raise it further.
+
+## Ticks
+
+In a profile of a collapse on starved cores, with the intake in place, `tickPipelines` still took 2.8% of all CPU, and half of that for loads. Each pipeline and each lookup now has a timer, whose interval grows with its age.
+Replication's client already had a heap and a budget for each tick. The gain was not measured alone.
+
+## Batches
+
+32 submissions share the shard's lock, a reading of the clock and a prefetch. `write-peak-3` on four busy cores gave 16,800 writes per CPU-second before and 17,400 after, in the only pair of three without steal time. That is within the noise.
+
+- In a profile, the `select` on a shared context took 2.5% of the CPU, half of it in the channel's lock. Callers now watch one of 64 copies of such a channel.
+- Waking a caller took 2.6%, nearly all in cache misses. Deferring that until the shard unlocks would only move it, so it was not built.
+- Reading the clock for the deadline inside the queue's lock made each waiting caller's stack grow past 4 KiB, which took 6% of the CPU after a crash. `Execute` now has a frame of 112 bytes instead of 336, and the loop converts the time.
