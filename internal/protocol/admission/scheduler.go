@@ -137,7 +137,7 @@ func (s *Scheduler) Unblock(isBlocked func(Work, Class, Peers) bool) {
 // end with unknown outcomes. The window of class adapts to the timeouts that it is shown.
 func (s *Scheduler) CheckDeadline(class Class, remaining, timeout time.Duration) bool {
 	c := &s.classes[class]
-	needed := latencyMargin * c.estimateLatency()
+	needed := latencyMargin * max(c.estimateLatency(), minMedian)
 	if c.memberCount >= c.limit {
 		needed *= 2 // Others can use the slot, so a doubtful start gains nothing.
 	}

@@ -71,6 +71,8 @@ func (in *intake) submit(t *task) {
 		in.stats.Refusals++
 		in.tasks.stalls.recordFailedTask(t)
 		in.tasks.complete(t, ErrTooManyRequests)
+	// It has spent most of its timeout before its submission, and fails at its deadline (B3).
+	case !mustWait && t.deadline-t.submittedAt < t.timeout/2 && !request.IsCleanup() && in.admitter.skipLateTask(t, class):
 	// Other requests wait for the end of a turn, and the writes before an acquire delay a takeover.
 	case w != nil && request.GetTurn() != clientapi.EndTurn && (!t.isAcquire || w.class == admission.Acquires):
 		w.addTask(t)

@@ -168,3 +168,15 @@ func TestTickVisitsLittleOfBlockedBacklog(t *testing.T) {
 	require.Positive(t, visitCount)
 	require.Less(t, visitCount, tickCount/10)
 }
+
+func TestRequestThatArrivesAfterItsDeadlineNeverRuns(t *testing.T) {
+	c := newTestCluster(t)
+	c.acquire(nodeB)
+	c.execute(nodeB, record.Increment(1))
+
+	late := c.submit(nodeB, Request{Payload: makeIncrement(), Deadline: c.now.Monotonic - time.Second})
+	c.runFor(time.Second)
+
+	require.ErrorIs(t, late.Err, clientapi.ErrUnavailable)
+	require.EqualValues(t, 2, c.execute(nodeB, record.Increment(1)).Number)
+}

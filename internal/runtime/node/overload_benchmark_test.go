@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -43,6 +44,46 @@ func BenchmarkFivefoldOverload(b *testing.B) {
 			b.ReportMetric(time.Duration(load.lastSlowStart.Load()).Seconds(), "recovery-s")
 		})
 	}
+}
+
+// BenchmarkStormOfAcquires starts all acquires at once, without WaitForCapacity, while connected devices write.
+func BenchmarkStormOfAcquires(b *testing.B) {
+	const acquireCount, writerCount, timeout = 300_000, 20, 4 * time.Second
+	node := testcluster.Start(b, testcluster.Options{}).Node(0)
+	increment, start := acquireDevices(b, node, writerCount), time.Now()
+	var acquirers, writers sync.WaitGroup
+	var failureCount atomic.Int64
+	var isFinished atomic.Bool
+	latencies := make([][]time.Duration, writerCount)
+	for index := range writerCount {
+		writers.Go(func() {
+			for ; !isFinished.Load(); time.Sleep(10 * time.Millisecond) {
+				startedAt := time.Now()
+				_ = increment(b.Context(), index) // a failure counts as its timeout
+				latencies[index] = append(latencies[index], time.Since(startedAt))
+			}
+		})
+	}
+	for index := range acquireCount {
+		acquirers.Go(func() {
+			for ; ; failureCount.Add(1) {
+				ctx, cancel := context.WithTimeout(context.Background(), timeout)
+				_, err := node.Acquire(ctx, fmt.Sprint("storm", index))
+				if cancel(); err == nil {
+					return
+				}
+			}
+		})
+	}
+	acquirers.Wait()
+	b.ReportMetric(acquireCount/time.Since(start).Seconds(), "acquires/s")
+	isFinished.Store(true)
+	writers.Wait()
+
+	sorted := slices.Sorted(slices.Values(slices.Concat(latencies...)))
+	b.ReportMetric(float64(failureCount.Load()), "failures")
+	b.ReportMetric(1000*sorted[len(sorted)/2].Seconds(), "write-p50-ms")
+	b.ReportMetric(1000*sorted[len(sorted)*99/100].Seconds(), "write-p99-ms")
 }
 
 type openLoop struct {

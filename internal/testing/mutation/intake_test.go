@@ -67,6 +67,10 @@ var intakeMutations = []mutation{
 		forceTrue("protocol/admission", "2*r.queuedCount < r.completedCount"),
 	},
 	{
+		"B3 a request starts after a long wait for its submission", "owner.TestRequestThatArrivesAfterItsDeadlineNeverRuns",
+		forceFalse("protocol/owner", "t.deadline-t.submittedAt < t.timeout/2"),
+	},
+	{
 		"B3 an acquire ignores the time of its load", "admission.TestDeadlineOfAcquireIncludesItsLoad",
 		forceTrue("protocol/admission", "next.heldWeight == 0"),
 	},
