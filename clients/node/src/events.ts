@@ -27,7 +27,7 @@ export async function receiveEvents(core: Core, handler: EventHandler, signal: A
       link = await router.getLink(performance.now() + Number(EVENT_WAIT_MS));
       link.userCount++;
       // The node tells subscribers apart by their connections.
-      for (connection = link.openConnection(); isActive() && link === router.current; failureCount = 0) await handleBatch(core, connection, handler);
+      for (connection = link.openConnection(false); isActive() && link === router.current; failureCount = 0) await handleBatch(core, connection, handler);
     } catch (error) {
       if (!isRetryable(error)) throw error;
       await waitForBackoff(failureCount++);

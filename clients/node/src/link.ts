@@ -69,17 +69,29 @@ export class Link {
     return this.#pickConnection(weight * commands.length).send(commands, weight);
   }
 
+  /** Is for a request that may make the node close its connection, which then does not end the link. */
+  async sendSeparately(commands: Command[]): Promise<Reply> {
+    const connection = this.openConnection(false);
+    this.userCount++;
+    try {
+      return await connection.send(commands);
+    } finally {
+      this.userCount--;
+      this.closeConnection(connection);
+    }
+  }
+
   /** Creates the lease at the first call, because a client without sessions needs none, and a read-only user gets none. */
   getLease(): Promise<string> {
     return (this.#lease ??= this.#createLease());
   }
 
-  openConnection(): Connection {
+  openConnection(isEssential = true): Connection {
     if (this.isClosed) throw new UnavailableError(`no connection to ${this.address}`);
     const connection = new Connection(this.address, this.settings, (closed, cause) => {
       this.#pool = this.#pool.filter((pooled) => pooled !== closed);
       // A token may have been lost with the connection. Only the expiry of the lease ends its handle.
-      if (this.#connections.delete(closed) && closed.isReady) this.close(cause);
+      if (this.#connections.delete(closed) && closed.isReady && isEssential) this.close(cause);
     });
     this.#connections.add(connection);
     return connection;

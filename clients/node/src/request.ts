@@ -2,6 +2,10 @@ import type { Command, Reply } from './connection.js';
 import { CommandError, TransactionError } from './errors.js';
 import { type Link, READ_WEIGHT } from './link.js';
 
+/** A node closes the connection after a command above its limits, which by default are 4 MiB and 65,536 arguments. */
+const MAX_SHARED_REQUEST_BYTES = 2 << 20;
+const ARGUMENT_OVERHEAD_BYTES = 64;
+
 export type Argument = string | Uint8Array | number | bigint;
 /** A Redis command without its key, such as `['HINCRBY', 'messages', 1]`. */
 export type RecordCommand = readonly [name: string, ...parameters: Argument[]];
@@ -32,6 +36,7 @@ export class Request {
   readonly commands: Command[];
   isWrite = false;
   #hasRead = false;
+  #size = 0;
 
   constructor(table: CommandTable, key: string, commands: readonly RecordCommand[], readonly isTransaction: boolean) {
     this.commands = commands.map(([givenName, ...parameters]) => {
@@ -40,15 +45,17 @@ export class Request {
       if (isWrite === undefined) throw new CommandError(`ERR ${JSON.stringify(givenName)} is not a command on one record`);
       this.isWrite ||= isWrite;
       this.#hasRead ||= !isWrite;
-      return [name, key, ...parameters.map(encodeArgument)];
+      const encoded = parameters.map(encodeArgument);
+      for (const parameter of encoded) this.#size += Buffer.byteLength(parameter) + ARGUMENT_OVERHEAD_BYTES;
+      return [name, key, ...encoded];
     });
   }
 
   /** prefix has the words of ROAM.FENCED and ROAM.ONCE. */
   send(link: Link, prefix: string[]): Promise<Reply> {
-    const weight = this.#hasRead ? READ_WEIGHT : 1;
-    if (!this.isTransaction) return link.send([addPrefix(prefix, this.commands[0]!)], weight);
-    return link.send(wrapTransaction(this.commands, prefix), weight).then(checkTransactionReply);
+    const batch = this.isTransaction ? wrapTransaction(this.commands, prefix) : [addPrefix(prefix, this.commands[0]!)];
+    const reply = this.#size > MAX_SHARED_REQUEST_BYTES ? link.sendSeparately(batch) : link.send(batch, this.#hasRead ? READ_WEIGHT : 1);
+    return this.isTransaction ? reply.then(checkTransactionReply) : reply;
   }
 }
 

@@ -44,10 +44,17 @@ test('bad input is refused', async (t) => {
   await assert.rejects(connect('host'), TypeError);
   await assert.rejects(connect(addresses, { leaseMs: 5 }), RangeError);
   for (const name of ['WATCH', 'QUIT', 'ROAM.ACQUIRE', 'LPUSH']) await assert.rejects(record.call(name), { name: 'CommandError' });
-  await assert.rejects(record.call('SET', Buffer.alloc(5 << 20)), { name: 'CommandError' });
   await record.call('SET', 'text');
   await assert.rejects(record.call('HGET', 'field'), { code: 'WRONGTYPE', mayHaveApplied: false });
   await assert.rejects(record.runTransaction([['INCR'], ['APPEND', 's']]), (error) => error.mayHaveApplied && error.replies[1] === 5);
+});
+
+test('an oversized command disturbs no session', async (t) => {
+  const session = await (await openClient(t, addresses[0], { failoverMs: WAIT_TIMEOUT_MS, leaseMs: WAIT_TIMEOUT_MS })).acquire('oversized');
+  const { token } = session;
+  await assert.rejects(session.call('SET', Buffer.alloc(5 << 20)), { name: 'CommandError' });
+  await assert.rejects(session.call('HDEL', ...Array(70_000).fill('')), { name: 'CommandError' });
+  assert.deepEqual([await session.call('INCR'), session.token], [1, token]);
 });
 
 test('a takeover ends the earlier session', async (t) => {

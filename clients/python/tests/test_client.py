@@ -61,11 +61,18 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         await self.get_error(ValueError, roamkv.connect(ADDRESSES, lease_seconds=0.005))
         for name in ("WATCH", "QUIT", "ROAM.ACQUIRE", "LPUSH"):
             self.assertEqual(await self.get_code(record.call(name)), "ERR")
-        await self.get_error(roamkv.CommandError, record.call("SET", bytes(5 << 20)))
         await record.call("SET", "text")
         self.assertEqual(await self.get_code(record.call("HGET", "field")), "WRONGTYPE")
         error = await self.get_error(roamkv.TransactionError, record.run_transaction([("INCR",), ("APPEND", "s")]))
         self.assertEqual((error.may_have_applied, error.replies[1]), (True, 5))
+
+    async def test_oversized_command_disturbs_no_session(self) -> None:
+        client = await self.open_client(failover_seconds=WAIT_TIMEOUT_SECONDS, lease_seconds=WAIT_TIMEOUT_SECONDS)
+        session = await client.acquire("oversized")
+        token = session.token
+        await self.get_error(roamkv.CommandError, session.call("SET", bytes(5 << 20)))
+        await self.get_error(roamkv.CommandError, session.call("HDEL", *[""] * 70_000))
+        self.assertEqual((await session.call("INCR"), session.token), (1, token))
 
     async def test_takeover_ends_earlier_session(self) -> None:
         first, second = await self.open_client(), await self.open_client(ADDRESSES[1])

@@ -42,7 +42,7 @@ async def receive_events(core: Core, handler: EventHandler) -> None:
 
 async def _receive_from_link(core: Core, link: Link, handler: EventHandler) -> None:
     # The node tells subscribers apart by their connections.
-    connection = link.open_connection()
+    connection = link.open_connection(is_essential=False)
     link.user_count += 1
     try:
         while link is core.router.current:

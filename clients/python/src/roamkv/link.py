@@ -83,6 +83,16 @@ class Link:
     def send_commands(self, commands: Sequence[Command], weight: int = 1) -> asyncio.Future[Any]:
         return self._pick_connection(weight * len(commands)).send_commands(commands, weight)
 
+    async def send_separately(self, commands: Sequence[Command]) -> Any:
+        """Send a request that may make the node close its connection, which then does not end the link."""
+        connection = self.open_connection(is_essential=False)
+        self.user_count += 1
+        try:
+            return await connection.send_commands(commands)
+        finally:
+            self.user_count -= 1
+            self.close_connection(connection)
+
     async def get_lease(self) -> bytes:
         """Create the lease at the first call, because a client without sessions needs none, and a read-only user gets none."""
         if self._lease is not None:
@@ -95,10 +105,12 @@ class Link:
             self._lease = self._lease or await self._create_lease()
             return self._lease
 
-    def open_connection(self) -> Connection:
+    def open_connection(self, is_essential: bool = True) -> Connection:
         if self.is_closed:
             raise UnavailableError(f"no connection to {self.address}")
-        connection = Connection(self.address, self._settings, self._tasks, self._handle_close)
+        connection = Connection(
+            self.address, self._settings, self._tasks, lambda closed: self._handle_close(closed, is_essential)
+        )
         self._connections.add(connection)
         return connection
 
@@ -107,12 +119,12 @@ class Link:
         self._connections.discard(connection)
         connection.close(ConnectionError("the connection is no longer needed"))
 
-    def _handle_close(self, closed: Connection) -> None:
+    def _handle_close(self, closed: Connection, is_essential: bool) -> None:
         self._pool = [connection for connection in self._pool if connection is not closed]
         if closed in self._connections:
             self._connections.remove(closed)
             # A token may have been lost with the connection. Only the expiry of the lease ends its handle.
-            if closed.is_ready and closed.close_cause is not None:
+            if is_essential and closed.is_ready and closed.close_cause is not None:
                 self.close(closed.close_cause)
 
     def _pick_connection(self, added_load: int) -> Connection:

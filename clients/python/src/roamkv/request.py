@@ -13,6 +13,9 @@ RecordCommand = tuple[str, *tuple[Argument, ...]]
 CommandTable = dict[str, bool]
 """Maps the name of each command on one key to whether it writes."""
 
+# A node closes the connection after a command above its limits, which by default are 4 MiB and 65,536 arguments.
+MAX_SHARED_REQUEST_BYTES = 2 << 20
+ARGUMENT_OVERHEAD_BYTES = 64
 # These would change the state of a shared connection, or bypass the sessions.
 RESERVED_COMMANDS = {b"watch", b"roam.acquire", b"roam.release", b"roam.ack"}
 
@@ -44,11 +47,11 @@ def wrap_transaction(commands: Sequence[Command], prefix: Command) -> list[Comma
 class Request:
     """One command or one transaction on a key."""
 
-    __slots__ = ("_is_transaction", "_weight", "commands", "is_write")
+    __slots__ = ("_is_transaction", "_size", "_weight", "commands", "is_write")
 
     def __init__(self, table: CommandTable, key: bytes, commands: Sequence[RecordCommand], is_transaction: bool) -> None:
         self.commands: list[Command] = []
-        self.is_write, self._weight, self._is_transaction = False, 1, is_transaction
+        self.is_write, self._weight, self._size, self._is_transaction = False, 1, 0, is_transaction
         for command in commands:
             is_write = table.get(command[0].upper())
             if is_write is None:
@@ -57,13 +60,18 @@ class Request:
                 self.is_write = True
             else:
                 self._weight = READ_WEIGHT
-            self.commands.append((command[0].encode(), key, *map(encode_argument, command[1:])))
+            encoded = (command[0].encode(), key, *map(encode_argument, command[1:]))
+            self._size += sum(map(len, encoded)) + len(encoded) * ARGUMENT_OVERHEAD_BYTES
+            self.commands.append(encoded)
 
     async def send_attempt(self, link: Link, prefix: Command) -> Any:
         """prefix has the words of ROAM.FENCED and ROAM.ONCE."""
+        batch = wrap_transaction(self.commands, prefix) if self._is_transaction else [prefix + self.commands[0]]
+        is_large = self._size > MAX_SHARED_REQUEST_BYTES
+        last_reply = await (link.send_separately(batch) if is_large else link.send_commands(batch, self._weight))
         if not self._is_transaction:
-            return await link.send_commands((prefix + self.commands[0],), self._weight)
-        replies = convert_errors(await link.send_commands(wrap_transaction(self.commands, prefix), self._weight))
+            return last_reply
+        replies = convert_errors(last_reply)
         for reply in replies:
             if isinstance(reply, CommandError):
                 raise TransactionError(replies, reply)
