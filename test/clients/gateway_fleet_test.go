@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,8 @@ type fleet struct {
 	backEnd *redis.Client
 	// requestSlots has an element for each count without a reply.
 	requestSlots chan struct{}
+	// isSaturating removes the pause between two rounds of counts, so that a fault finds writes in progress.
+	isSaturating atomic.Bool
 
 	mutex           sync.Mutex
 	histories       map[string]*deviceHistory
@@ -158,9 +161,12 @@ func (f *fleet) receiveLines(connection net.Conn) {
 	}
 }
 
-// sendCounts lets the devices send "count" in turn, with a pause after each round, until ctx ends.
+// sendCounts lets the devices send "count" in turn, until ctx ends.
 func (f *fleet) sendCounts(ctx context.Context, connection net.Conn, deviceIDs []string) {
-	for ; ; time.Sleep(pollInterval) {
+	for {
+		if !f.isSaturating.Load() {
+			time.Sleep(pollInterval)
+		}
 		for _, id := range deviceIDs {
 			select {
 			case <-ctx.Done():

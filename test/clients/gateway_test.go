@@ -46,8 +46,10 @@ func TestGatewayKeepsDevices(t *testing.T) {
 		defer stopTraffic()
 		traffic.Go(func() { f.sendCounts(trafficContext, connection, active) })
 		traffic.Go(func() { f.sendPushes(trafficContext, slices.Concat(active, idle)) })
-		f.waitForRound(active)
 		runFault := func(name string, inject, repair func()) {
+			f.isSaturating.Store(true)
+			f.waitForRound(active)
+			time.AfterFunc(time.Second, func() { f.isSaturating.Store(false) })
 			startedAt := time.Now()
 			inject()
 			f.waitForRound(active)

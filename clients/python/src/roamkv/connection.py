@@ -1,6 +1,7 @@
 """One socket to a node."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -11,6 +12,8 @@ from redis.exceptions import RedisError, ResponseError
 from .errors import CommandError, OutcomeUnknownError, UnavailableError, is_access_denied, parse_error_reply
 from .settings import Settings, parse_address
 from .tasks import TaskSet
+
+CLOSE_TIMEOUT_SECONDS = 1
 
 Command = tuple[bytes, ...]
 
@@ -106,7 +109,7 @@ class Connection:
             await self._socket.connect()  # type: ignore[no-untyped-call]
             await self._socket.send_packed_command(self._socket.pack_commands(handshake))
             for _ in handshake:
-                await self._socket.read_response()
+                await self._socket.read_response(disconnect_on_error=False)
             # Before Python 3.12, a timeout in the library can swallow the cancellation by close.
             if self.close_cause is None:
                 self.is_ready = True
@@ -117,7 +120,10 @@ class Connection:
         finally:
             if writer is not None:
                 writer.cancel()
-            await self._socket.disconnect(nowait=True)
+            # A frozen node does not answer the close of TLS.
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(CLOSE_TIMEOUT_SECONDS):
+                    await self._socket.disconnect()
 
     async def _write_commands(self) -> None:
         try:
@@ -131,7 +137,7 @@ class Connection:
 
     async def _read_replies(self) -> None:
         while True:
-            index, reply = await self._socket.read_response()
+            index, reply = await self._socket.read_response(disconnect_on_error=False)
             batch = self._pending.pop(index)
             self.load -= batch.weight
             self.silent_seconds = 0
