@@ -36,6 +36,9 @@ No function had over 6%. Frames already share packets, and a shard handles up to
 | A filter in front of the count of flapping keys | One allocation and one map insertion fewer at the home | Yes |
 | A smaller frame for `AcquireAndApply` | 536 to 152 bytes. Each waiting caller had passed 4 KiB of stack by a few hundred bytes, and then copied it to 8 KiB | Yes |
 | Copies yield for as long as takeovers last, also at the word of their source (B12) | They had yielded for 2 s, and only to loads at their own voter. A substitute serves none | Yes |
+| A filter instead of a map for the keys that a voter stores during a copy (R16) | The map took 2% of a run, and 3% after its crash. A scan then reads up to a few percent more keys through their owners | Yes |
+| A write that has waited alone runs without an origin | One allocation and two map operations fewer for each write in an overload | Yes |
+| Prefetching entries, pipelines and tasks for 32 messages at a time (2e37f36d) | `dense-6`: 8,900, 8,490 and 9,090 operations per CPU-second, against 6,540, 8,710 and 8,900 without. The handlers saved 9 s of 421, and the prefetch took 8. `BenchmarkTakeovers` showed nothing either | No |
 | Messages with many lookups, grants or loads | At most 4%, for new formats and a split by shard | No |
 | A write-back without the value | It was a patch already, unless the record had entries in a log | No change |
 | The home prefetches a dead owner's records, and sends each with its grant | The value would cross the network twice, and the home would hold 100 MB for devices that may not return. It saves a round trip but no CPU time, which is the limit | No |

@@ -131,6 +131,11 @@ func (in *intake) start(w *waitingKey) {
 		w.slot.Release()
 		return
 	}
+	// One write of an owned record needs no origin, and its commit takes the slot again.
+	if w.class == admission.Writes && len(started) == 1 && in.origins.byKey[w.key] == nil && in.origins.owner.runWithoutLookup(started[0]) {
+		w.slot.Release()
+		return
+	}
 	in.passToOrigin(w.key)
 	// An origin that waits for a slot takes this one, so that no request waits twice.
 	o := in.origins.get(w.key)
