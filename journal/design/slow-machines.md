@@ -17,6 +17,7 @@ Both ran on three shared cores, so they show causes and no rates.
 |---|---|---|
 | Queues counted as broken links | [K34](../bugs/k34-working-nodes-expelled.md) | No resignation in its scripts |
 | Nothing removed an owner that renewed but did not answer | D7 | `slow-owner-6` expels it 17 s after its slowness begins, of which 5 s were an overload, and then every 12 to 13 s. In the simulator it takes 11.8 s |
+| At the start of an overload, the member with the oldest report seemed to be the only slow one (seed 1011727) | Its own report is left out of its comparison (D2) | That seed demotes nobody |
 | `saturated` ended after a fixed 10 s, and each cycle moved the homes twice | The back-off of `late`, in one type | A member that is prompt only while it sheds is demoted 6 times in 10 minutes. A fixed hold allows 58 |
 | Each return from a demotion compared all of the node's keys at once, and persistent slowness copied them at once, overload or not | Such copies are moves (D8) | At most an eighth of the partitions, and none in an overload |
 | Three voters that were late in turn reached four closed sets, which forced a full copy to a substitute | Eight sets while no copy is missing | No full copy in 20 overlapping demotions |

@@ -59,11 +59,12 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		if slowReasons := state.demotion & (clustermap.Slow | clustermap.SlowDisk); d.IsOverloaded(now) && (slowReasons == 0 || d.canSpareDemotedMembers) {
 			factor, signals[state.incarnation] = overloadDelayFactor, slowReasons
 		}
-		comparedRoundTrip := usualRoundTrip
+		compared, comparedRoundTrip := d.stableMembers, usualRoundTrip
 		if !state.isStable {
-			comparedRoundTrip = overallRoundTrip
+			compared, comparedRoundTrip = d.members, overallRoundTrip
 		}
-		if observed := observations[state.incarnation]; observed.exceeds(max(d.config.SlowRoundTrip, factor*comparedRoundTrip)) {
+		observed := observations[state.incarnation]
+		if observed.exceeds(max(d.config.SlowRoundTrip, factor*comparedRoundTrip)) && observed.exceeds(factor*findUsualRoundTripWithout(state, compared, observations)) {
 			signals[state.incarnation] |= clustermap.Slow
 		}
 		if !state.isStable {
@@ -97,6 +98,25 @@ func summarizeRoundTrips(members []*memberState, observations map[clustermap.Inc
 		}
 	}
 	return findUsualDelay(roundTrips), lateCount > 0 && 2*lateCount >= len(members)
+}
+
+// findUsualRoundTripWithout ignores what observer has measured. At the start of an overload, the member whose report is
+// oldest would otherwise be the only one that no observer finds fast. In a larger cluster it observes too few for that.
+func findUsualRoundTripWithout(observer *memberState, members []*memberState, observations map[clustermap.Incarnation]observation) time.Duration {
+	if len(members) > 3*len(observer.report.RoundTrips) {
+		return 0
+	}
+	var roundTrips []time.Duration
+	for _, state := range members {
+		delays := observations[state.incarnation].delays
+		if len(delays) > 1 && slices.ContainsFunc(observer.report.RoundTrips, func(own RoundTrip) bool { return own.Peer == state.incarnation && own.Delay == delays[0] }) {
+			delays = delays[1:]
+		}
+		if len(delays) > 0 {
+			roundTrips = append(roundTrips, delays[0])
+		}
+	}
+	return findUsualDelay(roundTrips)
 }
 
 // collectObservations also notes the suspected members. It ignores reports about expelled

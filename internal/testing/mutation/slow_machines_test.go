@@ -86,4 +86,8 @@ var slowMachineMutations = []mutation{
 		"M15 a handshake gets no more time", "health.TestSlowHandshakeCausesNoFurtherHandshakes",
 		replaceText("protocol/health", " || r.awaitsHandshake(peer) {", " {"),
 	},
+	{
+		"D2 a member is compared with its own report", "health.TestMemberIsNotComparedWithItsOwnReport",
+		replaceText("protocol/health", "delays = delays[1:]", "delays = delays[0:]"),
+	},
 }
