@@ -53,11 +53,11 @@ func (c *cluster) hasOnlyFullSets() bool {
 	return true
 }
 
-// mayOpenSetOfTwo reports whether a cluster has just lost a voter and lacks a substitute, so that a change which has yet to commit may open one.
+// mayOpenSetOfTwo reports whether a cluster has just lost or demoted a voter and lacks a substitute, so that a change which has yet to commit may open one.
 func (j *injector) mayOpenSetOfTwo() bool {
 	runningCount := 0
 	for _, member := range j.invariants.newest.Members {
-		if !member.Ephemeral && j.invariants.incarnations[member.Incarnation] != nil && j.invariants.isRunningMember(member.Incarnation) {
+		if !member.Ephemeral && !member.Demotion.ExcludesSets() && j.invariants.incarnations[member.Incarnation] != nil && j.invariants.isRunningMember(member.Incarnation) {
 			runningCount++
 		}
 	}
