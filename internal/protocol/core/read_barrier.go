@@ -2,6 +2,7 @@ package core
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -96,6 +97,15 @@ func (c *Core) JoinReadRound(key string, token uint64, ticket readbarrier.Ticket
 	c.barrier.mutex.Lock()
 	defer c.barrier.mutex.Unlock()
 	return c.barrier.layer.JoinRound(partition, ticket)
+}
+
+// SendReadRequests is readbarrier.Barrier.SendRequests. Call it after any other method. It locks only to send.
+func (c *Core) SendReadRequests(spacing time.Duration) {
+	if c.barrier.layer.HasUnsentRequests() {
+		c.barrier.mutex.Lock()
+		defer c.barrier.mutex.Unlock()
+		c.barrier.layer.SendRequests(spacing)
+	}
 }
 
 // PrepareReadRounds asks the witnesses of all keys at once, so that their reads do not wait for one round after another.

@@ -7,6 +7,7 @@
 package readbarrier
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,19 +15,9 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-const (
-	// A witness is late after minTimeout plus latencyMargin times its mean latency, as the holder of a log is (L3).
-	minTimeout    = 20 * time.Millisecond
-	latencyMargin = 4
-	// One exchange has 1/latencySmoothing of the weight in the mean latency, and counts as at most maxLatency.
-	latencySmoothing = 8
-	maxLatency       = 100 * time.Millisecond
-	// The interval between the requests to a late witness doubles up to maxRetryInterval.
-	maxRetryInterval = 200 * time.Millisecond
-
-	// MaxRoundTime is the longest that a Round waits for one exchange, without the interval of the ticks.
-	MaxRoundTime = minTimeout + latencyMargin*maxLatency
-)
+// RequestSpacing is the usual least time between two requests that are in flight to one witness. A shorter
+// round trip thus has one at a time. BatchSpacing replaces it for a batch of reads, which is worth more packets.
+const RequestSpacing, BatchSpacing = 500 * time.Microsecond, 100 * time.Microsecond
 
 // Ticket orders reads and requests: a request whose ticket is at least that of a read was sent after the read had begun.
 // 0 means none.
@@ -50,32 +41,21 @@ type Stats struct {
 	Requests, LateWitnesses uint64
 }
 
-// Barrier is the owner's and the witness's side of one process. Only TakeTicket and GetQuorums are safe for concurrent use.
+// Barrier is the owner's and the witness's side of one process. Only TakeTicket, GetQuorums and HasUnsentRequests are safe for concurrent use.
 type Barrier struct {
-	host       Host
-	lastTicket atomic.Uint64
-	quorums    atomic.Pointer[Quorums]
+	host              Host
+	lastTicket        atomic.Uint64
+	quorums           atomic.Pointer[Quorums]
+	hasUnsentRequests atomic.Bool
 	// witnesses has those of the quorums, and byIncarnation the same.
 	witnesses     []*witness
 	byIncarnation map[clustermap.Incarnation]*witness
-	stats         Stats
+	// unsent has those for which needed may exceed requested.
+	unsent []*witness
+	stats  Stats
 	// message is reused, because it escapes to the encoder.
 	message Exchange
 }
-
-// witness is the state of the exchanges with one incarnation.
-type witness struct {
-	incarnation clustermap.Incarnation
-	quorums     []*quorum
-	// needed is the highest ticket that a read has waited for, requested the highest that was sent, and answered the highest echo.
-	needed, requested, answered Ticket
-	// awaitedSince and requestedAt are the times of the oldest and the newest request without an answer.
-	awaitedSince, requestedAt time.Duration
-	meanLatency               time.Duration
-	isLate                    bool
-}
-
-func (w *witness) owesAnswer() bool { return w.answered < w.requested }
 
 // New returns a Barrier that confirms nothing until InstallMap.
 func New(host Host) *Barrier {
@@ -97,13 +77,13 @@ func (b *Barrier) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarna
 	if previous.owner != self {
 		previousWitnesses, b.stats = nil, Stats{}
 	}
-	b.witnesses, b.byIncarnation = nil, map[clustermap.Incarnation]*witness{}
+	b.witnesses, b.unsent, b.byIncarnation = nil, nil, map[clustermap.Incarnation]*witness{}
 	next := selectQuorums(clusterMap, self, func(incarnation clustermap.Incarnation) *witness {
 		w := b.byIncarnation[incarnation]
 		if w == nil {
 			w = &witness{incarnation: incarnation}
 			if known := previousWitnesses[incarnation]; known != nil {
-				*w, w.quorums = *known, nil
+				*w, w.quorums, w.isUnsent = *known, nil, false
 			}
 			w.isLate = w.isLate || !clusterMap.IsMember(incarnation)
 			b.witnesses, b.byIncarnation[incarnation] = append(b.witnesses, w), w
@@ -119,7 +99,7 @@ func (b *Barrier) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarna
 	}
 }
 
-// JoinRound asks for the confirmation of ticket. It returns nil if the witnesses
+// JoinRound asks for the confirmation of ticket, with the next SendRequests. It returns nil if the witnesses
 // of partition are late, or if there are none. The caller then submits its read.
 func (b *Barrier) JoinRound(partition clustermap.PartitionID, ticket Ticket) Round {
 	for _, candidate := range b.quorums.Load().listCandidates(partition) {
@@ -131,7 +111,7 @@ func (b *Barrier) JoinRound(partition clustermap.PartitionID, ticket Ticket) Rou
 	return nil
 }
 
-// RequestTicket asks for the confirmation of ticket, however late the witnesses of partition are.
+// RequestTicket is JoinRound without a Round, however late the witnesses of partition are.
 // The caller repeats it at each tick and after each map, until the ticket is confirmed.
 func (b *Barrier) RequestTicket(partition clustermap.PartitionID, ticket Ticket) {
 	for _, candidate := range b.quorums.Load().listCandidates(partition) {
@@ -144,20 +124,34 @@ func (b *Barrier) RequestTicket(partition clustermap.PartitionID, ticket Ticket)
 	}
 }
 
-// askWitnesses leaves a witness that owes an answer to Receive, so that the reads until then share one request.
 func (b *Barrier) askWitnesses(asked *quorum, ticket Ticket) {
 	for _, w := range asked.witnesses {
-		if w.needed = max(w.needed, ticket); w.needed > w.requested && !w.owesAnswer() {
-			b.sendExchange(w.incarnation, Exchange{Request: b.startRequest(w)})
+		if w.needed = max(w.needed, ticket); w.needed > w.requested && !w.isUnsent {
+			w.isUnsent, b.unsent = true, append(b.unsent, w)
+			b.hasUnsentRequests.Store(true)
 		}
 	}
 }
 
+// HasUnsentRequests reports whether SendRequests may have anything to send.
+func (b *Barrier) HasUnsentRequests() bool { return b.hasUnsentRequests.Load() }
+
+// SendRequests asks the witnesses that reads wait for. The later it is called, the more reads share a request.
+// One that owes an answer is asked only after spacing, or else by Receive or Tick.
+func (b *Barrier) SendRequests(spacing time.Duration) {
+	now := b.host.Now().Monotonic
+	b.unsent = slices.DeleteFunc(b.unsent, func(w *witness) bool {
+		if w.needed > w.requested && (!w.owesAnswer() || !w.isLate && now >= w.requestedAt+spacing) {
+			b.sendExchange(w.incarnation, Exchange{Request: b.startRequest(w)})
+		}
+		w.isUnsent = w.needed > w.requested && !w.isLate
+		return !w.isUnsent
+	})
+	b.hasUnsentRequests.Store(len(b.unsent) > 0)
+}
+
 func (b *Barrier) startRequest(w *witness) Ticket {
-	if w.requestedAt = b.host.Now().Monotonic; !w.owesAnswer() {
-		w.awaitedSince = w.requestedAt
-	}
-	w.requested = Ticket(b.lastTicket.Add(1))
+	w.recordRequest(Ticket(b.lastTicket.Add(1)), b.host.Now().Monotonic)
 	b.stats.Requests++
 	return w.requested
 }
@@ -187,8 +181,7 @@ func (b *Barrier) Receive(from clustermap.Incarnation, message *Exchange) (hasCo
 }
 
 func (b *Barrier) recordAnswer(w *witness, echo Ticket) (hasConfirmed bool) {
-	w.meanLatency += (min(b.host.Now().Monotonic-w.awaitedSince, maxLatency) - w.meanLatency) / latencySmoothing
-	w.answered, w.awaitedSince, w.isLate = echo, w.requestedAt, false
+	w.recordEcho(echo, b.host.Now().Monotonic)
 	for _, affected := range w.quorums {
 		hasConfirmed = affected.advance() || hasConfirmed
 	}
@@ -199,7 +192,7 @@ func (b *Barrier) recordAnswer(w *witness, echo Ticket) (hasConfirmed bool) {
 func (b *Barrier) Tick() {
 	now := b.host.Now().Monotonic
 	for _, w := range b.witnesses {
-		if !w.owesAnswer() || now < w.awaitedSince+minTimeout+latencyMargin*w.meanLatency {
+		if !w.isOverdue(now) {
 			continue
 		}
 		if !w.isLate {
@@ -209,7 +202,7 @@ func (b *Barrier) Tick() {
 				affected.endRounds()
 			}
 		}
-		if now >= w.requestedAt+min(w.requestedAt-w.awaitedSince, maxRetryInterval) {
+		if w.isRetryDue(now) {
 			b.sendExchange(w.incarnation, Exchange{Request: b.startRequest(w)})
 		}
 	}

@@ -54,6 +54,12 @@ func newFixture(first *clustermap.Map) *fixture {
 	return f
 }
 
+// joinAndSend is JoinRound as the node calls it.
+func (f *fixture) joinAndSend(partition clustermap.PartitionID, ticket Ticket) Round {
+	defer f.SendRequests(RequestSpacing)
+	return f.JoinRound(partition, ticket)
+}
+
 // echoRequests answers the oldest request to each of witnesses.
 func (f *fixture) echoRequests(witnesses ...clustermap.Incarnation) {
 	for _, from := range witnesses {
@@ -84,10 +90,10 @@ func hasEnded(round Round) bool {
 func TestReadsShareTheRequestThatFollowsThem(t *testing.T) {
 	f := newFixture(newMap(makeSet(owner, 2, 3)))
 	first := f.TakeTicket()
-	firstRound := f.JoinRound(0, first)
+	firstRound := f.joinAndSend(0, first)
 	second := f.TakeTicket()
-	secondRound := f.JoinRound(0, second)
-	require.Equal(t, secondRound, f.JoinRound(0, f.TakeTicket()))
+	secondRound := f.joinAndSend(0, second)
+	require.Equal(t, secondRound, f.joinAndSend(0, f.TakeTicket()))
 	require.Len(t, f.sent[2], 1)
 	require.Empty(t, f.sent[owner])
 
@@ -104,11 +110,26 @@ func TestReadsShareTheRequestThatFollowsThem(t *testing.T) {
 	require.Empty(t, f.sent[2])
 }
 
+func TestLongRoundTripHasSeveralRequestsInFlight(t *testing.T) {
+	f := newFixture(newMap(makeSet(2)))
+	for range 10 {
+		f.joinAndSend(0, f.TakeTicket())
+		f.now += RequestSpacing / 2
+	}
+	require.Len(t, f.sent[2], 5)
+	require.True(t, f.HasUnsentRequests())
+
+	f.SendRequests(RequestSpacing)
+
+	require.Len(t, f.sent[2], 6)
+	require.False(t, f.HasUnsentRequests())
+}
+
 func TestRequestRidesOnEcho(t *testing.T) {
 	f := newFixture(newMap(makeSet(owner, 2)))
-	f.JoinRound(0, f.TakeTicket())
+	f.joinAndSend(0, f.TakeTicket())
 	ticket := f.TakeTicket()
-	f.JoinRound(0, ticket)
+	f.joinAndSend(0, ticket)
 
 	f.Receive(2, &Exchange{Request: 77})
 	f.Receive(9, &Exchange{Request: 88})
@@ -122,7 +143,7 @@ func TestRequestRidesOnEcho(t *testing.T) {
 func TestOnlyVoterAsksItself(t *testing.T) {
 	f := newFixture(newMap(makeSet(owner)))
 	ticket := f.TakeTicket()
-	f.JoinRound(0, ticket)
+	f.joinAndSend(0, ticket)
 	require.False(t, f.isConfirmed(0, ticket))
 
 	f.echoRequests(owner)
@@ -133,26 +154,36 @@ func TestOnlyVoterAsksItself(t *testing.T) {
 func TestLateWitnessDelaysOnlyItsPartitions(t *testing.T) {
 	f := newFixture(newMap(makeSet(2, 3, 4), makeSet(4, 5, 6)))
 	ticket := f.TakeTicket()
-	blockedRound := f.JoinRound(0, ticket)
-	f.JoinRound(1, ticket)
+	blockedRound := f.joinAndSend(0, ticket)
+	f.joinAndSend(1, ticket)
 	f.echoRequests(3, 4, 5, 6)
 	require.True(t, f.isConfirmed(1, ticket))
 
 	f.tick(minTimeout)
 	require.True(t, hasEnded(blockedRound))
 	require.False(t, f.isConfirmed(0, ticket))
-	require.Nil(t, f.JoinRound(0, f.TakeTicket()))
-	require.NotNil(t, f.JoinRound(1, f.TakeTicket()))
+	require.Nil(t, f.joinAndSend(0, f.TakeTicket()))
+	require.NotNil(t, f.joinAndSend(1, f.TakeTicket()))
 
 	f.sent[2] = f.sent[2][1:] // The first request was lost.
 	f.echoRequests(2)
 	require.True(t, f.isConfirmed(0, ticket))
-	require.NotNil(t, f.JoinRound(0, f.TakeTicket()))
+	require.NotNil(t, f.joinAndSend(0, f.TakeTicket()))
+}
+
+func TestWitnessWithSteadyBacklogIsLate(t *testing.T) {
+	f := newFixture(newMap(makeSet(2)))
+	for step := 0; f.joinAndSend(0, f.TakeTicket()) != nil; step++ {
+		require.Less(t, f.now, 2*MaxRoundTime+time.Second)
+		if f.tick(time.Millisecond); step%2 == 1 {
+			f.echoRequests(2)
+		}
+	}
 }
 
 func TestRequestsToLateWitnessBackOff(t *testing.T) {
 	f := newFixture(newMap(makeSet(2)))
-	f.RequestTicket(0, f.TakeTicket())
+	f.joinAndSend(0, f.TakeTicket())
 
 	for range 1000 {
 		f.tick(10 * time.Millisecond)
@@ -164,7 +195,7 @@ func TestRequestsToLateWitnessBackOff(t *testing.T) {
 func TestNewMapSelectsOtherWitnesses(t *testing.T) {
 	f := newFixture(newMap(makeSet(2, 3), makeSet(4, 5)))
 	earlier, ticket := f.GetQuorums(), f.TakeTicket()
-	round := f.JoinRound(0, ticket)
+	round := f.joinAndSend(0, ticket)
 
 	f.InstallMap(newMap(makeSet(4, 5), makeSet(2, 3)), owner)
 	require.True(t, hasEnded(round))
@@ -178,7 +209,7 @@ func TestNewMapSelectsOtherWitnesses(t *testing.T) {
 func TestEchoesDoNotOutlastIncarnation(t *testing.T) {
 	f := newFixture(newMap(makeSet(2, 3)))
 	ticket := f.TakeTicket()
-	f.JoinRound(0, ticket)
+	f.joinAndSend(0, ticket)
 	f.echoRequests(2, 3)
 
 	f.InstallMap(newMap(makeSet(2, 3)), 9)
@@ -192,7 +223,7 @@ func TestOnlyOpenLogConfirms(t *testing.T) {
 		listed.Logs = []clustermap.Log{{ID: clustermap.LogID{Owner: owner}, Holders: listReplicas(makeSet(owner, 2, 3)), IsClosed: isClosed}}
 		f := newFixture(listed)
 
-		f.JoinRound(0, f.TakeTicket())
+		f.joinAndSend(0, f.TakeTicket())
 
 		require.Equal(t, isClosed, len(f.sent[2]) == 0)
 		require.Equal(t, isClosed, len(f.sent[4]) == 1)
@@ -214,6 +245,7 @@ func TestQueueKeepsConfirmationsOfBlockedPartition(t *testing.T) {
 	queue.AddConfirmation(0, blocked)
 	queue.AddConfirmation(1, confirmed)
 	queue.RepeatRequests(f.Barrier)
+	f.SendRequests(RequestSpacing)
 	later := Confirmation{"c", 3, f.TakeTicket()}
 	queue.AddConfirmation(1, later)
 
@@ -221,6 +253,7 @@ func TestQueueKeepsConfirmationsOfBlockedPartition(t *testing.T) {
 	require.Equal(t, []Confirmation{confirmed}, queue.TakeConfirmed(nil, f.GetQuorums()))
 
 	queue.RepeatRequests(f.Barrier)
+	f.SendRequests(RequestSpacing)
 	f.echoRequests(2, 3)
 	require.Equal(t, []Confirmation{blocked, later}, queue.TakeConfirmed(nil, f.GetQuorums()))
 	require.True(t, queue.IsEmpty())

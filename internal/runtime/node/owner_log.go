@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/readbarrier"
 	"github.com/roamkv/roamkv/internal/runtime/storage"
 	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
@@ -35,9 +36,11 @@ func (l *ownerLogs) addSyncs(stats storage.Stats) storage.Stats {
 	return stats
 }
 
-// sendLogBatch passes the writes that are due to the transport and to this node's holder.
+// sendLogBatch passes the writes that are due to the transport and to this node's holder, and so the
+// requests of the read barrier. While the transport paces, each poll calls it, which saves the wake-up of a timer.
 func (n *Node) sendLogBatch() {
-	if delay := n.core.SendLogBatch(); delay > 0 && n.logs.isTimerArmed.CompareAndSwap(false, true) {
+	n.core.SendReadRequests(readbarrier.RequestSpacing)
+	if delay := n.core.SendLogBatch(); delay > 0 && !n.transport.IsPacing() && n.logs.isTimerArmed.CompareAndSwap(false, true) {
 		time.AfterFunc(delay, func() {
 			n.logs.isTimerArmed.Store(false)
 			n.Flush()

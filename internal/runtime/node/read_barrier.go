@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/readbarrier"
 )
@@ -29,11 +30,17 @@ func (n *Node) ReadConfirmed(key string, token uint64, ticket ReadTicket) (recor
 // JoinReadRound starts to confirm ticket for key, and for otherKeys. It returns nil if the read must be submitted.
 func (n *Node) JoinReadRound(key string, token uint64, ticket ReadTicket, otherKeys []string) ReadRound {
 	round := n.core.JoinReadRound(key, token, ticket)
-	if round != nil {
-		n.core.PrepareReadRounds(otherKeys, ticket)
-		n.flushSoon()
-		n.expediteControl()
+	if round == nil {
+		return nil
 	}
+	// While the transport paces, the requests leave with the next poll, in the packets of its echoes and appends.
+	if n.core.PrepareReadRounds(otherKeys, ticket); !n.transport.IsPacing() {
+		if len(otherKeys) == clientapi.MaxPrefetchKeys {
+			n.core.SendReadRequests(readbarrier.BatchSpacing)
+		}
+		n.flushSoon()
+	}
+	n.expediteControl()
 	return round
 }
 

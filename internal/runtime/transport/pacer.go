@@ -94,6 +94,9 @@ func (p *pacer) decidePacing(rate float64, now time.Duration) (isPacing bool) {
 
 func (p *pacer) getPeriod() time.Duration { return time.Duration(p.period.Load()) }
 
+// IsPacing reports whether a poll follows within a period, after which the Handler gets HandleBatchEnd even if no frame has arrived.
+func (t *Transport) IsPacing() bool { return t.pacer.isPacing.Load() }
+
 // AllowPacing lets a busy data lane be polled only once in each period. With 0,
 // the initial value, each packet is handled as it arrives.
 func (t *Transport) AllowPacing(period time.Duration) { t.pacer.period.Store(int64(period)) }

@@ -123,6 +123,7 @@ func (p *poller) run() {
 			p.timer.sleep(max(t.pacer.getPeriod()-time.Since(polledAt), minPollPause))
 			polledAt = time.Now()
 			isPacing = pollRound(0)
+			t.config.Handler.HandleBatchEnd(p.lane)
 			t.Flush()
 		}
 		p.setWakeupsEnabled(true)

@@ -59,6 +59,6 @@ var readBarrierMutations = []mutation{
 	},
 	{
 		"O26 a lost request is not repeated", "readbarrier.TestLateWitnessDelaysOnlyItsPartitions",
-		forceFalse("protocol/readbarrier#Tick", "now >= w.requestedAt+min(w.requestedAt-w.awaitedSince, maxRetryInterval)"),
+		forceFalse("protocol/readbarrier#Tick", "w.isRetryDue(now)"),
 	},
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/owner"
+	"github.com/roamkv/roamkv/internal/protocol/readbarrier"
 )
 
 const tickInterval = 10 * time.Millisecond
@@ -160,6 +161,7 @@ func (p *process) runStep(step func()) {
 			p.runShardQueues()
 		}
 		if !p.isDead {
+			p.core.SendReadRequests(readbarrier.RequestSpacing)
 			p.sendLogBatch()
 			p.startHolderWrite()
 			p.startSync()
