@@ -51,6 +51,7 @@ Decisions are in `design/`, series of measurements in `measurements/`, and bugs 
 - [Operations on a hot record are forwarded](design/damping.md): O10, O12
 - [A local read takes no mutex](design/local-read.md): O7
 - [Reads that depend on no clock are optional](design/confirmed-reads.md): O7
+- [One exchange confirms all reads](design/read-barrier.md): O24 to O26
 - [The first read of an absent key writes nothing](design/misses.md): O17
 - [A committed acquire is final](design/final-acquires.md)
 - [An acquire that has waited yields to newer ones](design/late-acquires.md)

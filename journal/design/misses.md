@@ -11,3 +11,5 @@ owner, so a miss needs the lease instead. Without that check, `TestRaceMissArriv
 | Keep owning the key without a committed copy | Not built: a handover, a drain and a local read all assume one |
 | Always release after the miss | Not built: a client that polls an absent key would pay a lookup and a load for what was a local read |
 | Release after the first miss, and write a tombstone after the second | Chosen. A read that is followed by a write costs one more lookup and load, and one write fewer |
+
+Once reads were confirmed by default, every miss wrote a tombstone again. A miss now waits for the [read barrier](read-barrier.md) in place of the lease, which takes a round trip and no sync.
