@@ -59,6 +59,8 @@ func (c *compaction) flushArchived() error {
 
 // writeArchiveBatch durably appends batch to an archive segment, and returns its location.
 func (l *Log) writeArchiveBatch(batch []byte) (location, error) {
+	l.workerMutex.Lock()
+	defer l.workerMutex.Unlock()
 	l.mutex.Lock()
 	needsSegment := l.archive == nil || l.archive.end >= l.computeSegmentSize()
 	l.mutex.Unlock()

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"runtime"
 	"time"
 )
 
@@ -16,6 +17,7 @@ const (
 
 // startMaintenance starts the goroutine that prepares, compacts and scrubs segments, and writes checkpoints.
 func (l *Log) startMaintenance() {
+	l.maxCompactionWorkers = max(1, runtime.GOMAXPROCS(0)/2)
 	l.stop, l.stopped = make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(l.stopped)

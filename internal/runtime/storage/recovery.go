@@ -16,7 +16,7 @@ import (
 // openLog recovers the replica log in the directory at path, or creates it.
 func openLog(path string, options Options, raiseFormat func() error) (*Log, error) {
 	l := &Log{
-		path: path, options: options, raiseFormat: raiseFormat,
+		path: path, options: options, raiseFormat: raiseFormat, maxCompactionWorkers: 1,
 		totals: indexTotals{wholeBytes: map[uint32]int64{}}, scrubCursor: uint(rand.Uint32()),
 		maintenanceSignal: wakeup.NewSignal(),
 	}
