@@ -38,7 +38,8 @@ A checkpoint is taken one partition at a time, each with its own replay start. T
 
 The replayed segments reach three times the checkpoint, so the worst restart reads about 1 GB. Checkpoints add up to a third to the bytes that a node with that many copies writes.
 
-RESULTS
+`dense-restart-3` on 32 idle cores, one run: three nodes with five million copies each. A killed node was ready after 5.2 s, with its files in the page cache. The first takeover of an offline record had a p99 of 8.6 ms. A cold cache and a slow disk were not measured; 1 GB takes 8 s at 125 MB/s.
+
 
 ## Damage
 
