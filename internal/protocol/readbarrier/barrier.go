@@ -15,9 +15,12 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// RequestSpacing is the usual least time between two requests that are in flight to one witness. A shorter
-// round trip thus has one at a time. BatchSpacing replaces it for a batch of reads, which is worth more packets.
-const RequestSpacing, BatchSpacing = 500 * time.Microsecond, 100 * time.Microsecond
+const (
+	// RequestSpacing is the least time between two requests that are in flight to one witness. A shorter round trip thus has one at a time.
+	RequestSpacing = 500 * time.Microsecond
+	// BatchSpacing replaces it for a batch of reads, which is worth more packets.
+	BatchSpacing = 100 * time.Microsecond
+)
 
 // Ticket orders reads and requests: a request whose ticket is at least that of a read was sent after the read had begun.
 // 0 means none.
