@@ -41,3 +41,9 @@ Each millisecond saved costs about a fifth of the CPU there, because a wake-up w
 - That requests in the log's packets would be free and fast. A link carries those only every 2.5 ms, in each direction.
 - That the time of the latest request measures a witness. With several in flight, one with a growing backlog keeps answering, and was never late (`TestWitnessWithSteadyBacklogIsLate`).
 - That the confirmation by key could be one of the switched policies. In half a second the log's pacer had not regained its credit, so that policy took 15 cores and 2.3 ms.
+
+## What else `steady-24` pays
+
+With shards and the barrier, it completed 3,900 operations per CPU-second, against 4,930 for the previous release and 4,290 with one shard.
+One cause was that each shard searched all partitions for a blocked one, every second and at each map. That took 3% of the samples of 24 lightly loaded nodes, and 10% in an overload. It now searches its own, once for each map.
+The log's syncs are the largest remaining part by the costs in [many-processors.md](../measurements/many-processors.md). A longer interval between batches would lower them and slow every write, and was not measured.

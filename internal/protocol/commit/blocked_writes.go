@@ -19,6 +19,23 @@ func (r *Router) isBlocked(partition *clustermap.Partition) bool {
 	return !r.clusterMap.CanCommit(r.zoneRule, partition, r.clusterMap.IsWritable)
 }
 
+// blockedCheck is the result of hasBlockedPartition for one map.
+type blockedCheck struct {
+	clusterMap *clustermap.Map
+	isBlocked  bool
+}
+
+// hasBlockedPartition reports whether isBlocked is true of any partition of the Router's shard. It searches each map once.
+func (r *Router) hasBlockedPartition() bool {
+	if check := &r.blockedCheck; check.clusterMap != r.clusterMap {
+		*check = blockedCheck{clusterMap: r.clusterMap}
+		for index, partition := range r.clusterMap.Partitions {
+			check.isBlocked = check.isBlocked || r.logConfig.Shard.HasPartition(clustermap.PartitionID(index)) && r.isBlocked(partition)
+		}
+	}
+	return r.blockedCheck.isBlocked
+}
+
 // mayLackQuorum is also true without a lease, because no map may then show a failure.
 func (r *Router) mayLackQuorum(key string) bool {
 	return !r.host.HasLease(r.host.Now()) || r.lacksQuorum(key)
@@ -66,7 +83,7 @@ func (r *Router) replaceEntries(record *dirtyRecord, copied *versioned.Copy) (en
 func (r *Router) logBlockedRequests() {
 	now := r.host.Now()
 	r.nextBlockedCheckAt = now.Monotonic + r.logConfig.MaxTimeout
-	if !r.appender.HasReserve() || r.host.HasLease(now) && !slices.ContainsFunc(r.clusterMap.Partitions, r.isBlocked) {
+	if !r.appender.HasReserve() || r.host.HasLease(now) && !r.hasBlockedPartition() {
 		return
 	}
 	r.logBlockedWrites()

@@ -60,6 +60,7 @@ type Router struct {
 	nextBypassAt time.Duration
 	// nextBlockedCheckAt is when logBlockedRequests is due, since no map announces the end of a lease.
 	nextBlockedCheckAt time.Duration
+	blockedCheck       blockedCheck
 	// records has the dirty records.
 	records map[string]*dirtyRecord
 	flushes flushSchedule
