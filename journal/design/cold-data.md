@@ -41,6 +41,9 @@ The replayed segments reach three times the checkpoint, so the worst restart rea
 `dense-restart-3` on 32 idle cores, one run: three nodes with five million copies each. A killed node was ready after 5.2 s, with its files in the page cache. The first takeover of an offline record had a p99 of 8.6 ms. A cold cache and a slow disk were not measured; 1 GB takes 8 s at 125 MB/s.
 
 
+The cost of compaction and checkpoints, on four busy cores: three nodes with 310 MB of live data, and 4,000 writes of 4 KB a second to 8% of it for 30 s. In alternating runs, the p99 was 13.2, 14.3 and 24.4 ms, against 13.4, 10.9 and 14.2 ms in a build without either.
+The host took 0.6 cores from the worst run. This was not measured on idle cores or at full size.
+
 ## Damage
 
 A restart no longer verifies every byte. It still finds a missing or short file, and every read verifies its entry. A scrub of one segment in 5 minutes replaces the verification that compaction gave cold data, and passes 5.5 GB in 7 hours.
@@ -49,7 +52,7 @@ A log under 256 MiB has no checkpoint, since its replay is short anyway.
 ## What went wrong
 
 - The format first rose with the first checkpoint. But the disk's epoch (K970) is a mark that the previous release takes for damage, so that release renamed the replica log of an upgraded node instead of refusing it. `TestRollFromPreviousRelease` showed this. The format now rises before the first such entry.
-- The crash test's new seeds found an older defect: a process that was killed between creating a parent of the data directory and syncing its name never synced that name.
+- The crash test's new seeds found an older defect, [K971](../bugs/k971-parent-directory-not-synced.md).
 
 ## Repairs and expiry
 

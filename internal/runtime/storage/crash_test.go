@@ -319,6 +319,14 @@ func FuzzOpen(f *testing.F) {
 	})
 }
 
+// K971
+func TestOpenSyncsParentThatKilledProcessCreated(t *testing.T) {
+	fileSystem := newCrashFileSystem(nil)
+	require.NoError(t, fileSystem.MakeDirectory("/var"))
+	mustOpen(t, fileSystem)
+	requireDurable(t, fileSystem.root)
+}
+
 // forgetSyncs makes the files below directory as volatile as a fresh copy of them.
 func forgetSyncs(directory *inode) {
 	for _, child := range directory.children {
