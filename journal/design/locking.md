@@ -45,8 +45,7 @@ The target is four times the writes with 8 processors as with 1. `workloads/writ
 The first limit was no mutex. The poller's goroutine ran both the voter and the owner's acknowledgements, a third of all work. From 40,000 frames a second it now passes the voter's frames to
 another goroutine. Probes take the same queue, so they still prove that earlier frames were handled.
 
-The owner's mutex is the limit now. It covers 29% of the CPU, 18% for submissions and 10% for acknowledgements, and is held about 85% of the time. Spinning on mutexes is 3%.
+The owner's mutex was the next limit. It covers 29% of the CPU, 18% for submissions and 10% for acknowledgements, and is held about 85% of the time. Spinning on mutexes is 3%.
 By Amdahl's law that allows 3.4 times one processor. Cache lines that move between cores make a write 60% more expensive, which leaves 2.2.
 
-Prefetching the records of a batch before taking the mutex gained nothing (175 against 187). Shards were not built: their upper bound is 3.4 times, still short of the target,
-and the fleet needs 1,200 writes/s from a node that does 60,000.
+Prefetching the records of a batch before taking the mutex gained nothing (175 against 187). [Shards](shards.md) came later, for dense nodes.

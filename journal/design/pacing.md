@@ -78,6 +78,7 @@ With one processor the period costs 3% and 0.5 ms. In a host that saturates its 
 
 A call on a hot key waits for its origin's previous batch and its owner's previous commit, so each paced hop counts several times. A node that relays over 2,000 batches a second
 therefore does not pace. With 50 nodes on one record, that took p99 from 10.8 to 9.6 ms by itself on a busy guest, and from 12.1 to 8.1 ms with blocking syncs on an idle one.
+At first the batches of all keys counted. A dense node forwards that many without any hot key, so it lost its pacing at its peak, and spent 21% of its CPU on socket writes. Now only the busiest key counts.
 
 ## Wrong guesses
 
