@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -14,6 +15,8 @@ from .settings import Settings, parse_address
 from .tasks import TaskSet
 
 CLOSE_TIMEOUT_SECONDS = 1
+# The callers run after this many replies, so that the node has their next commands while the rest are parsed.
+REPLIES_PER_TURN = 128
 
 Command = tuple[bytes, ...]
 
@@ -42,6 +45,15 @@ def _list_handshake_commands(settings: Settings) -> list[tuple[str, ...]]:
     commands: list[tuple[str, ...]] = [("CLIENT", "SETINFO", "LIB-NAME", "roamkv-python"), ("ROAM.UNORDERED",)]
     # A node without a password accepts only the form of AUTH that has a name.
     return [("AUTH", settings.username or "default", settings.password), *commands] if settings.password else commands
+
+
+def _encode_commands(commands: list[Command]) -> bytes:
+    """The encoder of redis-py checks the type of each argument, which took a fifth of the time of a call."""
+    pieces = []
+    for command in commands:
+        pieces.append(b"*%d\r\n" % len(command))
+        pieces += [b"$%d\r\n%b\r\n" % (len(argument), argument) for argument in command]
+    return b"".join(pieces)
 
 
 @dataclass(slots=True)
@@ -131,12 +143,14 @@ class Connection:
             while await self._has_unsent.wait() and self._socket.is_connected:
                 self._has_unsent.clear()
                 commands, self._unsent = self._unsent, []
-                await self._socket.send_packed_command(self._socket.pack_commands(commands), check_health=False)
+                await self._socket.send_packed_command(_encode_commands(commands), check_health=False)
         except RedisError as error:
             self.close(error)
 
     async def _read_replies(self) -> None:
-        while True:
+        for reply_count in itertools.count(1):
+            if reply_count % REPLIES_PER_TURN == 0:
+                await asyncio.sleep(0)
             index, reply = await self._socket.read_response(disconnect_on_error=False)
             batch = self._pending.pop(index)
             self.load -= batch.weight
