@@ -121,6 +121,7 @@ The [write path](design/write-path.md) found that syncs and wake-ups dominate th
 - [An import sizes its reads and verifies its source](design/import-safety.md)
 - [The age of a connection's input](design/input-age.md)
 - [Resends of go-redis](design/go-redis-resends.md)
+- [Session clients for Node.js and Python](design/session-clients.md)
 - [The end of a planned stop](design/planned-stop.md)
 
 ## Bugs

@@ -1,0 +1,71 @@
+# Session clients for Node.js and Python
+
+## Problem
+
+A Node.js gateway of 55 lines needed 203 more for request ids, leases, continuations and failover. Even those had two faults. After a roll, 500 handles on each of three nodes became 0, 1,500 and 0,
+because nothing returned to the local node. And one unavailable key delayed a healthy one on the same connection by 5 s.
+
+## Blocked keys
+
+| Option | Result |
+|---|---|
+| A short timeout for each command, and retries on a second connection | Not built. An overload would turn into retries, and a briefly slow key would wait behind the blocked ones there |
+| Resend the commands behind a stalled one on another connection | Not built. It needs a connection for each blocked key, and doubles the load when the whole node is slow |
+| Numbered replies, `ROAM.UNORDERED` | Chosen. It adds no delay and no request. Each command still has one reply, so the libraries' queues stay in step |
+
+The node stops reading at 1,024 commands or 64 reads in progress, so the clients count both and open up to 32 connections.
+
+## Other decisions
+
+- **One call per key at a time.** If the first of two pipelined writes gets `TRYAGAIN`, its retry follows the second. The cost is one commit time per call on a hot key.
+- **A default generation from `TIME`.** The wall clock would let a gateway that is ahead refuse later connections elsewhere. A fresh time for each attempt would let a retry take the session from a later connection.
+  So attempts only add 1. Estimates still differ by milliseconds, so a refusal within 1 s takes a new time, unless an attempt had an unknown outcome.
+- **Only a refused `IFTOKEN` is a loss.** `FENCED` and notices also follow a drain, an expired lease and the client's own continuation.
+- **A write without a reply is repeated even after the loss,** under the last token. The request log then gives its first result or a final refusal (O14, O15).
+- **A broken connection ends the lease,** because it may have carried a token that nobody else would release. An oversized command also breaks its connection, and so moved every session. Requests above 2 MiB now get their own.
+- **`INFO` reports a drain.** Absence from `ROAM.NODES` was the first idea, but a node with only a Unix socket is always absent.
+- **The example multiplexes devices over a connection.** The test machine allows a process 20,000 file descriptors.
+
+## What the libraries do
+
+| Library | Behaviour | Answer |
+|---|---|---|
+| ioredis 6.2 | Reconnects, resends and queues offline. Rounds integers above 2^53, and sends `undefined` as an empty string | All turned off; `stringNumbers`; arguments are checked |
+| redis-py 7.4 | `send_packed_command` reconnects a closed socket. The parser drops `TRYAGAIN` and other known prefixes. A wrong password on a Unix socket is a connection error | A check before each send; a parser subclass; an own `AUTH` |
+| go-redis 9.24 | Writes what `Args` returns, and resends below the hooks. It does not resend a transaction whose reply is lost | The hook wraps the command, so that the caller's keeps its type |
+
+## The scenario
+
+Four nodes, two gateways and the test shared two cores of a machine with a load average of 40 to 120. Each client ran once with 25,000 devices, of which 256 had a write in progress.
+The first time includes that round of writes and, for a drain or a roll, the stops. The second includes the node's restart and the `ROAM.LOCATE` of every key.
+
+| Seconds until all have written; until all are back | Crash | Freeze | Drain | Roll | Writes checked |
+|---|---|---|---|---|---|
+| Node.js | 17; 12 | 19; 11 | 21; 14 | 59; 4 | 253,349 |
+| Python | 28; 27 | 28; 29 | 34; 23 | 50; 2 | 227,515 |
+
+At first, clients that took a new request id for each attempt passed it with 200 devices, because the faults came between two rounds of writes. With continuous writes around each fault, the checker reports the Node.js mutant's doubled writes.
+The Python mutant still passed, with 200 and with 2,000 devices. The likely cause is that the node had answered all writes while the client was busy. Its own tests inject lost replies, and three of them fail.
+
+## Throughput
+
+`BenchmarkSessionClients` has 1,000 sessions with one fenced `HINCRBY` in progress each. The client shared the same two cores with four nodes, at a load average of 130. Figures are means of five alternating runs, with their ranges.
+
+| Writes per second; client's CPU per write | Bare library | With request ids | Session client |
+|---|---|---|---|
+| ioredis, with automatic pipelines | 15,500 (10,200 to 22,200); 20 µs | 10,400 (5,900 to 16,900); 24 µs | 12,300 (8,500 to 16,200); 32 µs |
+| redis-py without hiredis, in pipelines of 250 | 24,700 (19,900 to 32,500); 13 µs | 20,900 (18,700 to 24,000); 15 µs | 15,400 (14,600 to 16,600); 32 µs |
+
+An earlier three runs gave the Node.js client 70% of the bare library, and 91% of it with ids. Request ids cost the nodes about a quarter of their rate, since each record keeps a log of them.
+The target was 80%. Node.js reaches it against the same commands, and Python does not: a future, a task switch and a nested reply for each call cost more than an explicit pipeline, which a gateway with independent devices cannot use.
+
+Two changes of the Python client were measured separately, with hiredis and with the nodes on another core, in four alternating runs:
+
+| Version | Writes per second | CPU per write |
+|---|---|---|
+| redis-py with request ids | 9,800 to 11,600 | 14 to 16 µs |
+| First version | 6,900 to 11,000 | 24 to 26 µs |
+| An own encoder | 8,200 to 10,300 | 23 to 24 µs |
+| And the callers run after every 128 replies | 9,100 to 12,500 | 23 to 26 µs |
+
+The profile gave the encoder a fifth of the time, but its replacement saved only 7%. The larger loss was that client and node took turns.
