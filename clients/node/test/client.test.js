@@ -11,7 +11,7 @@ const WAIT_TIMEOUT_MS = 120_000;
 const BINARY = Buffer.from([0, 255, 13, 10, 0xc3]);
 
 async function openClient(t, address = addresses[0], options = {}) {
-  const client = await connect(address, { timeoutMs: WAIT_TIMEOUT_MS, ...options });
+  const client = await connect(address, { timeoutMs: WAIT_TIMEOUT_MS, failoverMs: WAIT_TIMEOUT_MS, ...options });
   t.after(() => client.close());
   return client;
 }
@@ -50,7 +50,7 @@ test('bad input is refused', async (t) => {
 });
 
 test('an oversized command disturbs no session', async (t) => {
-  const session = await (await openClient(t, addresses[0], { failoverMs: WAIT_TIMEOUT_MS, leaseMs: WAIT_TIMEOUT_MS })).acquire('oversized');
+  const session = await (await openClient(t, addresses[0], { leaseMs: WAIT_TIMEOUT_MS })).acquire('oversized');
   const { token } = session;
   await assert.rejects(session.call('SET', Buffer.alloc(5 << 20)), { name: 'CommandError' });
   await assert.rejects(session.call('HDEL', ...Array(70_000).fill('')), { name: 'CommandError' });

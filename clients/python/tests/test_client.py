@@ -13,6 +13,7 @@ import roamkv
 
 ADDRESSES = os.environ["ROAMKV_ADDRESSES"].split(",")
 WAIT_TIMEOUT_SECONDS = 120
+DEFAULT_OPTIONS: dict[str, Any] = {"timeout_seconds": WAIT_TIMEOUT_SECONDS, "failover_seconds": WAIT_TIMEOUT_SECONDS}
 BINARY = bytes([0, 255, 13, 10, 0xC3])
 
 E = TypeVar("E", bound=Exception)
@@ -33,7 +34,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
             while True:
                 with contextlib.suppress(roamkv.UnavailableError):
-                    client = await roamkv.connect(address, **{"timeout_seconds": WAIT_TIMEOUT_SECONDS, **options})
+                    client = await roamkv.connect(address, **DEFAULT_OPTIONS | options)
                     self.addAsyncCleanup(client.close)
                     return client
 
@@ -67,7 +68,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((error.may_have_applied, error.replies[1]), (True, 5))
 
     async def test_oversized_command_disturbs_no_session(self) -> None:
-        client = await self.open_client(failover_seconds=WAIT_TIMEOUT_SECONDS, lease_seconds=WAIT_TIMEOUT_SECONDS)
+        client = await self.open_client(lease_seconds=WAIT_TIMEOUT_SECONDS)
         session = await client.acquire("oversized")
         token = session.token
         await self.get_error(roamkv.CommandError, session.call("SET", bytes(5 << 20)))
