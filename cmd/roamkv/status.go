@@ -156,11 +156,12 @@ func selectRecent[T any](elements []T) []T { return elements[max(0, len(elements
 
 func describeRole(member admin.Member, leader string) string {
 	role := "member"
-	if member.Name == leader {
+	switch {
+	case member.Name == leader:
 		role = "leader"
-	} else if member.IsCoordinator {
+	case member.IsCoordinator:
 		role = "coordinator"
-	} else if member.IsEphemeral {
+	case member.IsEphemeral:
 		role = "ephemeral"
 	}
 	if len(member.Demotion) > 0 {

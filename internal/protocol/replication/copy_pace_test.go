@@ -36,10 +36,10 @@ func startPacedCopy(t *testing.T, crashed, nextSet string, holder uint64) pacedC
 	return pacedCopy{c}
 }
 
-// countCopiesDuring returns how many copies d fetches in tickCount ticks, which each have loadCount loads.
-func (c pacedCopy) countCopiesDuring(tickCount, loadCount int) uint64 {
+// countCopiesDuring returns how many copies d fetches in 300 ticks, which each have loadCount loads.
+func (c pacedCopy) countCopiesDuring(loadCount int) uint64 {
 	fetchedCount := c.getNode("d").voter.Stats().FetchedCopies
-	for range tickCount {
+	for range 300 {
 		for index := range loadCount {
 			c.getNode("p").client.Load(fmt.Sprint("device:", index), uint64(10+index), nil)
 		}
@@ -51,21 +51,19 @@ func (c pacedCopy) countCopiesDuring(tickCount, loadCount int) uint64 {
 var attachedHolder = versioned.EncodeHolderProcess(3, 30_000)
 
 func TestCopyYieldsForAsLongAsItsSourcesServeTakeovers(t *testing.T) {
-	const tickCount = 300
-	fullCount := startPacedCopy(t, "c", "abd", attachedHolder).countCopiesDuring(tickCount, 0)
+	fullCount := startPacedCopy(t, "c", "abd", attachedHolder).countCopiesDuring(0)
 	c := startPacedCopy(t, "c", "abd", attachedHolder)
-	c.countCopiesDuring(tickCount, 4)
+	c.countCopiesDuring(4)
 
-	yieldingCount := c.countCopiesDuring(tickCount, 4)
+	yieldingCount := c.countCopiesDuring(4)
 	require.Positive(t, yieldingCount)
 	require.Less(t, yieldingCount, fullCount/4)
 
-	require.Greater(t, c.countCopiesDuring(tickCount, 0), fullCount/2, "the takeovers have ended")
+	require.Greater(t, c.countCopiesDuring(0), fullCount/2, "the takeovers have ended")
 }
 
 func TestCopyDoesNotYieldWithoutNeedOrAtRisk(t *testing.T) {
-	const tickCount = 300
-	fullCount := startPacedCopy(t, "c", "abd", attachedHolder).countCopiesDuring(tickCount, 0)
+	fullCount := startPacedCopy(t, "c", "abd", attachedHolder).countCopiesDuring(0)
 	overdue := startPacedCopy(t, "c", "abd", attachedHolder)
 	overdue.getNode("d").voter.copies.pace.yieldTickCount = maxYieldTickCount
 	for name, c := range map[string]pacedCopy{
@@ -73,6 +71,6 @@ func TestCopyDoesNotYieldWithoutNeedOrAtRisk(t *testing.T) {
 		"one running node":         startPacedCopy(t, "bc", "ade", attachedHolder),
 		"past the limit":           overdue,
 	} {
-		require.Greater(t, c.countCopiesDuring(tickCount, 4), fullCount/2, name)
+		require.Greater(t, c.countCopiesDuring(4), fullCount/2, name)
 	}
 }

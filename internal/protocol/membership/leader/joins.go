@@ -100,11 +100,12 @@ func (l *Leader) listJoiners() []placement.Joiner {
 		waiting := l.joiners[name]
 		waiting.lacksZone = !zones.admitsJoin(&waiting.request)
 		isEligible := !waiting.lacksZone && !waiting.request.IsWaiting && !isHeld[name] && !isAddressHeld[waiting.request.Address] && waiting.request.MaxFormatVersion >= current.GetFormatVersion()
-		if now-waiting.lastHeardAt > l.getLeaseDuration() {
+		switch {
+		case now-waiting.lastHeardAt > l.getLeaseDuration():
 			delete(l.joiners, name)
-		} else if waiting.request.IsEphemeral && l.isStableName(name) {
+		case waiting.request.IsEphemeral && l.isStableName(name):
 			delete(l.joiners, name) // A stable node has had the name since the request.
-		} else if isEligible && l.mayRejoin(name) && len(joiners) < capacity {
+		case isEligible && l.mayRejoin(name) && len(joiners) < capacity:
 			isAddressHeld[waiting.request.Address] = true
 			if !waiting.request.IsEphemeral {
 				zones.known[waiting.request.Zone] = true
