@@ -57,6 +57,8 @@ With 24 nodes of two processors, two shards raised the peak from 293,000 to 377,
 - **A write costs as much CPU as before.** The profile is flat: no function has more than 7%. Dispatch, with decoding, has 3%.
 - **Light load costs more.** With one shard, `steady-24` did 4,290 operations for each CPU-second, so the shards cost it up to a tenth. An earlier comparison of three runs each showed no difference.
   Its CPU goes to system calls (22%), the scheduler (16%) and the holders' syncs (10%), which shards do not change.
+- **One sequential caller on three nodes does 1,550 writes/s, where the previous release did 2,130.** The loss precedes the shards. A bisection ended at the commits that added
+  replica sets, whose writes wait for all three syncs.
 
 ## What did not pay
 
