@@ -156,6 +156,7 @@ func (p *process) runStep(step func()) {
 		p.paused.steps = append(p.paused.steps, func() { p.runStep(step) })
 	default:
 		p.sendOverdueLogBatch()
+		p.sendSpacedReadRequests()
 		step()
 		if !p.isDead {
 			p.runShardQueues()

@@ -41,6 +41,15 @@ func (r *barrierRead) stopWaiting() {
 	r.process.barrierReads = slices.DeleteFunc(r.process.barrierReads, func(other *barrierRead) bool { return other == r })
 }
 
+// sendSpacedReadRequests gives the requests whose spacing has ended a step of their own.
+// The rules would otherwise take them for an effect of the next step's input.
+func (p *process) sendSpacedReadRequests() {
+	sentCount := len(p.step.sent)
+	if p.core.SendReadRequests(readbarrier.RequestSpacing); len(p.step.sent) > sentCount {
+		p.finishStep()
+	}
+}
+
 // wakeBarrierReads schedules the reads whose round has ended. Their goroutines may run much later.
 func (p *process) wakeBarrierReads() {
 	for _, read := range p.barrierReads {
