@@ -36,6 +36,22 @@ The choice is **every poll, and no timer for the batch**. It halves a read's tim
 A p50 under 2 ms needs polls that are closer than 1 ms, or none. The benchmark adds 0.7 ms before the call, a read waits half a period for the poll, and the echoes of two partners usually miss the next one.
 Each millisecond saved costs about a fifth of the CPU there, because a wake-up with 8 processors costs more than the work that it does ([many-processors.md](../measurements/many-processors.md)).
 
+## The Redis protocol
+
+`scripts/bench-redis --topology disk` on the idle guest, with 8 processors and values of 1 KiB, at commit 994347fa. Cells are the three alternating runs, in thousands of commands.
+
+| Case | roamkv, per second | Valkey | roamkv, per CPU-second | Valkey |
+|---|---|---|---|---|
+| `GET`, 8 clients, 64 in a pipeline | 436, 437, 468 | 551, 448, 671 | 197, 189, 203 | 612, 492, 790 |
+| The same with 1,000 | 1,129, 1,167, 1,199 | 567, 570, 491 | 423, 469, 509 | 682, 698, 536 |
+| `GET`, one client, no pipeline | 3.0, 2.9, 3.2 | 8.7, 7.9, 9.7 | 2.8, 2.8, 3.1 | 21, 20, 25 |
+| 50 clients | 49, 48, 56 | 64, 56, 70 | 13, 13, 14 | 74, 59, 81 |
+| 1,000 clients | 43, 47, 48 | 48, 51, 52 | 13, 14, 15 | 65, 70, 76 |
+| `SET`, 8 clients, 64 in a pipeline | 79, 78, 84 | 14, 14, 16 | 12, 13, 14 | 13, 12, 13 |
+
+Eight clients wait for round trips, since longer pipelines reach twice Valkey's rate. A pipeline of 16 or more commands has since been allowed its own request after 0.1 ms, which was not measured on an idle machine.
+On four overloaded cores, where each hop waits for a processor, that build had 0.35 to 0.55 of Valkey's rate. The profile of a long pipeline is flat, at 1.3 µs for each `GET`, a quarter of it for cache misses on the record.
+
 ## Wrong guesses
 
 - That requests in the log's packets would be free and fast. A link carries those only every 2.5 ms, in each direction.
