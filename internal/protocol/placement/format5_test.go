@@ -155,6 +155,19 @@ func TestConversionIsPacedAndPrecedesNewGuarantee(t *testing.T) {
 	require.Zero(t, c.fullCopyCount)
 }
 
+func TestConversionContinuesInOverload(t *testing.T) {
+	c := newFormat5Cluster(t, 6, 64)
+	c.raiseFormat()
+
+	for range 100 {
+		c.now += c.config.BatchInterval
+		c.reportSyncs(func() bool { return true })
+		c.apply(Input{IsOverloaded: true})
+	}
+
+	require.Equal(t, settledHealth, Diagnose(c.current))
+}
+
 // A second failure would block a set of format 5.
 func TestFailureDuringConversionIsCopiedAtOnce(t *testing.T) {
 	c := newFormat5Cluster(t, 6, 64)

@@ -13,7 +13,7 @@ import (
 const maxMovingFraction = 8
 
 // startMoves begins optional copies. A node receives at most one group's worth of partitions at a time.
-// In an overload it begins only those that add a zone, without which the loss of another could leave one copy.
+// In an overload it begins only those that add redundancy: a zone, or the third copy of data from format 5.
 func (l *layout) startMoves(draft *clustermap.Map, current conditions, now time.Duration) {
 	incomingCounts := map[clustermap.Incarnation]int{}
 	movingCount := 0
@@ -41,7 +41,7 @@ func (l *layout) startMoves(draft *clustermap.Map, current conditions, now time.
 			continue
 		}
 		members := l.findMove(draft, id)
-		if current.isOverloaded && clustermap.CountZones(members) <= clustermap.CountZones(partition.Voters) {
+		if current.isOverloaded && !awaitsConversion(draft, partition) && clustermap.CountZones(members) <= clustermap.CountZones(partition.Voters) {
 			continue
 		}
 		if awaitsConversion(draft, partition) {
