@@ -71,8 +71,6 @@ const (
 	// An acquire holds its slot about competitorSlotRatio times as long as a write, so with
 	// as many more slots it gets an equal share of the commits (journal/design/admission-shares.md).
 	competitorSlotRatio = 2
-	// Loads get loadPriorityFactor times as many again (journal/design/cheap-takeovers.md).
-	loadPriorityFactor = 4
 	// Up to successorQueueFactor windows of loads wait, which fills a group for each of 30 sets of voters.
 	successorQueueFactor = 4
 

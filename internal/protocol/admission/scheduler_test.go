@@ -130,19 +130,6 @@ func TestWindowOfAcquiresWidensOnlyDuringBacklogOfWrites(t *testing.T) {
 	require.Equal(t, 128, s.CountFreeSlots(Acquires))
 }
 
-func TestLoadsGetPriorityOnlyDuringBacklogOfWrites(t *testing.T) {
-	s := newTestScheduler(1024)
-	s.submitMany(Writes, 1024)
-	require.Equal(t, 1024, s.CountFreeSlots(Loads))
-
-	s.submit(Writes, "waiting")
-	require.Equal(t, 4096, s.CountFreeSlots(Loads))
-	require.Equal(t, 1024, s.CountFreeSlots(Acquires), "moves get no priority")
-
-	s.submitMany(Loads, 1)
-	require.Equal(t, 2048, s.CountFreeSlots(Acquires))
-}
-
 func TestReleasedWorkLeavesItsQueue(t *testing.T) {
 	s := newTestScheduler(1)
 	works := s.submit(Writes, "first", "released", "last")

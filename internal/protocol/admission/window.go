@@ -44,21 +44,9 @@ func (w *window) getLimit() int {
 	}
 	limit := w.narrowLimit(w.limit, policies[w.class].getTarget())
 	if c := w.competitor; c != nil && len(c.groups) > 0 {
-		limit = max(limit, w.narrowLimit(w.getPriorityFactor()*min(competitorSlotRatio*c.getLimit(), c.limit), 0))
+		limit = max(limit, w.narrowLimit(min(competitorSlotRatio*c.getLimit(), c.limit), 0))
 	}
 	return max(limit, w.getLimitForDistance())
-}
-
-// getPriorityFactor favours the takeovers that need a load, since their devices have no service at all.
-// A lookup takes half as long as a load with its commit, so acquires keep up with half as many slots.
-func (w *window) getPriorityFactor() int {
-	switch {
-	case w.class == Loads:
-		return loadPriorityFactor
-	case w.successor.heldWeight > w.heldWeight/2:
-		return loadPriorityFactor / 2
-	}
-	return 1
 }
 
 // getLimitForDistance returns the slots that a long round trip needs, or 0. They vanish
