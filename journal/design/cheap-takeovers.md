@@ -25,7 +25,7 @@ No function had over 6%. Frames already share packets, and a shard handles up to
 
 ## Options
 
-`BenchmarkTakeovers` moves 100,000 records to three nodes, after a crash or from a running owner.
+`BenchmarkTakeovers` moves 100,000 records to three nodes, after a crash or from a running owner. On a busy host its CPU time varied twofold between runs, so the table gives counts and shares of profiles.
 
 | Option | Outcome | Kept |
 |---|---|---|
@@ -43,6 +43,40 @@ No function had over 6%. Frames already share packets, and a shard handles up to
 | A write-back without the value | It was a patch already, unless the record had entries in a log | No change |
 | The home prefetches a dead owner's records, and sends each with its grant | The value would cross the network twice, and the home would hold 100 MB for devices that may not return. It saves a round trip but no CPU time, which is the limit | No |
 | The home passes the grant through a voter, which adds the value | One message of seven fewer. But the origin would need a second way to load, with its own hedges and reloads (R18) | No |
+
+**The target of half the CPU time is missed.** The benchmark ran on 1399af9d and on be504644 at the same time, twice, on the same four cores of a busy host. The later build also has the shards and the intake.
+
+| Takeover | CPU time before, µs | After | Allocations before | After |
+|---|---|---|---|---|
+| After a crash | 124, 140 | 105, 113 | 65 | 36 |
+| From a running owner | 89, 104 | 91, 107 | 55 | 32 |
+
+Most of the remaining allocations are those of decoded messages, and the time is spread over cache misses, system calls and wake-ups in every layer.
+
+## The dense crash
+
+`scripts/bench-variant ./roamkv workloads/dense-6.json` kills one of six nodes with 500,000 devices each, at 250,000 operations/s. The runs were profiled, on an otherwise idle guest of 32 cores.
+None had a violation, an unfinished operation or a false expulsion. **The target of 5 s is missed.** At 596ef666 half of the devices took 21 to 31 s, and the cluster never recovered.
+
+| Build | Half resume, s | 99%, s | Backlog gone, s after the kill | Connected devices' p99, s |
+|---|---|---|---|---|
+| 64b85146, with the default of 5 processors for each node | 5.8, 7.0, 5.1 | 15.5, 12.7, 10.5 | 18.8, 13.7, 13.2 | 12.9, 5.9, 5.9 |
+| **5aae09e3, with `--gomaxprocs=8`** | 8.8, 4.4, 3.8 | 17.3, 9.2, 8.4 | 23.7, 12.4, 10.6 | 19.3, 8.1, 3.9 |
+| That, and loads get four times the slots while writes wait (f3044181) | 3.9, 3.8, 4.2 | 8.0, 8.0, 8.5 | 11.4, 14.8, 12.5 | 8.6, 10.7, 8.6 |
+
+The last two rows alternated. In the first run of the second row the host withheld 1.4 cores, and the cluster was behind before the kill.
+The priority for loads was removed: it gains under a second, and the connected devices pay for it.
+
+What holds it back:
+
+1. **CPU time.** The peak alone takes 21 to 22 cores, and the survivors then run at 26 to 28. They complete 80,000 to 130,000 takeovers/s in their best seconds, but only while other operations queue.
+   Of 426 s, the shard loops took 149, the callers and their generator 114, the poller 46, the voters' workers 39 and the log's readers 12. Garbage collection took 35, partly within those. No function of the store has over 3%.
+   With the default of 5 processors for each node, five survivors can use only 25 cores.
+2. **The first second is lost.** The workload kills the exit watcher too, so the expulsion waits for the lease. The map then takes 80 to 110 ms to install, and the rebuilds end after 140 to 370 ms. That leaves a backlog of about 180,000 operations.
+3. **A backlog costs more than prompt work.** Each waiting caller has a stack, and a node grows from 2.5 to about 4 GB. Single seconds then have a quarter of the takeovers, presumably during a garbage collection.
+4. **Homes move again** 3 to 4 s after the expulsion, in both runs whose logs were read. That is another rebuild of about 200 ms. Its cause was not traced.
+
+A lost zone, and 47 survivors on separate machines, were not measured.
 
 ## Wrong guesses
 
