@@ -41,11 +41,14 @@ type Config struct {
 	AdvertiseClientHost string
 
 	// Password permits everything, and ReadOnlyPassword only reads. Without any
-	// password, TCP ports require the random one in [Server.PasswordFile].
+	// password or UsersFile, TCP ports require the random one in [Server.PasswordFile].
 	Password, ReadOnlyPassword string
 	// PasswordFile and ReadOnlyPasswordFile each hold a further password of that role,
 	// or two lines while one replaces the other. They are reloaded when they change.
 	PasswordFile, ReadOnlyPasswordFile string
+	// UsersFile is a TOML file that gives each user name a password, a role and key
+	// prefixes, as docs/security.md describes. It is reloaded when it changes.
+	UsersFile string
 	// NoPassword instead lets every user and program of this host read and
 	// write all records. It is valid only on loopback addresses, and meant for
 	// development. See journal/design/default-password.md.
@@ -94,7 +97,7 @@ func (c Config) Validate() error {
 	}
 	var problems []error
 	if c.NoPassword && c.hasPassword() {
-		problems = append(problems, errors.New("config: NoPassword: it cannot be combined with a password"))
+		problems = append(problems, errors.New("config: NoPassword: it cannot be combined with a password or a users file"))
 	}
 	if host := c.AdvertiseClientHost; net.ParseIP(host) == nil && strings.ContainsAny(host, ":/[]* \t\r\n") {
 		problems = append(problems, fmt.Errorf("config: AdvertiseClientHost: %q is not a host name or an IP address without a port", host))
@@ -118,7 +121,7 @@ func (c Config) LogValue() slog.Value {
 }
 
 func (c Config) hasPassword() bool {
-	return cmp.Or(c.Password, c.ReadOnlyPassword, c.PasswordFile, c.ReadOnlyPasswordFile) != ""
+	return cmp.Or(c.Password, c.ReadOnlyPassword, c.PasswordFile, c.ReadOnlyPasswordFile, c.UsersFile) != ""
 }
 
 func (c Config) hasClientListener() bool { return c.ClientAddress != "" || c.UnixSocket != "" }
@@ -139,6 +142,9 @@ func (c Config) loadPolicy() (policy access.Policy, err error) {
 	}
 	if policy.ReadOnlyPasswordFile, err = access.LoadPasswordFile(c.ReadOnlyPasswordFile, logger); err != nil {
 		return policy, fmt.Errorf("config: ReadOnlyPasswordFile: %w", err)
+	}
+	if policy.UsersFile, err = access.LoadUsersFile(c.UsersFile, logger); err != nil {
+		return policy, fmt.Errorf("config: UsersFile: %w", err)
 	}
 	return policy, nil
 }
@@ -213,6 +219,7 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 	// Close does not wait for these, because a read of a hung file system cannot be cancelled.
 	go policy.PasswordFile.FollowChanges(reloadContext)
 	go policy.ReadOnlyPasswordFile.FollowChanges(reloadContext)
+	go policy.UsersFile.FollowChanges(reloadContext)
 	internal := node.From(embedded)
 	s.collector = admin.NewCollector(adminConfig, internal)
 	statusURL := buildURL(config.advertiseAddress(s.HTTPAddress(), policy, internal), policy.UsesTLS())

@@ -96,6 +96,9 @@ func printSummary(command *cobra.Command, summary backup.Summary) error {
 		rows.addRow("Started", summary.StartedAt.Format(time.RFC3339))
 		rows.addRow("Finished", summary.FinishedAt.Format(time.RFC3339))
 		rows.addRow("Records", summary.RecordCount)
+		if summary.Prefixes != nil {
+			rows.addRow("Only prefixes", fmt.Sprintf("%q", summary.Prefixes))
+		}
 		return rows.flush()
 	})
 	return errors.Join(err, withExitCode(exitNegative, summary.CheckTokenFloor()))

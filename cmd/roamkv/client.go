@@ -36,6 +36,7 @@ type clientFlags struct {
 func addClientFlags(command *cobra.Command, defaultTimeout time.Duration, run func(ctx context.Context, client *admin.Client, arguments []string) error) *clientFlags {
 	f := &clientFlags{flags: pflag.NewFlagSet("client", pflag.ContinueOnError)}
 	f.flags.StringVar(&f.config.Address, "address", daemon.DefaultHTTPAddress, "HTTP `address` of a node: host:port or a URL (ROAMKV_ADDRESS)")
+	f.flags.StringVar(&f.config.User, "user", "", "`name` in the node's users_file, whose password is in --password-file (ROAMKV_USER)")
 	f.flags.StringVar(&f.passwordFile, "password-file", "", "`file` with the password (ROAMKV_PASSWORD_FILE; default: the generated one of your node at --address)")
 	f.flags.StringVar(&f.config.AuthorityFile, "ca-file", "", "PEM `file` of the authority of the node's TLS certificate (ROAMKV_CA_FILE)")
 	command.Flags().AddFlagSet(f.flags)
@@ -86,6 +87,9 @@ func addDiagnosis(ctx context.Context, client *admin.Client, err error, isUnansw
 func (f *clientFlags) newClient() (_ *admin.Client, err error) {
 	if err := daemon.ApplyEnvironment(f.flags); err != nil {
 		return nil, err
+	}
+	if f.passwordFile == "" && f.config.User != "" {
+		return nil, fmt.Errorf("--user %q requires --password-file", f.config.User)
 	}
 	if f.passwordFile == "" {
 		f.passwordFile = daemon.FindPasswordFile(f.config.Address)

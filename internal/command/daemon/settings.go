@@ -64,6 +64,7 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	flags.StringVar(&listeners.AdvertiseClientHost, "advertise-client-host", "", "`host` at which clients reach those two ports (default: that of --advertise-address, or its name in the certificate)")
 	definePath(&listeners.PasswordFile, "password-file", "file with the password of the Redis and HTTP ports (default: a random one in DATA_DIR/password)")
 	definePath(&listeners.ReadOnlyPasswordFile, "read-only-password-file", "file with a password that permits only reads")
+	definePath(&listeners.UsersFile, "users-file", "TOML file that gives each user a password, a role and key prefixes")
 	flags.BoolVar(&listeners.NoPassword, "no-password", false, "let every local user read and write through the loopback ports")
 	flags.BoolVar(&s.SameUserOnly, "same-user-only", false, "accept Redis and HTTP connections only from this host's current user and root (Linux)")
 	definePath(&listeners.CertificateFile, "tls-cert-file", "PEM certificate of the Redis and HTTP ports")

@@ -19,12 +19,12 @@ import (
 
 func TestAuthenticate(t *testing.T) {
 	both := access.Policy{Password: "writer", ReadOnlyPassword: "reader"}
-	require.Equal(t, access.RoleReadWrite, both.Authenticate("writer"))
-	require.Equal(t, access.RoleReadOnly, both.Authenticate("reader"))
-	require.Equal(t, access.RoleNone, both.Authenticate("write"))
-	require.Equal(t, access.RoleNone, access.Policy{Password: "writer"}.Authenticate(""))
-	require.Equal(t, access.RoleNone, access.Policy{ReadOnlyPassword: "reader"}.Authenticate(""))
-	require.Equal(t, access.RoleReadWrite, access.Policy{}.Authenticate(""))
+	require.Equal(t, access.RoleAdmin, both.Authenticate("", "writer").GetRole())
+	require.Equal(t, access.RoleReadOnly, both.Authenticate("", "reader").GetRole())
+	require.Equal(t, access.RoleNone, both.Authenticate("", "write").GetRole())
+	require.Equal(t, access.RoleNone, access.Policy{Password: "writer"}.Authenticate("", "").GetRole())
+	require.Equal(t, access.RoleNone, access.Policy{ReadOnlyPassword: "reader"}.Authenticate("", "").GetRole())
+	require.Equal(t, access.RoleAdmin, access.Policy{}.Authenticate("", "").GetRole())
 
 	var output strings.Builder
 	slog.New(slog.NewTextHandler(&output, nil)).Info("listening", "policy", both)

@@ -98,7 +98,7 @@ func (p Policy) validateForOtherHosts() error {
 		return ErrInsecure
 	}
 	readWrite, readOnly, _ := p.listPasswords() // the previous passwords stay in use
-	if findMinLength(slices.Concat(readWrite, readOnly)) < minPasswordBytes {
+	if findMinLength(slices.Concat(readWrite, readOnly, p.UsersFile.getTable().passwords)) < minPasswordBytes {
 		return ErrShortPassword
 	}
 	return nil

@@ -33,7 +33,7 @@ func LoadPasswordFile(path string, logger *slog.Logger) (file *PasswordFile, err
 	if len(passwords) == 0 {
 		return nil, err
 	}
-	file = &PasswordFile{path: path, logger: logger, minBytes: min(minPasswordBytes, findMinLength(passwords))}
+	file = &PasswordFile{path: path, logger: logger, minBytes: findMinLength(passwords)}
 	file.current.Store(&passwordList{passwords: passwords})
 	return file, nil
 }
@@ -84,6 +84,11 @@ func (f *PasswordFile) reload() {
 	f.current.Store(&passwordList{passwords, err})
 }
 
+// findMinLength returns at most minPasswordBytes.
 func findMinLength(passwords []string) int {
-	return len(slices.MinFunc(passwords, func(a, b string) int { return len(a) - len(b) }))
+	length := minPasswordBytes
+	for _, password := range passwords {
+		length = min(length, len(password))
+	}
+	return length
 }

@@ -25,9 +25,9 @@ func TestPasswordsOverlapDuringRotation(t *testing.T) {
 			expectedOldRole access.Role
 			isValid         bool
 		}{
-			{oldPassword + "\n" + newPassword, access.RoleReadWrite, true},
-			{"", access.RoleReadWrite, false},
-			{"short", access.RoleReadWrite, false},
+			{oldPassword + "\n" + newPassword, access.RoleAdmin, true},
+			{"", access.RoleAdmin, false},
+			{"short", access.RoleAdmin, false},
 			{newPassword + "\n" + readOnlyPassword, access.RoleNone, true},
 		} {
 			require.NoError(t, os.WriteFile(path, []byte(step.content), 0o600))
@@ -35,9 +35,9 @@ func TestPasswordsOverlapDuringRotation(t *testing.T) {
 			synctest.Wait()
 			require.NoError(t, os.Remove(path), "no client may depend on reading the file")
 			for password, expected := range map[string]access.Role{
-				oldPassword: step.expectedOldRole, newPassword: access.RoleReadWrite, readOnlyPassword: access.RoleReadOnly, "": access.RoleNone, "short": access.RoleNone,
+				oldPassword: step.expectedOldRole, newPassword: access.RoleAdmin, readOnlyPassword: access.RoleReadOnly, "": access.RoleNone, "short": access.RoleNone,
 			} {
-				require.Equal(t, expected, policy.Authenticate(password), "password %q, file %q", password, step.content)
+				require.Equal(t, expected, policy.Authenticate("", password).GetRole(), "password %q, file %q", password, step.content)
 			}
 			_, _, err := policy.InspectFiles()
 			require.Equal(t, step.isValid, err == nil, "file %q: %v", step.content, err)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
@@ -30,6 +31,8 @@ type Terms struct {
 	ClusterTime time.Time           `json:"cluster_time"`
 	// CreationID differs even between clusters with the same credentials.
 	CreationID string `json:"creation_id"`
+	// Prefixes are those to which the user's transfers are limited, if any.
+	Prefixes []string `json:"prefixes,omitempty"`
 }
 
 // GetTerms returns the home terms in the node's cluster map.
@@ -129,6 +132,9 @@ func (s *Server) getTerms(request *http.Request) (any, error) {
 	}
 	terms := Terms{ClusterID: current.Settings.ClusterID, PartitionCount: clustermap.PartitionID(len(current.Partitions))}
 	terms.CreationID = formatCreationID(&current.Settings)
+	if scope := getUser(request).GetScope(); scope != clientapi.AllKeys {
+		terms.Prefixes = scope.ListPrefixes()
+	}
 	if terms.ClusterTime, err = s.store.WaitForClusterTime(request.Context()); err != nil {
 		return nil, err
 	}
@@ -157,7 +163,7 @@ func (s *Server) readPage(request *http.Request) (*largeReply, error) {
 	if json.Unmarshal([]byte(query.Get("cursor")), &cursor) != nil || int(cursor.EndPartition) > len(current.Partitions) {
 		return nil, newError(CodeInvalid, "the parameter cursor must be a JSON cursor whose end_partition is at most %d", len(current.Partitions))
 	}
-	page, err := bulk.ReadPage(request.Context(), s.store, cursor)
+	page, err := bulk.ReadPage(request.Context(), bulk.LimitSource(s.store, getUser(request).GetScope()), cursor)
 	if err != nil {
 		return nil, err
 	}
@@ -201,12 +207,20 @@ func parseWriteMode(query url.Values) (bulk.Mode, error) {
 func (s *Server) writeBatch(request *http.Request, encoded []byte) (any, error) {
 	backupID := request.URL.Query().Get("backup_id")
 	mode, err := parseWriteMode(request.URL.Query())
+	if err == nil && mode == bulk.Restore {
+		err = checkWholeRestore(getUser(request))
+	}
 	if err != nil {
 		return nil, err
 	}
 	batch, err := s.decodeBatch(request.Context(), encoded, mode == bulk.Restore)
 	if err != nil {
 		return nil, err
+	}
+	for _, entry := range batch.Entries {
+		if err := checkKeys(getUser(request), entry.Key); err != nil {
+			return nil, err
+		}
 	}
 	current, err := s.waitForTransferMap(request)
 	if err != nil {
@@ -223,6 +237,9 @@ func (s *Server) writeBatch(request *http.Request, encoded []byte) (any, error) 
 }
 
 func (s *Server) endRestore(request *http.Request) (any, error) {
+	if err := checkWholeRestore(getUser(request)); err != nil {
+		return nil, err
+	}
 	backupID := request.URL.Query().Get("backup_id")
 	current, err := s.waitForTransferMap(request)
 	if err != nil || current.Settings.AwaitedBackup == "" {

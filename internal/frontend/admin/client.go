@@ -25,7 +25,9 @@ const maxResponseBytes = 64 << 20
 type ClientConfig struct {
 	// Address is host:port, or a URL with the scheme http or https. Without a
 	// scheme, TLS is used unless the host is loopback and AuthorityFile is empty.
-	Address  string
+	Address string
+	// User is a name in the node's users file, or empty.
+	User     string
 	Password string
 	// AuthorityFile holds the PEM certificates to trust instead of the system's.
 	AuthorityFile string
@@ -33,9 +35,9 @@ type ClientConfig struct {
 
 // Client calls one node's HTTP interface. Its errors are of type *Error.
 type Client struct {
-	base     url.URL
-	password string
-	http     http.Client
+	base           url.URL
+	user, password string
+	http           http.Client
 	// header is added to every request.
 	header http.Header
 }
@@ -62,7 +64,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 		return nil, err
 	}
 	tlsConfig := &tls.Config{RootCAs: authorities}
-	return &Client{base: *base, password: config.Password, http: http.Client{
+	return &Client{base: *base, user: config.User, password: config.Password, http: http.Client{
 		Transport:     &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, nil
@@ -149,7 +151,7 @@ func (c *Client) sendRequest(ctx context.Context, method, target, body string) (
 	}
 	maps.Copy(request.Header, c.header)
 	if c.password != "" {
-		request.SetBasicAuth("", c.password)
+		request.SetBasicAuth(c.user, c.password)
 	}
 	response, err := c.http.Do(request)
 	if err != nil {

@@ -2,9 +2,7 @@ package admin
 
 import (
 	"net/http"
-	"strings"
 
-	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -29,25 +27,5 @@ func (s *Server) guardAgainstBrowsers(next http.Handler) http.Handler {
 			return
 		}
 		next.ServeHTTP(writer, request)
-	})
-}
-
-// requireRole accepts the password as a bearer token, or by basic authentication
-// with any user name.
-func (s *Server) requireRole(required access.Role, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_, password, isBasic := request.BasicAuth()
-		if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); !isBasic && strings.EqualFold(scheme, "Bearer") {
-			password = token
-		}
-		switch role := s.config.Access.Authenticate(password); {
-		case role >= required:
-			next.ServeHTTP(writer, request)
-		case role == access.RoleNone:
-			writer.Header().Set("WWW-Authenticate", `Basic realm="roamkv", charset="UTF-8"`)
-			writeError(writer, newError(CodeUnauthorized, "the password is missing or wrong"))
-		default:
-			writeError(writer, newError(CodeForbidden, "the read-only password does not permit %s %s", request.Method, request.URL.Path))
-		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/frontend/bulk"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
@@ -46,13 +47,14 @@ func (s *Server) listKeys(request *http.Request) (*largeReply, error) {
 	if err != nil {
 		return nil, err
 	}
+	source := bulk.LimitSource(s.store, getUser(request).GetScope())
 	result, keyBytes := KeyPage{Keys: []Text{}}, 0
 	for startedAt := time.Now(); partition < len(current.Partitions); {
 		if len(result.Keys) >= fullKeyPageCount || keyBytes >= fullKeyPageBytes || time.Since(startedAt) > maxKeyPageDuration {
 			result.Cursor = strconv.Itoa(partition) + "." + url.QueryEscape(afterKey)
 			break
 		}
-		page, err := s.store.Scan(request.Context(), clustermap.PartitionID(partition), afterKey, node.ScanOptions{Prefix: query.Get("prefix")})
+		page, err := source.Scan(request.Context(), clustermap.PartitionID(partition), afterKey, node.ScanOptions{Prefix: query.Get("prefix")})
 		if err != nil {
 			return nil, err
 		}

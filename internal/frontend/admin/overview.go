@@ -77,9 +77,9 @@ type MemberReport struct {
 }
 
 // getOverview lets concurrent requests share one round of queries.
-func (s *Server) getOverview(*http.Request) (any, error) {
+func (s *Server) getOverview(request *http.Request) (any, error) {
 	overview, err, _ := s.overviews.Do("", func() (any, error) { return s.buildOverview(), nil })
-	return overview, err
+	return overview.(Overview).limitToScope(getUser(request).GetScope()), err
 }
 
 func (s *Server) buildOverview() Overview {

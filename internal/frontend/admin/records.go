@@ -4,11 +4,13 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 	"unicode/utf8"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/runtime/node"
@@ -243,10 +245,16 @@ func (s *Server) listHotKeys(request *http.Request) (*largeReply, error) {
 	if limit < 1 || limit > maxHotKeyCount {
 		return nil, newError(CodeInvalid, "limit is %d, but must be from 1 to %d", limit, maxHotKeyCount)
 	}
-	traffic, err := s.monitor.MeasureTraffic(limit)
+	scope, measuredCount := getUser(request).GetScope(), limit
+	if scope != clientapi.AllKeys {
+		measuredCount = maxHotKeyCount
+	}
+	traffic, err := s.monitor.MeasureTraffic(measuredCount)
 	if err != nil {
 		return nil, err
 	}
+	traffic.HotKeys = slices.DeleteFunc(slices.Clone(traffic.HotKeys), func(hotKey monitor.HotKey) bool { return !scope.ContainsKey(string(hotKey.Key)) })
+	traffic.HotKeys = traffic.HotKeys[:min(len(traffic.HotKeys), limit)]
 	keyBytes := 0
 	for _, hotKey := range traffic.HotKeys {
 		keyBytes += len(hotKey.Key)

@@ -41,7 +41,7 @@ type Config struct {
 	// MaxMemoryBytes is the Redis protocol's limit of that name, of which requests
 	// with records or lists of keys may use a further half.
 	MaxMemoryBytes int
-	// EnablePprof serves /debug/pprof/ to clients with the read-write role.
+	// EnablePprof serves /debug/pprof/ to clients with the role admin.
 	EnablePprof bool
 	// Version is the release that the status and the metrics report.
 	Version string
@@ -119,9 +119,14 @@ func Listen(config Config, public *roamkv.Node) (*Server, error) {
 
 func (s *Server) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	handle := func(pattern string, role access.Role, handler http.Handler) {
+	s.visitEndpoints(func(pattern string, role access.Role, handler http.Handler) {
 		mux.Handle(pattern, s.requireRole(role, s.limiter.protectRequests(handler)))
-	}
+	})
+	return s.withProbes(s.guardAgainstBrowsers(http.MaxBytesHandler(mux, maxBodyBytes)))
+}
+
+// visitEndpoints passes each endpoint that needs a password to handle, with the least role that may call it.
+func (s *Server) visitEndpoints(handle func(pattern string, role access.Role, handler http.Handler)) {
 	handle("GET /metrics", access.RoleReadOnly, s.newMetricsHandler())
 	handle("GET /{$}", access.RoleReadOnly, http.HandlerFunc(servePage))
 	handle("GET /assets/{name}", access.RoleReadOnly, http.HandlerFunc(servePage))
@@ -140,19 +145,18 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /v1/bulk/terms", access.RoleReadOnly, endpoint(s.getTerms))
 	handle("GET /v1/bulk/records", access.RoleReadOnly, withParameters(s.withInputMemory(s.reserveBulkInput, s.getMaxPageBytes, s.readPage), "cluster_id", "cursor"))
 	handle("POST /v1/bulk/records", access.RoleReadWrite, withParameters(s.withBody(s.reserveBulkInput, bulk.MaxBatchBytes, s.writeBatch), "backup_id", "overwrite"))
-	handle("POST /v1/bulk/end-restore", access.RoleReadWrite, withParameters(s.endRestore, "backup_id"))
-	handle("POST /v1/settings", access.RoleReadWrite, withParameters(s.updateSettings, "lease_duration", "max_key_bytes", "max_record_bytes"))
-	handle("POST /v1/drain", access.RoleReadWrite, withoutDeadlines(withParameters(s.afterLateRenewal(s.drainNode), "node", "force")))
-	handle("POST /v1/remove", access.RoleReadWrite, withoutDeadlines(withParameters(s.removeNode, "node", "disk_lost", "accept_data_loss")))
+	handle("POST /v1/bulk/end-restore", access.RoleAdmin, withParameters(s.endRestore, "backup_id"))
+	handle("POST /v1/settings", access.RoleAdmin, withParameters(s.updateSettings, "lease_duration", "max_key_bytes", "max_record_bytes"))
+	handle("POST /v1/drain", access.RoleAdmin, withoutDeadlines(withParameters(s.afterLateRenewal(s.drainNode), "node", "force")))
+	handle("POST /v1/remove", access.RoleAdmin, withoutDeadlines(withParameters(s.removeNode, "node", "disk_lost", "accept_data_loss")))
 	handle("GET /v1/removal-risk", access.RoleReadOnly, withParameters(s.getRemovalRisk, "node"))
-	handle("POST /v1/acknowledge-loss", access.RoleReadWrite, withParameters(s.afterLateRenewal(s.acknowledgeDataLoss)))
-	handle("POST /v1/step-time", access.RoleReadWrite, withParameters(s.afterLateRenewal(s.stepTime), "apply"))
+	handle("POST /v1/acknowledge-loss", access.RoleAdmin, withParameters(s.afterLateRenewal(s.acknowledgeDataLoss)))
+	handle("POST /v1/step-time", access.RoleAdmin, withParameters(s.afterLateRenewal(s.stepTime), "apply"))
 	if s.config.EnablePprof {
-		handle("GET /debug/pprof/", access.RoleReadWrite, http.HandlerFunc(pprof.Index))
-		handle("GET /debug/pprof/profile", access.RoleReadWrite, http.HandlerFunc(pprof.Profile))
-		handle("GET /debug/pprof/trace", access.RoleReadWrite, http.HandlerFunc(pprof.Trace))
+		handle("GET /debug/pprof/", access.RoleAdmin, http.HandlerFunc(pprof.Index))
+		handle("GET /debug/pprof/profile", access.RoleAdmin, http.HandlerFunc(pprof.Profile))
+		handle("GET /debug/pprof/trace", access.RoleAdmin, http.HandlerFunc(pprof.Trace))
 	}
-	return s.withProbes(s.guardAgainstBrowsers(http.MaxBytesHandler(mux, maxBodyBytes)))
 }
 
 // Address returns the address on which the server listens.

@@ -104,8 +104,8 @@ type Member struct {
 	Report *MemberReport `json:"report,omitempty"`
 }
 
-func (s *Server) getStatus(*http.Request) (any, error) {
-	return s.buildStatus(s.monitor.ReadStats()), nil
+func (s *Server) getStatus(request *http.Request) (any, error) {
+	return s.buildStatus(s.monitor.ReadStats()).limitToScope(getUser(request).GetScope()), nil
 }
 
 // buildStatus asks no other node, except a coordinator that has not yet confirmed its log.

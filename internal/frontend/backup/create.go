@@ -104,6 +104,7 @@ func (e *exporter) exportCluster(ctx context.Context) (Summary, error) {
 		FinishedAt:  clock.Now(),
 		RecordCount: e.recordCount,
 		Ceiling:     e.terms.Ceiling,
+		Prefixes:    e.terms.Prefixes,
 	}
 	summary.TokenFloor = computeTokenFloor(e.terms, e.highestSequence, summary.FinishedAt)
 	return summary, e.writer.writeSummary(summary)

@@ -54,6 +54,8 @@ type Summary struct {
 	TokenFloor uint64 `json:"token_floor,string"`
 	// Ceiling is that of the cluster, or nil if it has none.
 	Ceiling *clustermap.Ceiling `json:"term_ceiling,omitempty"`
+	// Prefixes are those of the user who took the backup, unless it has every key.
+	Prefixes []string `json:"prefixes,omitempty"`
 }
 
 func newChecksum() hash.Hash32 { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }

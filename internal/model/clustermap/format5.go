@@ -93,3 +93,6 @@ func (r ZoneRule) areMajorities(p *Partition, isAvailable func(Replica) bool) bo
 func isMajorityAcrossZones(subset, replicas []Replica) bool {
 	return len(subset) >= WriteQuorumSize(len(replicas)) && (CountZones(subset) >= 2 || CountZones(replicas) < 2)
 }
+
+// HasScopedEvents reports whether a credit for events can name key prefixes (N13).
+func (m *Map) HasScopedEvents() bool { return m.GetFormatVersion() >= replicaSetsFormatVersion }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 // Delivery is what an owner knows of one unacknowledged event. None of it is stored,
@@ -15,17 +14,19 @@ type Delivery struct {
 	event clientapi.Event
 	// dueAt is the monotonic time of the next attempt, and firstDueAt that of the first.
 	dueAt, firstDueAt time.Duration
-	// recipient is the member whose acknowledgement is awaited, or 0.
-	recipient clustermap.Incarnation
-	// isCommitted is set once the delivery is at heapIndex of the schedule.
-	isCommitted bool
-	heapIndex   int
+	// recipient is the subscriber whose acknowledgement is awaited, or zero.
+	recipient subscriberID
+	// group is nil until the event has committed. Its schedule then has the delivery at heapIndex.
+	group     *group
+	heapIndex int
 }
 
 // outbox has a delivery for each event of the node's records.
 type outbox struct {
-	byKey    map[string][]*Delivery
-	schedule deliveryHeap
+	byKey map[string][]*Delivery
+	// groups has the one that least recently sent a batch first. hasGroups has the arguments of addGroups.
+	groups    []*group
+	hasGroups map[clientapi.KeyScope]bool
 }
 
 func (o *outbox) find(key string, id clientapi.EventID) *Delivery {
@@ -44,16 +45,15 @@ func (o *outbox) add(event clientapi.Event, dueAt time.Duration) {
 
 func (o *outbox) markCommitted(key string) {
 	for _, d := range o.byKey[key] {
-		if !d.isCommitted {
-			d.isCommitted = true
-			heap.Push(&o.schedule, d)
+		if d.group == nil {
+			o.findGroup(key).scheduleDelivery(d)
 		}
 	}
 }
 
 func (o *outbox) remove(d *Delivery) {
-	if d.isCommitted {
-		heap.Remove(&o.schedule, d.heapIndex)
+	if d.group != nil {
+		heap.Remove(&d.group.schedule, d.heapIndex)
 	}
 	key := d.event.Key
 	if o.byKey[key] = slices.DeleteFunc(o.byKey[key], func(other *Delivery) bool { return other == d }); len(o.byKey[key]) == 0 {
@@ -61,17 +61,9 @@ func (o *outbox) remove(d *Delivery) {
 	}
 }
 
-// findDue returns the delivery that has been due for longest, or nil.
-func (o *outbox) findDue(now time.Duration) *Delivery {
-	if len(o.schedule) == 0 || o.schedule[0].dueAt > now {
-		return nil
-	}
-	return o.schedule[0]
-}
-
-func (o *outbox) markSent(d *Delivery, recipient clustermap.Incarnation, repeatAt time.Duration) {
+func (o *outbox) markSent(d *Delivery, recipient subscriberID, repeatAt time.Duration) {
 	d.recipient, d.dueAt = recipient, repeatAt
-	heap.Fix(&o.schedule, d.heapIndex)
+	heap.Fix(&d.group.schedule, d.heapIndex)
 }
 
 // deliveryHeap implements heap.Interface.

@@ -67,7 +67,7 @@ func (r *Router) RemoveRecord(key string, now time.Duration) []*Delivery {
 	r.now = now
 	removed := slices.Clone(r.outbox.byKey[key])
 	for _, d := range removed {
-		if r.outbox.remove(d); d.isCommitted && d.dueAt <= r.now {
+		if r.outbox.remove(d); d.group != nil && d.dueAt <= r.now {
 			r.queueStray(d)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxStrayEvents bounds the events that a node passes on for other owners.
+	// maxStrayEvents bounds the events that a node passes on for other owners, in each group.
 	maxStrayEvents = 1 << 16
 	// MaxBatchLength is what one credit allows.
 	MaxBatchLength = 128
@@ -43,8 +43,10 @@ type Stats struct {
 
 // Config has the subscribers and the times of a Router.
 type Config struct {
-	// Sink may be nil.
+	// Sink has the subscribers of all keys. It may be nil.
 	Sink Sink
+	// ListScopedSinks, if not nil, returns the sinks of the subscribers with key prefixes. Its result only grows at the end.
+	ListScopedSinks func() []ScopedSink
 	// RepeatInterval is the time after which an unacknowledged event is sent again.
 	RepeatInterval time.Duration
 	// MaxWait is how long the event of another owner may wait for a subscriber.
@@ -67,27 +69,24 @@ type Router struct {
 	now time.Duration
 
 	outbox outbox
-	strays []strayEvent
 	stats  Stats
 
 	subscribers subscriberList
-	// requesters are the members that wait for a credit of this node.
-	requesters []clustermap.Incarnation
+	// sinks starts with that of Config.Sink.
+	sinks []*localSink
+	// queriers are the members that have ever asked this node for a credit.
+	queriers []clustermap.Incarnation
 	// The members up to lastQueried have been asked for a credit since queriedAt.
 	lastQueried clustermap.Incarnation
 	queriedAt   time.Duration
 }
 
-// strayEvent belongs to a record that is elsewhere. It is sent at most once, and not
-// after expiresAt, since its owner repeats it.
-type strayEvent struct {
-	*Delivery
-	expiresAt time.Duration
-}
-
 // NewRouter returns the Router of self, which needs a map before any other call.
 func NewRouter(config Config, self clustermap.Incarnation, network lookup.Network) *Router {
-	return &Router{config: config, self: self, network: network, outbox: outbox{byKey: map[string][]*Delivery{}}}
+	return &Router{
+		config: config, self: self, network: network, sinks: []*localSink{{ScopedSink: ScopedSink{Sink: config.Sink}}},
+		outbox: outbox{byKey: map[string][]*Delivery{}, groups: []*group{{}}, hasGroups: map[clientapi.KeyScope]bool{}},
+	}
 }
 
 // InstallMap replaces the cluster map with a newer one.
@@ -115,6 +114,7 @@ func (r *Router) Tick(now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.now = now
+	r.adoptNewSinks()
 	r.reclaimEvents()
 	r.routeEvents()
 }
@@ -122,119 +122,114 @@ func (r *Router) Tick(now time.Duration) {
 func (r *Router) addStray(event clientapi.Event) { r.queueStray(&Delivery{event: event}) }
 
 func (r *Router) queueStray(d *Delivery) {
-	if len(r.strays) < maxStrayEvents {
-		r.strays = append(r.strays, strayEvent{d, r.now + r.config.MaxWait})
+	if g := r.outbox.findGroup(d.event.Key); len(g.strays) < maxStrayEvents {
+		g.strays = append(g.strays, strayEvent{d, r.now + r.config.MaxWait})
 	}
 }
 
-// takeStray frees the event's data, because a caller of RemoveRecord may keep the delivery.
-func (r *Router) takeStray(recipient clustermap.Incarnation) (event clientapi.Event) {
-	stray := collections.TakeFirst(&r.strays)
-	event, stray.event.Data, stray.recipient = stray.event, "", recipient
-	return event
-}
-
-func (r *Router) hasSubscriber() bool {
-	return r.config.Sink != nil && r.config.Sink.HasSubscriber()
-}
-
-func (r *Router) countLocalCredits() int {
-	if !r.hasSubscriber() {
-		return 0
-	}
-	return r.config.Sink.CountFreeSlots() / MaxBatchLength
-}
-
-// reclaimEvents routes again what this node's last subscriber has left behind (N4).
+// reclaimEvents routes again what the last subscriber of a sink has left behind (N4).
 func (r *Router) reclaimEvents() {
-	if r.config.Sink == nil {
-		return
-	}
-	for _, event := range r.config.Sink.TakeUnclaimedEvents() {
-		if d := r.outbox.find(event.Key, event.ID); d != nil && d.recipient == r.self {
-			r.outbox.markSent(d, 0, d.firstDueAt)
-		} else {
-			r.addStray(event)
+	for _, sink := range r.sinks {
+		if sink.Sink == nil {
+			continue
+		}
+		for _, event := range sink.TakeUnclaimedEvents() {
+			if d := r.outbox.find(event.Key, event.ID); d != nil && d.recipient.member == r.self {
+				r.outbox.markSent(d, subscriberID{}, d.firstDueAt)
+			} else {
+				r.addStray(event)
+			}
 		}
 	}
 }
 
 // routeEvents serves the other owners first, or a local backlog would starve them.
+// The groups take turns, since they may share a subscriber.
 func (r *Router) routeEvents() {
-	if len(r.requesters) > 0 {
-		for range min(len(r.requesters), r.countLocalCredits()) {
-			r.network.Send(collections.TakeFirst(&r.requesters), &Subscription{IsCredit: true})
+	for _, sink := range r.sinks {
+		if len(sink.requesters) > 0 {
+			for range min(len(sink.requesters), sink.countCredits()) {
+				r.network.Send(collections.TakeFirst(&sink.requesters), &Subscription{IsCredit: true, Scope: sink.Scope})
+			}
 		}
 	}
-	for r.hasDueEvent() {
-		recipient := r.chooseRecipient()
-		if recipient == 0 {
-			return
+	for groups := r.outbox.groups; len(groups) > 0; {
+		if next := groups[0]; r.hasDueEvent(next) && r.sendBatch(next, r.chooseRecipient(next)) {
+			copy(groups, groups[1:])
+			groups[len(groups)-1] = next
+		} else {
+			groups = groups[1:]
 		}
-		r.sendBatch(recipient)
 	}
 }
 
-func (r *Router) hasDueEvent() bool {
-	for len(r.strays) > 0 && r.strays[0].expiresAt <= r.now {
-		r.takeStray(0)
+func (r *Router) hasDueEvent(g *group) bool {
+	for len(g.strays) > 0 && g.strays[0].expiresAt <= r.now {
+		g.takeStray(subscriberID{})
 	}
-	return r.findDueDelivery() != nil || len(r.strays) > 0
+	return r.findDueDelivery(g) != nil || len(g.strays) > 0
 }
 
-// findDueDelivery also counts the delivery against the member that has not acknowledged it.
-func (r *Router) findDueDelivery() *Delivery {
-	d := r.outbox.findDue(r.now)
-	if d != nil && d.recipient != 0 {
+// findDueDelivery also counts the delivery against the subscriber that has not acknowledged it.
+func (r *Router) findDueDelivery(g *group) *Delivery {
+	d := g.findDue(r.now)
+	if d != nil && d.recipient.member != 0 {
 		r.subscribers.setFailureTime(d.recipient, r.now)
-		d.recipient = 0
+		d.recipient = subscriberID{}
 	}
 	return d
 }
 
-// chooseRecipient returns 0 if the next batch must wait (N12).
-func (r *Router) chooseRecipient() clustermap.Incarnation {
+// chooseRecipient returns zero if the next batch of g must wait (N12).
+func (r *Router) chooseRecipient(g *group) subscriberID {
 	now := r.now
-	if r.countLocalCredits() > 0 {
-		r.subscribers.addCredit(r.self, true, now)
-	} else {
-		r.subscribers.removeCredit(r.self)
+	for _, sink := range r.sinks {
+		if local := (subscriberID{r.self, sink.Scope}); local.mayTakeGroup(g) && sink.countCredits() > 0 {
+			r.subscribers.addCredit(local, true, now)
+		} else {
+			r.subscribers.removeCredit(local)
+		}
 	}
 	r.subscribers.removeInactive(r.clusterMap, now-r.config.RepeatInterval)
-	if working := r.subscribers.findCredited(0); working != 0 {
+	if working := r.subscribers.findCredited(g, 0); working.member != 0 {
 		return working
 	}
 	if r.querySubscribers(); now < r.queriedAt+r.config.QueryTimeout {
-		return 0 // A working subscriber may yet answer.
+		return subscriberID{} // A working subscriber may yet answer.
 	}
-	if recipient := r.subscribers.findCredited(r.subscribers.getEarliestFailure()); recipient != 0 {
+	if recipient := r.subscribers.findCredited(g, r.subscribers.getEarliestFailure(g)); recipient.member != 0 {
 		return recipient
 	}
 	// The better subscribers are busy, so one batch tests whether another has recovered.
-	recipient := r.subscribers.findCredited(now - r.config.RepeatInterval)
+	recipient := r.subscribers.findCredited(g, now-r.config.RepeatInterval)
 	r.subscribers.setFailureTime(recipient, now)
 	return recipient
 }
 
-func (r *Router) sendBatch(recipient clustermap.Incarnation) {
+// sendBatch returns false if recipient is zero.
+func (r *Router) sendBatch(g *group, recipient subscriberID) bool {
+	if recipient.member == 0 {
+		return false
+	}
 	var events []clientapi.Event
-	for len(events) < MaxBatchLength && r.hasDueEvent() {
-		events = append(events, r.takeDueEvent(recipient))
+	for len(events) < MaxBatchLength && r.hasDueEvent(g) {
+		events = append(events, r.takeDueEvent(g, recipient))
 	}
 	r.subscribers.removeCredit(recipient)
-	if recipient == r.self {
-		r.config.Sink.AddEvents(events)
-		return
+	if recipient.member == r.self {
+		r.findSink(recipient.scope).AddEvents(events)
+		return true
 	}
-	r.network.Send(recipient, &Batch{Events: events})
-	r.network.Send(recipient, &Subscription{})
+	r.network.Send(recipient.member, &Batch{Events: events, Scope: recipient.scope})
+	r.network.Send(recipient.member, &Subscription{Scope: recipient.scope})
+	return true
 }
 
-func (r *Router) takeDueEvent(recipient clustermap.Incarnation) clientapi.Event {
-	if len(r.strays) > 0 {
-		return r.takeStray(recipient)
+func (r *Router) takeDueEvent(g *group, recipient subscriberID) clientapi.Event {
+	if len(g.strays) > 0 {
+		return g.takeStray(recipient)
 	}
-	d := r.findDueDelivery()
+	d := r.findDueDelivery(g)
 	if d.dueAt != d.firstDueAt {
 		r.stats.Repeated++
 	}
@@ -257,21 +252,33 @@ func (r *Router) querySubscribers() {
 
 func (r *Router) handleSubscription(from clustermap.Incarnation, message *Subscription) {
 	if message.IsCredit {
-		r.subscribers.addCredit(from, false, r.now)
+		r.outbox.addGroups(message.Scope)
+		r.subscribers.addCredit(subscriberID{from, message.Scope}, false, r.now)
 	} else {
-		r.requesters = slices.DeleteFunc(r.requesters, func(member clustermap.Incarnation) bool {
-			return member == from || !r.clusterMap.IsMember(member)
-		})
-		r.requesters = append(r.requesters, from)
+		r.addRequest(from, message.Scope)
 	}
 	r.routeEvents()
+}
+
+func (r *Router) addRequest(from clustermap.Incarnation, scope clientapi.KeyScope) {
+	appendRequester := func(members []clustermap.Incarnation) []clustermap.Incarnation {
+		return append(slices.DeleteFunc(members, func(member clustermap.Incarnation) bool {
+			return member == from || !r.clusterMap.IsMember(member)
+		}), from)
+	}
+	r.queriers = appendRequester(r.queriers)
+	for _, sink := range r.sinks {
+		if scope == clientapi.AllKeys || scope == sink.Scope {
+			sink.requesters = appendRequester(sink.requesters)
+		}
+	}
 }
 
 // handleEventBatch passes the events on if this node's subscriber has gone. Each hop
 // uses up a credit, so no event circulates.
 func (r *Router) handleEventBatch(message *Batch) {
-	if r.hasSubscriber() {
-		r.config.Sink.AddEvents(message.Events)
+	if sink := r.findSink(message.Scope); sink.hasSubscriber() {
+		sink.AddEvents(message.Events)
 		return
 	}
 	for _, event := range message.Events {
@@ -285,10 +292,12 @@ func (r *Router) GetStats(now time.Duration) Stats {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	stats := r.stats
-	stats.Pending = len(r.outbox.schedule)
-	for _, d := range r.outbox.schedule {
-		if now-d.firstDueAt > r.config.RepeatInterval {
-			stats.Overdue++
+	for _, g := range r.outbox.groups {
+		stats.Pending += len(g.schedule)
+		for _, d := range g.schedule {
+			if now-d.firstDueAt > r.config.RepeatInterval {
+				stats.Overdue++
+			}
 		}
 	}
 	return stats

@@ -4,12 +4,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// subscriber is a member whose clients take events.
-type subscriber struct {
+// subscriberID names those clients of a member that take the events of one scope. The zero value is nobody.
+type subscriberID struct {
 	member clustermap.Incarnation
+	scope  clientapi.KeyScope
+}
+
+type subscriber struct {
+	subscriberID
 	// hasCredit allows one batch. creditedAt is when it was last set.
 	hasCredit  bool
 	creditedAt time.Duration
@@ -21,9 +27,9 @@ type subscriber struct {
 // It has the node itself first, and the others in the order of their credits.
 type subscriberList []subscriber
 
-func (s *subscriberList) addCredit(member clustermap.Incarnation, isLocal bool, now time.Duration) {
-	credited := subscriber{member: member, hasCredit: true, creditedAt: now}
-	if index := s.findIndex(member); index >= 0 {
+func (s *subscriberList) addCredit(id subscriberID, isLocal bool, now time.Duration) {
+	credited := subscriber{subscriberID: id, hasCredit: true, creditedAt: now}
+	if index := s.findIndex(id); index >= 0 {
 		credited.failedAt = (*s)[index].failedAt
 		*s = slices.Delete(*s, index, index+1)
 	}
@@ -34,18 +40,18 @@ func (s *subscriberList) addCredit(member clustermap.Incarnation, isLocal bool, 
 	}
 }
 
-func (s *subscriberList) findIndex(member clustermap.Incarnation) int {
-	return slices.IndexFunc(*s, func(listed subscriber) bool { return listed.member == member })
+func (s *subscriberList) findIndex(id subscriberID) int {
+	return slices.IndexFunc(*s, func(listed subscriber) bool { return listed.subscriberID == id })
 }
 
-func (s *subscriberList) removeCredit(member clustermap.Incarnation) {
-	if index := s.findIndex(member); index >= 0 {
+func (s *subscriberList) removeCredit(id subscriberID) {
+	if index := s.findIndex(id); index >= 0 {
 		(*s)[index].hasCredit = false
 	}
 }
 
-func (s *subscriberList) setFailureTime(member clustermap.Incarnation, failedAt time.Duration) {
-	if index := s.findIndex(member); index >= 0 {
+func (s *subscriberList) setFailureTime(id subscriberID, failedAt time.Duration) {
+	if index := s.findIndex(id); index >= 0 {
 		(*s)[index].failedAt = failedAt
 	}
 }
@@ -57,22 +63,25 @@ func (s *subscriberList) removeInactive(clusterMap *clustermap.Map, cutoff time.
 	})
 }
 
-// findCredited returns the first member with a credit and no failure after maxFailedAt, or 0.
-func (s *subscriberList) findCredited(maxFailedAt time.Duration) clustermap.Incarnation {
+// findCredited returns the first subscriber of g with a credit and no failure after maxFailedAt, or zero.
+func (s *subscriberList) findCredited(g *group, maxFailedAt time.Duration) subscriberID {
 	for _, listed := range *s {
-		if listed.hasCredit && listed.failedAt <= maxFailedAt {
-			return listed.member
+		if listed.hasCredit && listed.failedAt <= maxFailedAt && listed.mayTakeGroup(g) {
+			return listed.subscriberID
 		}
 	}
-	return 0
+	return subscriberID{}
 }
 
-// getEarliestFailure returns 0 unless every subscriber has failed.
-func (s *subscriberList) getEarliestFailure() (earliest time.Duration) {
-	for index, listed := range *s {
-		if index == 0 || listed.failedAt < earliest {
-			earliest = listed.failedAt
+// getEarliestFailure returns 0 unless every subscriber of g has failed.
+func (s *subscriberList) getEarliestFailure(g *group) (earliest time.Duration) {
+	isFirst := true
+	for _, listed := range *s {
+		if listed.mayTakeGroup(g) && (isFirst || listed.failedAt < earliest) {
+			earliest, isFirst = listed.failedAt, false
 		}
 	}
 	return earliest
 }
+
+func (id subscriberID) mayTakeGroup(g *group) bool { return id.scope.ContainsKey(g.prefix) }

@@ -68,6 +68,7 @@ type Config struct {
 	// EventSink, if not nil, receives events. Each is repeated every EventRetryInterval,
 	// for EventRetention or until acknowledged (H11).
 	EventSink          events.Sink
+	ListScopedSinks    func() []events.ScopedSink
 	EventRetryInterval time.Duration
 	EventRetention     time.Duration
 	// MaxSweepResumes bounds the resumes in flight that no client waits for, and
@@ -239,7 +240,10 @@ func (c *Config) getHomeConfig() home.Config {
 }
 
 func (c *Config) getEventConfig() events.Config {
-	return events.Config{Sink: c.EventSink, RepeatInterval: c.EventRetryInterval, MaxWait: c.GetMaxEventWait(), QueryTimeout: c.RetryInterval}
+	return events.Config{
+		Sink: c.EventSink, ListScopedSinks: c.ListScopedSinks,
+		RepeatInterval: c.EventRetryInterval, MaxWait: c.GetMaxEventWait(), QueryTimeout: c.RetryInterval,
+	}
 }
 
 func (c *Config) getLogConfig() requestlog.Config {

@@ -32,8 +32,10 @@ type Host struct {
 
 // Inbox is safe for concurrent use.
 type Inbox struct {
-	host         Host
+	host Host
+	// queue is for the subscribers of all keys.
 	queue        *eventQueue
+	scoped       scopedQueues
 	acknowledger eventAcknowledger
 }
 
@@ -45,24 +47,30 @@ func New(host Host, maxWait time.Duration) *Inbox {
 // GetEventSink returns the side of the inbox that the core fills.
 func (i *Inbox) GetEventSink() events.Sink { return i.queue }
 
-// GetEventUsage counts the events that wait for a subscriber, and the acknowledgements that wait for their commits.
+// GetEventUsage counts the events in the longest queue, and the acknowledgements that wait for their commits.
 func (i *Inbox) GetEventUsage() (queued, acknowledgements clientapi.Usage) {
-	return clientapi.NewUsage(i.queue.countQueued(), maxQueuedEvents), clientapi.NewUsage(i.acknowledger.countWaiting(), maxQueuedEvents)
+	maxCount := 0
+	i.visitQueues(func(queue *eventQueue, _ clientapi.KeyScope) { maxCount = max(maxCount, queue.countQueued()) })
+	return clientapi.NewUsage(maxCount, maxQueuedEvents), clientapi.NewUsage(i.acknowledger.countWaiting(), maxQueuedEvents)
 }
 
 // ReceiveEvents subscribes until there are events, and takes up to maxCount in no order.
 // It takes none while their acknowledgements could not commit before they are repeated.
 func (i *Inbox) ReceiveEvents(ctx context.Context, subscriber *Subscriber, maxCount int) ([]clientapi.Event, error) {
+	queue, err := i.openQueue(subscriber.Scope)
+	if err != nil {
+		return nil, err
+	}
 	var minWait time.Duration
-	if i.queue.addWaiter(subscriber) {
+	if queue.addWaiter(subscriber) {
 		minWait = minWaitAfterMiss
 	}
-	defer func() { i.queue.removeWaiter(subscriber, errors.Is(ctx.Err(), context.Canceled)) }()
+	defer func() { queue.removeWaiter(subscriber, errors.Is(ctx.Err(), context.Canceled)) }()
 	// Without minWait, a subscriber that polls rarely and briefly would never get an event.
 	for startedAt := time.Now(); ctx.Err() == nil || errors.Is(ctx.Err(), context.DeadlineExceeded) && time.Since(startedAt) < minWait; {
-		added := i.queue.added.Subscribe()
+		added := queue.added.Subscribe()
 		if i.host.CheckIsolation() == nil && i.acknowledger.estimateDelay() < i.queue.maxWait {
-			if events := i.queue.takeEvents(subscriber, maxCount); events != nil {
+			if events := queue.takeEvents(subscriber, maxCount); events != nil {
 				return events, nil
 			}
 		}
@@ -70,7 +78,7 @@ func (i *Inbox) ReceiveEvents(ctx context.Context, subscriber *Subscriber, maxCo
 		done := ctx.Done()
 		if ctx.Err() != nil {
 			done, retry = nil, time.After(pollInterval)
-		} else if i.queue.countQueued() > 0 {
+		} else if queue.countQueued() > 0 {
 			retry = time.After(pollInterval)
 		}
 		select {
@@ -97,8 +105,8 @@ func (i *Inbox) StartAcknowledgement(key string, id clientapi.EventID) error {
 		return fmt.Errorf("%w: the key has %d bytes, and the limit is %d", clientapi.ErrTooLarge, len(key), limit)
 	}
 	event := eventKey{key, id}
-	if i.queue.suppressEvent(event); !i.acknowledger.add(event) {
-		i.queue.forgetEvent(event)
+	if i.updateQueues(event, (*eventQueue).suppressEvent); !i.acknowledger.add(event) {
+		i.updateQueues(event, (*eventQueue).forgetEvent)
 		return fmt.Errorf("%w: %d acknowledgements are waiting", clientapi.ErrUnavailable, maxQueuedEvents)
 	}
 	return nil
@@ -134,7 +142,7 @@ func (i *Inbox) submitAcknowledgements(pace *rate.Limiter) (isPaced bool) {
 			Key:       event.key,
 			Payload:   &owner.Acknowledge{ID: event.id},
 			Unordered: true, Done: func(*owner.Request) {
-				i.queue.forgetEvent(event)
+				i.updateQueues(event, (*eventQueue).forgetEvent)
 				i.acknowledger.recordEnd(time.Since(startedAt))
 			},
 		})

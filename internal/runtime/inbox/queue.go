@@ -29,6 +29,9 @@ type eventKey struct {
 
 // Subscriber is one client of ReceiveEvents. Its zero value is ready for use.
 type Subscriber struct {
+	// Scope has the keys whose events it takes. It must not change.
+	Scope clientapi.KeyScope
+
 	waiterCount int
 	// expectedUntil is when it stops counting as a subscriber, unless it is waiting.
 	expectedUntil time.Time

@@ -2,6 +2,9 @@ package monitor
 
 import (
 	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 )
@@ -9,6 +12,9 @@ import (
 const (
 	// nearLimitPercent stands in for the limit of a queue of bytes, which never quite fills.
 	nearLimitPercent = 90
+
+	// keyEffect precedes a quoted key, at the end of the only cause of a problem that names one.
+	keyEffect = "refuses updates of "
 
 	slowDiskRepair   = "use a faster disk, or add nodes"
 	subscriberRepair = "run a subscriber that acknowledges its events, on more nodes if one cannot keep up"
@@ -34,7 +40,7 @@ func (s *Stats) ListLimits() []Limit {
 	return []Limit{
 		{"record_memory_bytes", s.Ownership.Memory, "", ""},
 		{"home_queue_bytes", s.Ownership.HomeQueue, "refuses lookups", "look for a hot key or a slow node"},
-		{"waiting_updates", s.WaitingUpdates.Usage, fmt.Sprintf("refuses updates of %q", s.WaitingUpdates.Key), "use changes, which share commits, instead of Update"},
+		{"waiting_updates", s.WaitingUpdates.Usage, keyEffect + strconv.Quote(s.WaitingUpdates.Key), "use changes, which share commits, instead of Update"},
 		{"owner_log_bytes", s.OwnerLogBytes, "writes to the voters directly", "look for slow voters and unavailable partitions"},
 		{"scans", s.Replication.Scans, "refuses scans", "run fewer scans at once"},
 		{"unsynced_bytes", clientapi.NewUsage(s.Storage.UnsyncedBytes, s.Storage.MaxUnsyncedBytes), "stores no copies", slowDiskRepair},
@@ -47,6 +53,19 @@ func (s *Stats) ListLimits() []Limit {
 		{"queued_events", s.QueuedEvents, "delays events", subscriberRepair},
 		{"event_acknowledgements", s.EventAcknowledgements, "refuses acknowledgements", subscriberRepair},
 	}
+}
+
+// RedactKeys returns a copy of problems that names no key outside scope.
+func RedactKeys(problems []Problem, scope clientapi.KeyScope) []Problem {
+	redacted := slices.Clone(problems)
+	for index, problem := range problems {
+		if start, quoted, hasKey := strings.Cut(problem.Cause, keyEffect); hasKey {
+			if key, err := strconv.Unquote(quoted); err != nil || !scope.ContainsKey(key) {
+				redacted[index].Cause = start + keyEffect + "another user's key"
+			}
+		}
+	}
+	return redacted
 }
 
 // ListLimitProblems returns a warning for each limit that is near, and a critical problem for each that is reached.

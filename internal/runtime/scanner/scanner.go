@@ -102,12 +102,17 @@ func (s *Scanner) VisitRecords(ctx context.Context, prefix string, visit func(ke
 }
 
 // Count returns the number of records in the cluster.
-func (s *Scanner) Count(ctx context.Context) (count int, _ error) {
-	for _, err := range s.scanCluster(ctx, replication.ScanOptions{}) {
+func (s *Scanner) Count(ctx context.Context) (int, error) { return s.CountKeys(ctx, clientapi.AllKeys) }
+
+// CountKeys returns the number of records in scope.
+func (s *Scanner) CountKeys(ctx context.Context, scope clientapi.KeyScope) (count int, _ error) {
+	for entry, err := range s.scanCluster(ctx, replication.ScanOptions{Prefix: scope.NarrowPrefix("")}) {
 		if err != nil {
 			return 0, err
 		}
-		count++
+		if scope.ContainsKey(entry.Key) {
+			count++
+		}
 	}
 	return count, nil
 }

@@ -32,7 +32,7 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N4 an event stays at its owner", "owner.TestEventsFollowSubscriber",
-		skipStatement("protocol/events", "r.network.Send(recipient, &Batch{Events: events})"),
+		skipStatement("protocol/events", "r.network.Send(recipient.member, &Batch{Events: events, Scope: recipient.scope})"),
 	},
 	{
 		"N4 an expelled subscriber keeps receiving events", "owner.TestCreditEndsWithItsMember",
@@ -128,6 +128,18 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N4 a full subscriber gives credits", "owner.TestBacklogOfSlowSubscriberIsDeliveredOnce",
-		replaceText("protocol/events", "r.config.Sink.CountFreeSlots() / MaxBatchLength", "1"),
+		replaceText("protocol/events", "s.CountFreeSlots() / MaxBatchLength", "1"),
+	},
+	{
+		"N13 a subscriber gets the events of other prefixes", "events.TestBacklogOfOneScopeDelaysNoOther",
+		replaceText("protocol/events", "id.scope.ContainsKey(g.prefix)", "true"),
+	},
+	{
+		"N13 all prefixes share a group", "events.TestBacklogOfOneScopeDelaysNoOther",
+		skipStatement("protocol/events", "r.outbox.addGroups(message.Scope)"),
+	},
+	{
+		"N13 a new scope awaits the next query", "events.TestBacklogOfOneScopeDelaysNoOther",
+		replaceText("protocol/events", "slices.Clone(r.queriers)", "nil"),
 	},
 }

@@ -88,6 +88,9 @@ func findCommand(name string) *command {
 
 func (c *command) hasFlag(flag commandFlags) bool { return c.flags&flag != 0 }
 
+// isKeyed reports whether the first argument is a key. Any further key must equal it.
+func (c *command) isKeyed() bool { return c.parse != nil || c.hasFlag(hasKey) }
+
 func (c *command) acceptsCount(argumentCount int) bool {
 	return argumentCount == c.arity || (c.arity < 0 && argumentCount >= -c.arity)
 }

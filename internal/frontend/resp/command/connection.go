@@ -45,7 +45,7 @@ func answerSelect(_ *client, w *codec.Writer, arguments []string) {
 	}
 }
 
-// runAuth runs: AUTH [username] password. The password alone selects the role.
+// runAuth runs: AUTH [username] password
 func (c *client) runAuth(arguments []string, _ requestOptions) error {
 	switch {
 	case len(arguments) > 2:
@@ -54,15 +54,19 @@ func (c *client) runAuth(arguments []string, _ requestOptions) error {
 		return codec.Error("ERR AUTH <password> called without any password configured for the default user. " +
 			"Are you sure your configuration is correct?")
 	}
-	if err := c.checkPassword(arguments[len(arguments)-1]); err != nil {
+	var name string
+	if len(arguments) == 2 {
+		name = arguments[0]
+	}
+	if err := c.checkPassword(name, arguments[len(arguments)-1]); err != nil {
 		return err
 	}
 	c.GetWriter().WriteOK()
 	return nil
 }
 
-func (c *client) checkPassword(password string) error {
-	if !c.Authenticate(password) {
+func (c *client) checkPassword(name, password string) error {
+	if !c.Authenticate(name, password) {
 		return errWrongPassword
 	}
 	return nil
@@ -99,7 +103,7 @@ func (c *client) applyHelloOptions(options []string, name *string) (err error) {
 	for len(options) > 0 && err == nil {
 		switch option := strings.ToUpper(options[0]); {
 		case option == "AUTH" && len(options) > 2:
-			err, options = c.checkPassword(options[2]), options[3:]
+			err, options = c.checkPassword(options[1], options[2]), options[3:]
 		case option == "SETNAME" && len(options) > 1:
 			err, options = setClientAttribute(name, "Client names", options[1]), options[2:]
 		default:

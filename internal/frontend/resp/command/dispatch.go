@@ -105,7 +105,9 @@ func (c *client) checkCommand(found *command, arguments []string, options reques
 	case c.GetRole() == access.RoleNone && !found.hasFlag(allowedWithoutAuth):
 		return errNoAuth
 	case c.GetRole() == access.RoleReadOnly && found.hasFlag(isWrite):
-		return codec.NewError("NOPERM the read-only password has no permissions to run the '%s' command", found.name)
+		return c.newPermissionError(found.name)
+	case found.isKeyed() && !c.GetUser().GetScope().ContainsKey(arguments[1]):
+		return codec.NewError("NOPERM %s has no permissions to access the '%s' key", c.GetUser().Describe(), truncateArgument(arguments[1]))
 	case found == fencedPrefix && options.token != 0, found == oncePrefix && options.requestID != "",
 		found == confirmedPrefix && options.confirmRead:
 		return codec.NewError("ERR '%s' cannot be nested", found.name)
@@ -113,6 +115,10 @@ func (c *client) checkCommand(found *command, arguments []string, options reques
 		return codec.NewError("ERR '%s' cannot follow ROAM.FENCED, ROAM.ONCE or ROAM.CONFIRMED", found.name)
 	}
 	return nil
+}
+
+func (c *client) newPermissionError(commandName string) error {
+	return codec.NewError("NOPERM %s has no permissions to run the '%s' command", c.GetUser().Describe(), commandName)
 }
 
 // allowsPrefixes is for a command that is no operation on a record. One that MULTI queues passes them to its transaction.

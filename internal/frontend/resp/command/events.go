@@ -19,8 +19,12 @@ func (c *client) runWaitForEvents(arguments []string, _ requestOptions) error {
 	if err != nil {
 		return err
 	}
+	if scope := c.GetUser().GetScope(); c.eventSubscriber == nil || c.eventSubscriber.Scope != scope {
+		c.eventSubscriber = &node.EventSubscriber{Scope: scope}
+	}
+	subscriber := c.eventSubscriber
 	c.waitInBackground(timeout, func(ctx context.Context) (func(*codec.Writer), int, error) {
-		events, err := c.service.node.ReceiveEvents(ctx, &c.eventSubscriber, maxCount)
+		events, err := c.service.node.ReceiveEvents(ctx, subscriber, maxCount)
 		if ctx.Err() != nil {
 			err = nil
 		}

@@ -59,7 +59,7 @@ func (c *client) newAcquireCall(arguments []string) (*call, error) {
 	}
 	tracked := options.tracked
 	if options.hasLease {
-		if tracked.lease, err = c.service.leases.findLease(options.leaseID); err != nil {
+		if tracked.lease, err = c.service.leases.findLease(options.leaseID, c.GetUser()); err != nil {
 			return nil, err
 		}
 		// A client that fails over may acquire for longer than its lease lasts (N7).

@@ -93,7 +93,7 @@ func writeCommandInfo(w *codec.Writer, described *command) {
 		w.WriteNull('$')
 		return
 	}
-	isKeyed := described.parse != nil || described.hasFlag(hasKey)
+	isKeyed := described.isKeyed()
 	w.WriteArrayHeader(10)
 	w.WriteIntegerPair(described.name, int64(described.arity))
 	switch {

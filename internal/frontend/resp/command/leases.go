@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/frontend/resp/codec"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/runtime/node"
@@ -35,15 +36,17 @@ type leaseTable struct {
 	unreadLossCount atomic.Int64
 }
 
-func (t *leaseTable) findLease(id string) (*lease, error) {
-	if found, exists := t.byID.Load(id); exists {
+func (t *leaseTable) findLease(id string, user *access.User) (*lease, error) {
+	if found, exists := t.byID.Load(id); exists && found.(*lease).user == user {
 		return found.(*lease), nil
 	}
 	return nil, errNoLease
 }
 
 type lease struct {
-	table    *leaseTable
+	table *leaseTable
+	// user has created the lease. No other may use it, and its revocation ends it.
+	user     *access.User
 	duration time.Duration
 	// ctx ends with the lease.
 	ctx    context.Context
@@ -80,15 +83,16 @@ func (c *client) runCreateLease(arguments []string, _ requestOptions) error {
 		return codec.NewError("ERR lease duration '%s' is not from %d to %d milliseconds",
 			truncateArgument(arguments[0]), minLeaseDuration.Milliseconds(), maxLeaseDuration.Milliseconds())
 	}
+	user := c.GetUser()
 	c.RunWithReplyContext(func(ctx context.Context) (func(*codec.Writer), error) {
-		id, err := c.service.createLease(ctx, time.Duration(milliseconds)*time.Millisecond)
+		id, err := c.service.createLease(ctx, user, time.Duration(milliseconds)*time.Millisecond)
 		return func(w *codec.Writer) { w.WriteBulk(id) }, err
 	})
 	return nil
 }
 
 // createLease refuses a client that fails over to a node without contact to its cluster (N9).
-func (s *Service) createLease(ctx context.Context, duration time.Duration) (id string, err error) {
+func (s *Service) createLease(ctx context.Context, user *access.User, duration time.Duration) (id string, err error) {
 	if err := s.node.WaitForContact(ctx); err != nil {
 		return "", err
 	}
@@ -98,7 +102,7 @@ func (s *Service) createLease(ctx context.Context, duration time.Duration) (id s
 		return "", codec.NewError("TRYAGAIN the node has its limit of %d leases", maxLeases)
 	}
 	created := &lease{
-		table: &s.leases, duration: duration,
+		table: &s.leases, user: user, duration: duration,
 		handles: map[*node.Handle]struct{}{}, isQueuedAsLost: map[*node.Handle]bool{},
 	}
 	created.ctx, created.cancel = context.WithCancel(s.server.GetContext())
@@ -117,6 +121,7 @@ func (s *Service) createLease(ctx context.Context, duration time.Duration) (id s
 
 func (l *lease) waitForExpiry() {
 	defer l.cancel()
+	defer context.AfterFunc(l.user.GetContext(), l.cancel)()
 	for ticks := time.Tick(l.duration / ticksPerLease); ; {
 		select {
 		case <-l.ctx.Done():
@@ -232,7 +237,7 @@ func (c *client) runRenewLease(arguments []string, _ requestOptions) error {
 	if err != nil {
 		return err
 	}
-	renewed, err := c.service.leases.findLease(arguments[0])
+	renewed, err := c.service.leases.findLease(arguments[0], c.GetUser())
 	if err != nil {
 		return err
 	}

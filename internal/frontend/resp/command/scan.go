@@ -38,6 +38,7 @@ type scanOptions struct {
 	count       int64
 	typeName    string
 	omitsValues bool
+	scope       clientapi.KeyScope
 	// A page ends once its keys have maxBatchBytes, and one batch of partitions adds at most as much again.
 	maxBatchBytes int
 }
@@ -82,8 +83,9 @@ func writeScanPage(w *codec.Writer, cursor uint64, elements []string) {
 }
 
 func (c *client) runCount([]string, requestOptions) error {
+	scope := c.GetUser().GetScope()
 	c.RunClusterWide(func(ctx context.Context) (func(*codec.Writer), error) {
-		count, err := c.service.node.Count(ctx)
+		count, err := c.service.node.CountKeys(ctx, scope)
 		return func(w *codec.Writer) { w.WriteInteger(int64(count)) }, err
 	})
 	return nil
@@ -101,7 +103,7 @@ func (c *client) runScan(arguments []string, _ requestOptions) error {
 	if err != nil {
 		return err
 	}
-	options.maxBatchBytes = c.service.config.MaxOutputBytes / 2
+	options.scope, options.maxBatchBytes = c.GetUser().GetScope(), c.service.config.MaxOutputBytes/2
 	c.RunKeyScan(math.MaxInt, func(ctx context.Context, memory *conn.ScanMemory) (func(*codec.Writer), error) {
 		keys, next, err := c.service.scanKeys(ctx, cursor, maxScanPartitions, &options, memory)
 		return func(w *codec.Writer) { writeScanPage(w, next, keys) }, err
@@ -114,7 +116,7 @@ func (c *client) runKeys(arguments []string, _ requestOptions) error {
 	if err != nil {
 		return err
 	}
-	options.count, options.maxBatchBytes = math.MaxInt64, math.MaxInt
+	options.scope, options.count, options.maxBatchBytes = c.GetUser().GetScope(), math.MaxInt64, math.MaxInt
 	c.RunKeyScan(c.service.config.MaxOutputBytes, func(ctx context.Context, memory *conn.ScanMemory) (func(*codec.Writer), error) {
 		keys, _, err := c.service.scanKeys(ctx, 0, math.MaxUint32, &options, memory)
 		return func(w *codec.Writer) { w.WriteBulkArray(keys...) }, err
@@ -160,7 +162,7 @@ func (s *Service) scanKeys(ctx context.Context, cursor, maxPartitions uint64, op
 // scanPartitions adds the matching keys of consecutive partitions to ranges.
 func (s *Service) scanPartitions(ctx context.Context, first clustermap.PartitionID, ranges []keyRange, options *scanOptions, memory *conn.ScanMemory) error {
 	literalPrefix := options.pattern[:strings.IndexAny(options.pattern+"*", `*?[\`)]
-	selection := node.ScanOptions{Prefix: strings.Clone(literalPrefix), WithValues: options.typeName != ""}
+	selection := node.ScanOptions{Prefix: strings.Clone(options.scope.NarrowPrefix(literalPrefix)), WithValues: options.typeName != ""}
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range ranges {
 		group.Go(func() (err error) {
@@ -178,7 +180,7 @@ func (s *Service) scanPartitions(ctx context.Context, first clustermap.Partition
 func (o *scanOptions) appendMatchingKeys(keys []string, entries []node.ScanEntry) []string {
 	for _, entry := range entries {
 		hasType := o.typeName == "" || strings.EqualFold(o.typeName, record.Record(entry.Copy.Value).Type().String())
-		if hasType && matchGlob(o.pattern, entry.Key) {
+		if hasType && o.scope.ContainsKey(entry.Key) && matchGlob(o.pattern, entry.Key) {
 			keys = append(keys, strings.Clone(entry.Key)) // which may alias a whole page
 		}
 	}

@@ -55,7 +55,7 @@ type client struct {
 	transaction                       transaction
 	// autoReleased holds the handles that end with the connection.
 	autoReleased    map[*acquisition]struct{}
-	eventSubscriber node.EventSubscriber
+	eventSubscriber *node.EventSubscriber
 	batchTicket     batchTicket
 	// windowKeys has the likely keys of the commands that run together, unless there is only one. They alias the input.
 	windowKeys []string

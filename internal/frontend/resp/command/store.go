@@ -27,7 +27,7 @@ type recordStore interface {
 	Prefetch(keys []string)
 	BeginScan(ctx context.Context) (err error)
 	Scan(ctx context.Context, partition clustermap.PartitionID, afterKey string, options node.ScanOptions) (node.ScanPage, error)
-	Count(ctx context.Context) (int, error)
+	CountKeys(ctx context.Context, scope clientapi.KeyScope) (int, error)
 }
 
 type eventSource interface {

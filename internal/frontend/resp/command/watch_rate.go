@@ -14,7 +14,7 @@ const (
 	readOnlyTombstoneBurst      = 1000
 )
 
-var errWatchRate = node.WrapUnavailable(errors.New("clients with the read-only password have watched too many absent keys"))
+var errWatchRate = node.WrapUnavailable(errors.New("clients that may only read have watched too many absent keys"))
 
 // checkWatchRate precedes a WATCH, whose key is not yet known to be absent.
 func (c *client) checkWatchRate() error {

@@ -89,7 +89,10 @@ type Conn struct {
 
 	// Library is what the connection has shown of its client library.
 	Library *goredis.Client
-	// role is what the password of the client permits.
+	user    *access.User
+	// stopRevocation keeps the revocation of user from closing the connection.
+	stopRevocation func() bool
+	// role is that of user when the client authenticated.
 	role         access.Role
 	unsentTokens []unsentToken
 	// stalledAt is when the reader began to wait for the first call in the pipeline, or zero.
@@ -157,6 +160,7 @@ func (c *Conn) serveClient() {
 	c.updateUsage()
 	c.mutex.Unlock()
 	c.closeStream()
+	c.stopRevocation()
 	c.stopAuthenticationTimer()
 }
 

@@ -3,7 +3,6 @@ package conn
 import (
 	"net"
 
-	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
 
@@ -40,23 +39,6 @@ func (c *Conn) GetID() uint64 { return c.id }
 func (c *Conn) GetAddresses() (remote, local net.Addr) {
 	return c.socket.RemoteAddr(), c.socket.LocalAddr()
 }
-
-// GetRole returns what the client may do.
-func (c *Conn) GetRole() access.Role { return c.role }
-
-// Authenticate gives the client the role of password, and reports whether there is one.
-func (c *Conn) Authenticate(password string) bool {
-	role := c.server.config.Access.Authenticate(password)
-	if role == access.RoleNone {
-		c.server.authenticationFailures.Add(1)
-		return false
-	}
-	c.setRole(role)
-	return true
-}
-
-// ResetRole gives the client the role of a new connection.
-func (c *Conn) ResetRole() { c.setRole(c.server.config.Access.Authenticate("")) }
 
 // GetBatchCount returns the number of reads so far. Commands of one read were sent without awaiting each other's replies.
 func (c *Conn) GetBatchCount() uint64 { return c.batchCount }
