@@ -11,7 +11,7 @@ One password could write every key and also declare disks lost, and the read-onl
 | File format | TOML, with the parser and the text decoding of the configuration file | One line per user, as in Redis's ACL file: it needs a parser of its own, with quoting for passwords and prefixes |
 | Missing `prefixes` | An error | Every key: a lost line or a file cut short would grant everything |
 | Errors | The line and a fixed text | The parser's message: it quotes an unquoted password, and errors reach the log and the status |
-| A file that is being written | Two reads 100 ms apart must agree | Refusing an empty file: the last user could not be removed, and a file cut between two users would still revoke some |
+| A file that is being written | Two reads 100 ms apart must agree | Only refusing an empty file, which is also done: a file cut between two users is valid, and would revoke some |
 | Reduced rights | Close the user's connections and end its leases | A check at each command: it misses queued transactions, waiting commands and handles of idle connections |
 | Added rights | Apply in place | Closing too: a new prefix would fail the commands in progress |
 | Cursors of HTTP scans | The last key that the user may see | The scan's own next key, which can be another user's |

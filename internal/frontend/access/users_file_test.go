@@ -93,6 +93,7 @@ func TestReloadRevokesOnlyReducedRights(t *testing.T) {
 		{formatUser(`"new"`, "write", `"a", "b"`), false, true, access.RoleNone, ""},
 		{formatUser(`"old"`, "read", `"a", "b"`), false, false, access.RoleReadOnly, ""},
 		{formatUser(`"old"`, "write", `"a", "c"`), false, false, access.RoleReadWrite, ""},
+		{"\n", true, true, access.RoleReadWrite, "is empty"},
 		{"# nobody\n", false, false, access.RoleNone, ""},
 		{formatUser(`"old"`, "root", `"a"`), true, true, access.RoleReadWrite, ":3: role"},
 		{formatUser(`"o"`, "write", `"a"`), true, true, access.RoleReadWrite, ":2: password has 1 bytes"},
@@ -101,8 +102,8 @@ func TestReloadRevokesOnlyReducedRights(t *testing.T) {
 			policy, path := accesstest.FollowUsers(t, formatUser(`"old"`, "write", `"a", "b"`))
 			login := policy.Authenticate("a", "old")
 
-			// A reload reads the file while it is empty.
-			require.NoError(t, os.WriteFile(path, nil, 0o600))
+			// A reload reads the file while it is incomplete.
+			require.NoError(t, os.WriteFile(path, []byte("# users"), 0o600))
 			time.Sleep(550 * time.Millisecond) // of the simulated clock
 			require.NoError(t, os.WriteFile(path, []byte(test.content), 0o600))
 			time.Sleep(1250 * time.Millisecond)

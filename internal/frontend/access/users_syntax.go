@@ -1,6 +1,7 @@
 package access
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -33,6 +34,9 @@ type userEntry struct {
 }
 
 func parseUsers(path string, content []byte, minBytes int) (entries []userEntry, err error) {
+	if len(bytes.TrimSpace(content)) == 0 {
+		return nil, fmt.Errorf("%s is empty; a file without users needs a comment", path)
+	}
 	var tables map[string]any
 	if err := toml.Unmarshal(content, &tables); err != nil {
 		if decodeError, found := errors.AsType[*toml.DecodeError](err); found {

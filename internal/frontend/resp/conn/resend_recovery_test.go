@@ -103,7 +103,9 @@ func (s *virtualStore) waitForTimeout(ctx context.Context) error {
 	return clientapi.ErrUnavailable
 }
 
-func (s *virtualStore) Count(ctx context.Context) (int, error) { return 0, s.waitForTimeout(ctx) }
+func (s *virtualStore) CountKeys(ctx context.Context, _ clientapi.KeyScope) (int, error) {
+	return 0, s.waitForTimeout(ctx)
+}
 
 // WaitForClusterTime releases the connection's mutex, because virtual time stops while a goroutine waits for one.
 func (s *virtualStore) WaitForClusterTime(ctx context.Context) (time.Time, error) {

@@ -103,7 +103,9 @@ func (s *timeoutRecorder) waitForDeadline(ctx context.Context) error {
 	return s.waitForTimeout(defaultNodeTimeout)
 }
 
-func (s *timeoutRecorder) Count(ctx context.Context) (int, error) { return 0, s.waitForDeadline(ctx) }
+func (s *timeoutRecorder) CountKeys(ctx context.Context, _ clientapi.KeyScope) (int, error) {
+	return 0, s.waitForDeadline(ctx)
+}
 
 func (s *timeoutRecorder) WaitForContact(ctx context.Context) error { return s.waitForDeadline(ctx) }
 
