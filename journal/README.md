@@ -118,6 +118,7 @@ The [write path](design/write-path.md) found that syncs and wake-ups dominate th
 - [Probes and drains behind a load balancer](design/probes.md)
 - [A generated password by default](design/default-password.md)
 - [Users, roles and key prefixes](design/users.md): N13
+- [The slow log](design/slow-log.md)
 - [A backup is a scan, and a restore excludes clients](design/backup-and-restore.md): M10
 - [An import sizes its reads and verifies its source](design/import-safety.md)
 - [The age of a connection's input](design/input-age.md)

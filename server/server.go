@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -71,6 +72,8 @@ type Config struct {
 	// four times MaxOutputBytes, and at least 256 MiB. HTTP requests may use a further
 	// half of it, or 128 MiB if it is zero.
 	MaxClientMemoryBytes int
+	// SlowLogThreshold is the duration from which SLOWLOG lists a Redis command. If zero, it is 10 ms.
+	SlowLogThreshold time.Duration
 
 	// EnablePprof serves the process's profiles under /debug/pprof/.
 	EnablePprof bool
@@ -153,7 +156,7 @@ func (c Config) buildClientConfig(policy access.Policy) resp.Config {
 	return resp.Config{
 		Address: c.ClientAddress, UnixSocket: c.UnixSocket, Access: policy,
 		MaxConnections: c.MaxConnections, MaxRequestBytes: c.MaxRequestBytes, MaxOutputBytes: c.MaxOutputBytes,
-		MaxMemoryBytes: c.MaxClientMemoryBytes, Version: c.Version, Logger: c.Logger,
+		MaxMemoryBytes: c.MaxClientMemoryBytes, SlowLogThreshold: c.SlowLogThreshold, Version: c.Version, Logger: c.Logger,
 	}
 }
 

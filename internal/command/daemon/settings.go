@@ -69,6 +69,7 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	flags.BoolVar(&s.SameUserOnly, "same-user-only", false, "accept Redis and HTTP connections only from this host's current user and root (Linux)")
 	definePath(&listeners.CertificateFile, "tls-cert-file", "PEM certificate of the Redis and HTTP ports")
 	definePath(&listeners.KeyFile, "tls-key-file", "PEM private key of that certificate")
+	flags.DurationVar(&listeners.SlowLogThreshold, "slowlog-threshold", resp.DefaultSlowLogThreshold, "duration from which SLOWLOG lists a Redis command")
 	flags.BoolVar(&listeners.EnablePprof, "pprof", false, "serve Go profiles under /debug/pprof/")
 
 	flags.BoolVar(&node.LeaseReads, "lease-reads", false, "answer reads from memory under the lease; stale if a pause stops the host's clocks")

@@ -14,10 +14,11 @@ import (
 
 // The defaults of Config.
 const (
-	DefaultMaxConnections  = conn.DefaultMaxConnections
-	DefaultMaxRequestBytes = conn.DefaultMaxRequestBytes
-	DefaultMaxOutputBytes  = conn.DefaultMaxOutputBytes
-	DefaultMaxMemoryBytes  = conn.DefaultMaxMemoryBytes
+	DefaultMaxConnections   = conn.DefaultMaxConnections
+	DefaultMaxRequestBytes  = conn.DefaultMaxRequestBytes
+	DefaultMaxOutputBytes   = conn.DefaultMaxOutputBytes
+	DefaultSlowLogThreshold = conn.DefaultSlowLogThreshold
+	DefaultMaxMemoryBytes   = conn.DefaultMaxMemoryBytes
 )
 
 type (

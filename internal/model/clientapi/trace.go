@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Stage is a part of an acquire.
+// Stage is a part of a request. Only an acquire or the first request for a record has all of them.
 type Stage uint8
 
 // The stages, in their usual order.
@@ -26,22 +26,27 @@ const (
 
 // Trace records where acquires spent their time. It adds up all calls that use it.
 type Trace struct {
-	Durations [StageCount]time.Duration
+	StageTimer
 	// RetryCount is the number of lookups that were repeated.
 	RetryCount int
 	// Home got the last lookup. Either Owner handed the record over, or it was loaded from Voters.
 	Home, Owner string
 	Voters      []string
+}
+
+// StageTimer adds up the time of each stage. It allocates nothing.
+type StageTimer struct {
+	Durations [StageCount]time.Duration
 
 	stage     Stage
 	startedAt time.Duration
 }
 
 // BeginCall starts the first stage. All times are readings of one monotonic clock.
-func (t *Trace) BeginCall(now time.Duration) { t.stage, t.startedAt = StageSubmission, now }
+func (t *StageTimer) BeginCall(now time.Duration) { t.stage, t.startedAt = StageSubmission, now }
 
 // BeginStage ends the current stage. It does nothing if t is nil.
-func (t *Trace) BeginStage(stage Stage, now time.Duration) {
+func (t *StageTimer) BeginStage(stage Stage, now time.Duration) {
 	if t != nil {
 		t.Durations[t.stage] += now - t.startedAt
 		t.stage, t.startedAt = stage, now
@@ -49,7 +54,7 @@ func (t *Trace) BeginStage(stage Stage, now time.Duration) {
 }
 
 // EndCall ends the last stage.
-func (t *Trace) EndCall(now time.Duration) { t.BeginStage(StageSubmission, now) }
+func (t *StageTimer) EndCall(now time.Duration) { t.BeginStage(StageSubmission, now) }
 
 type traceKey struct{}
 

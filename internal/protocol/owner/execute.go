@@ -24,6 +24,7 @@ func (shard *Shard) executeJob(e *entry, j job) {
 			return
 		}
 	case j.task != nil:
+		shard.tasks.timeStage(j.task, clientapi.StageCommit)
 		j.err = shard.executeTask(p, j.task)
 	}
 	shard.awaitCommit(e, j)

@@ -53,6 +53,7 @@ func (origins *originTable) startForward(o *origin) {
 		f.batch.Calls = append(f.batch.Calls, next)
 		f.batch.ConfirmRead = f.batch.ConfirmRead || request.ConfirmRead
 		f.tasks = append(f.tasks, t)
+		origins.tasks.timeStage(t, clientapi.StageLookup)
 	}
 	f.batch.MayMove = justifiesMove && f.batch.Turn == clientapi.NoTurn && !o.isDenied && !origins.owner.isDraining() && origins.memory.hasCapacity()
 	o.forward, o.isDenied = f, false

@@ -187,6 +187,9 @@ func (shard *Shard) runJob(e *entry, j job) {
 	if j.isAcquire() {
 		p.acquirer = j.task
 	}
+	if p.isLoading {
+		shard.tasks.timeStage(j.task, clientapi.StageLoad)
+	}
 	p.awaitedAt = max(p.awaitedAt, shard.now.Monotonic)
 	shard.holdWriteWithoutLease(p, j.task)
 	if !shard.canExecute(p) || !shard.passesTurn(p, &j) || p.turn.holder == 0 && (len(p.queued) > 0 || shard.isCommitFull(p) || shard.work.deferJob(p, &j)) {

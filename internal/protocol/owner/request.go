@@ -23,6 +23,8 @@ type Request struct {
 	Deadline time.Duration
 	// FinishTimeout extends Timeout for a write that has run or an acquire that has been sent.
 	FinishTimeout time.Duration
+	// Stages, if not nil, gets the stages of any kind of request. Unlike Acquire.Trace, it costs no allocation.
+	Stages *clientapi.StageTimer
 	// Done is called exactly once, under the shard's lock and possibly inside
 	// Submit. It must not block or call the shard.
 	Done func(*Request)

@@ -69,9 +69,7 @@ func (shard *Shard) Submit(request *Request) {
 		request.Done(request)
 		return
 	}
-	if acquire != nil {
-		acquire.Trace.BeginStage(clientapi.StageAdmission, shard.now.Monotonic)
-	}
+	request.beginStage(clientapi.StageAdmission, shard.now.Monotonic)
 	shard.intake.submit(shard.tasks.add(request))
 	shard.admitWaitingWork()
 }

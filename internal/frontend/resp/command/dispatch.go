@@ -8,6 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/frontend/resp/codec"
+	"github.com/roamkv/roamkv/internal/frontend/resp/conn"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 )
@@ -31,6 +32,9 @@ type requestOptions struct {
 // RunCommand runs one command. The elements of line alias the input buffer.
 func (c *client) RunCommand(line []string) {
 	found, arguments, options, err := c.resolveCommand(line)
+	if err == nil {
+		c.Running = conn.CommandSummary{Name: found.name, ArgumentCount: len(arguments)}
+	}
 	switch {
 	case err != nil:
 		found = findPrefixedCommand(line)
@@ -168,6 +172,7 @@ func (c *client) runRecordCommand(found *command, arguments []string, options re
 	c.transaction.noteAccess(key)
 	if !found.hasFlag(isWrite) && options.requestID == "" && !c.HasCall(key) {
 		if current, isLocal := c.readLocal(key, options); isLocal {
+			c.reportIfReadWasSlow(key)
 			if err := c.WaitForReplyCapacity(len(current) * len(arguments)); err != nil { // each argument can repeat the contents
 				return err
 			}

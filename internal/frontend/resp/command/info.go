@@ -18,6 +18,7 @@ var serverCommands = []*command{
 	{name: "info", arity: -1, run: (*client).runInfo},
 	{name: "command", arity: -1, answer: answerCommand},
 	{name: "config", arity: -2, answer: answerConfig},
+	{name: "slowlog", arity: -2, run: (*client).runSlowLog},
 	{name: "time", arity: 1, answer: answerTime},
 }
 

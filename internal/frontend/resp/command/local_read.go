@@ -1,6 +1,8 @@
 package command
 
 import (
+	"time"
+
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
@@ -34,7 +36,9 @@ func (c *client) readLocal(key string, options requestOptions) (record.Record, b
 		if round == nil {
 			break
 		}
+		startedAt := time.Now()
 		c.WaitForReadRound(round)
+		c.Running.BarrierWait += time.Since(startedAt)
 		if current, isRead := store.ReadConfirmed(key, options.token, reads.ticket); isRead {
 			return current, true
 		}

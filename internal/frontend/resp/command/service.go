@@ -19,6 +19,7 @@ type Service struct {
 	node      Store
 	startedAt time.Time
 	leases    leaseTable
+	slowLog   slowLog
 
 	readOnlyTombstones *rate.Limiter
 }

@@ -21,7 +21,7 @@ var roleNames = []string{"none", "read", "write", "admin"}
 // permittedCommands has an example of every command under the least role that may run it. KEY stands for each of its keys.
 var permittedCommands = map[string]string{
 	"none": "AUTH wrong, HELLO 9, QUIT, RESET",
-	"read": `PING, ECHO a, SELECT 0, CLIENT ID, INFO, COMMAND COUNT, CONFIG GET a, TIME, MULTI, EXEC, DISCARD, UNWATCH, WATCH KEY,
+	"read": `PING, ECHO a, SELECT 0, CLIENT ID, INFO, COMMAND COUNT, CONFIG GET a, TIME, SLOWLOG GET, SLOWLOG LEN, MULTI, EXEC, DISCARD, UNWATCH, WATCH KEY,
 		SCAN 0, KEYS *, DBSIZE, COPY a b, FLUSHALL, FLUSHDB, LCS a b, MOVE a 1, RENAME a b, RENAMENX a b, SWAPDB 0 1,
 		GET KEY, MGET KEY KEY, STRLEN KEY, GETRANGE KEY 0 1, EXISTS KEY KEY, TOUCH KEY, TYPE KEY, TTL KEY, PTTL KEY, EXPIRETIME KEY, PEXPIRETIME KEY,
 		HGET KEY f, HMGET KEY f, HGETALL KEY, HKEYS KEY, HVALS KEY, HLEN KEY, HEXISTS KEY f, HSTRLEN KEY f, HSCAN KEY 0,
@@ -32,7 +32,7 @@ var permittedCommands = map[string]string{
 		HSET KEY f 1, HMSET KEY f 1, HSETNX KEY f 1, HDEL KEY f, HINCRBY KEY f 1, HINCRBYFLOAT KEY f 1,
 		ROAM.CAS KEY 1 2, ROAM.HCAS KEY f 1 2, ROAM.SETIDLE KEY 9, ROAM.LOCK KEY l h 9, ROAM.UNLOCK KEY l 1, ROAM.ENQUEUE KEY 1, ROAM.TRIMQUEUE KEY 0,
 		ROAM.ACQUIRE KEY, ROAM.RELEASE KEY 1, ROAM.ACK KEY 1 lost, ROAM.EVENTS 1, ROAM.LEASE 100, ROAM.NOTICES id 0 1, ROAM.ONCE id GET KEY, ROAM.FENCED 1 DEL KEY`,
-	"admin": "",
+	"admin": "SLOWLOG RESET",
 }
 
 func connectUser(t *testing.T, server testServer, name string) *resptest.Client {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/resp/codec"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
@@ -46,6 +47,8 @@ type Call struct {
 	// queryErr is the final error of a call whose request has failed, after FindAppliedChanges or instead of a repeat.
 	queryErr  error
 	startedAt time.Time
+	summary   CommandSummary
+	stages    clientapi.StageTimer
 	// commandIndex precedes the reply if the connection numbers its replies.
 	commandIndex int64
 
@@ -68,7 +71,7 @@ func (c *Conn) InitCall(pending *Call, command Command) {
 	if pending.Request.Done == nil {
 		pending.Request.Done = func(*node.Request) { pending.markDone() }
 	}
-	pending.Request.Payload = &pending.Execute
+	pending.Request.Payload, pending.summary = &pending.Execute, c.Running
 	pending.command, pending.wake, pending.usage, pending.commandIndex = command, c.wake, c.usage, c.numbering.commandIndex
 	pending.following.IsRESP3, pending.following.ReportRetryReason = c.Output.IsRESP3, c.Output.ReportRetryReason
 }

@@ -13,11 +13,12 @@ import (
 
 // The defaults of Config.
 const (
-	DefaultMaxConnections  = 10_000
-	DefaultMaxRequestBytes = 4 << 20
-	DefaultMaxOutputBytes  = 64 << 20
-	DefaultMaxMemoryBytes  = 256 << 20
-	DefaultStallTimeout    = 10 * time.Second
+	DefaultMaxConnections   = 10_000
+	DefaultMaxRequestBytes  = 4 << 20
+	DefaultMaxOutputBytes   = 64 << 20
+	DefaultMaxMemoryBytes   = 256 << 20
+	DefaultSlowLogThreshold = 10 * time.Millisecond
+	DefaultStallTimeout     = 10 * time.Second
 )
 
 // Config configures a Server. It needs an Address, a UnixSocket or both. Every
@@ -44,6 +45,8 @@ type Config struct {
 	// StallTimeout is how long a client at either limit may make no progress before
 	// it is disconnected.
 	StallTimeout time.Duration
+	// SlowLogThreshold is the duration from which SLOWLOG lists a command.
+	SlowLogThreshold time.Duration
 	// Version is the release that INFO reports.
 	Version string
 	// Logger is slog.Default() if nil.
@@ -55,6 +58,9 @@ func (c Config) Validate() error {
 	if c.MaxConnections < 0 || c.MaxRequestBytes < 0 || c.MaxOutputBytes < 0 || c.MaxMemoryBytes < 0 || c.StallTimeout < 0 {
 		return fmt.Errorf("the limits must not be negative: connections %d, request bytes %d, output bytes %d, memory bytes %d, stall timeout %v",
 			c.MaxConnections, c.MaxRequestBytes, c.MaxOutputBytes, c.MaxMemoryBytes, c.StallTimeout)
+	}
+	if c.SlowLogThreshold < 0 {
+		return fmt.Errorf("the threshold of the slow log is %v, but must not be negative", c.SlowLogThreshold)
 	}
 	if c.Address != "" {
 		return c.Access.Validate(c.Address)
@@ -71,6 +77,7 @@ func (c *Config) applyDefaults() {
 	c.MaxOutputBytes = cmp.Or(c.MaxOutputBytes, DefaultMaxOutputBytes)
 	c.MaxMemoryBytes = cmp.Or(c.MaxMemoryBytes, max(DefaultMaxMemoryBytes, 4*min(c.MaxOutputBytes, math.MaxInt/4)))
 	c.StallTimeout = cmp.Or(c.StallTimeout, DefaultStallTimeout)
+	c.SlowLogThreshold = cmp.Or(c.SlowLogThreshold, DefaultSlowLogThreshold)
 	c.Version = cmp.Or(c.Version, "unknown")
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 }

@@ -95,6 +95,8 @@ type Conn struct {
 	// role is that of user when the client authenticated.
 	role         access.Role
 	unsentTokens []unsentToken
+	// Running describes the current command to the calls that it starts.
+	Running CommandSummary
 	// stalledAt is when the reader began to wait for the first call in the pipeline, or zero.
 	stalledAt time.Time
 	// receivedBytesAtStall is the budget's receivedBytes at stalledAt.

@@ -13,6 +13,8 @@ type Handler interface {
 	// RunCommand writes the reply of a command, or queues a call for it. The elements of line alias the input buffer.
 	RunCommand(line []string)
 	GetTransaction() Transaction
+	// RecordSlowCommand precedes the reply of a call that has reached Config.SlowLogThreshold.
+	RecordSlowCommand(slow SlowCommand)
 	// HandleWakeup follows each raise of the connection's GetWakeup.
 	HandleWakeup()
 	// ReleaseInput drops every reference to the input buffer.

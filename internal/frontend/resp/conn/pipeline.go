@@ -186,6 +186,7 @@ func (c *Conn) runResponder(stop <-chan struct{}) {
 // writeCompletedCalls stops at the first call that is not done, unless the replies are numbered.
 func (c *Conn) writeCompletedCalls() {
 	var skipped *Call
+	now := time.Now()
 	for next := c.pipeline.head; next != nil; next = c.pipeline.getCallAfter(skipped) {
 		isDone := next.isDone.Load()
 		if isDone && next.queryErr == nil && node.MayHaveAppliedChanges(&next.Request, next.Request.Err) {
@@ -198,6 +199,7 @@ func (c *Conn) writeCompletedCalls() {
 		switch {
 		case isDone:
 			c.pipeline.removeCallAfter(skipped)
+			c.reportIfSlow(next, now)
 			c.writeCallReply(next)
 		case c.numbering.isEnabled:
 			skipped = next

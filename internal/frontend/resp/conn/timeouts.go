@@ -80,7 +80,8 @@ func (c *Conn) limitCall(pending *Call) error {
 	if err != nil {
 		return err
 	}
-	if maxTimeout != 0 {
+	pending.Request.Stages = &pending.stages
+	if pending.stages.BeginCall(now); maxTimeout != 0 {
 		pending.Request.Timeout, pending.Request.Deadline = min(maxTimeout, c.server.node.GetTimeout()), now+maxTimeout
 	}
 	if !pending.isPureRead() {
