@@ -4,7 +4,7 @@ package mutation
 var healthMutations = []mutation{
 	{
 		"M16 no wait in a widespread silence", "membership.TestMassSilenceGetsAnotherLeasePeriod",
-		forceFalse("protocol/health", "len(silent) > max(1, len(d.members)/widespreadFractionDivisor)"),
+		replaceText("protocol/health#ListFailures", "if isWidespread {", "if false && isWidespread {"),
 	},
 	{
 		"M16 a return from a widespread silence excuses nobody", "membership.TestLastMemberOfMassSilenceKeepsItsExtension",

@@ -245,7 +245,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R7 a next voter clears its disk first", "replication.TestRacePowerLossDuringCopyWithOneOldDisk",
-		replaceText("protocol/replication#newCopyTask", "v.planMajorityCopy(task)", "if v.planMajorityCopy(task); task.distrustsLocal { v.discardBatch(partition, new(unlimitedBudget)) }"),
+		replaceText("protocol/replication#newCopyTask", "v.planMajorityCopy(task)", "if v.planMajorityCopy(task); task.distrustsLocal { v.discardBatch(partition, new(workBudget(1 << 30))) }"),
 	},
 	{
 		"R7 a recovery reads only a read quorum", "replication.TestRaceRecoveryWhileOnlyGoodCopyIsSlow",
