@@ -226,3 +226,29 @@ func TestIntactLogOpensAfterFalseReportOfDamage(t *testing.T) {
 	_, err = m.fileSystem.findInode(m.replicas.path + "/" + damageFileName)
 	require.Error(t, err)
 }
+
+// K1100. An entry's checksum does not cover its location, and a read does not see the tag of its batch.
+func TestOutdatedEntryAtLocationOfCurrentOneIsNotServed(t *testing.T) {
+	fileSystem := newCrashFileSystem(nil)
+	l := mustOpen(t, fileSystem).Replicas()
+	l.requireNewestFormat()
+	var files []*inode
+	for counter := range uint64(2) {
+		files = append(files, l.active.file.(*inode))
+		l.Put(0, "key", makeCounterCopy(counter+1, 5000))
+		syncLog(t, l)
+		require.NoError(t, l.serveUrgentWork())
+	}
+	l.Put(0, "later", versioned.Copy{})
+	require.NoError(t, l.writeDueCheckpoint())
+	require.Len(t, l.checkpointed, len(files))
+	files[1].data = files[0].data
+
+	recovered := mustOpen(t, fileSystem).Replicas()
+	_, _, err := recovered.Get(0, "key")
+
+	require.ErrorIs(t, err, ErrCorrupt)
+	_ = recovered.close()
+	mustOpen(t, fileSystem)
+	require.True(t, isQuarantined(t, fileSystem))
+}

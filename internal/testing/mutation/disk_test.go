@@ -59,6 +59,10 @@ var diskMutations = []mutation{
 		forceTrue("runtime/storage", "!slices.Contains(names, damageFileName)"),
 	},
 	{
+		"R1 a read returns an entry of another version", "storage.TestOutdatedEntryAtLocationOfCurrentOneIsNotServed",
+		forceFalse("runtime/storage", "err == nil && copied.Version != row.header.Version"),
+	},
+	{
 		"M12 a checkpoint prevents a rollback", "storage.TestFormatRisesOnlyWithEntryThatNeedsIt",
 		forceFalse("runtime/storage", "!l.needsNewestFormat.Load() || l.totals.liveBytes < l.options.MinCheckpointBytes"),
 	},
