@@ -25,7 +25,7 @@ func (c *crashFileSystem) failChange(skippedCount int, failure error) {
 	}
 }
 
-func (c *crashFileSystem) setFailure(failure error) { c.beforeChange = func() error { return failure } }
+func (c *crashFileSystem) clearFailure() { c.beforeChange = func() error { return nil } }
 
 func TestFailedCommitIsRepeated(t *testing.T) {
 	for _, failure := range ioErrors {
@@ -88,7 +88,7 @@ func (c *crashTest) runWithIOErrors(d *Directory) {
 		}
 		return nil
 	}
-	defer c.fileSystem.setFailure(nil)
+	defer c.fileSystem.clearFailure()
 	for range c.random.IntN(200) {
 		if err := c.runStep(d, 1+c.random.IntN(stepChoiceCount-1)); err != nil {
 			require.ErrorAs(c, err, new(syscall.Errno))

@@ -96,7 +96,7 @@ func TestInterruptedResetKeepsPrefix(t *testing.T) {
 		fileSystem, l, keyCount := fillDisk(t, seed)
 		fileSystem.failChange(int(seed%maxChangeCount), syscall.EIO)
 		l.recordMaintenanceResult(l.runMaintenance())
-		fileSystem.setFailure(nil)
+		fileSystem.clearFailure()
 		if fileSystem.capacity *= 4; seed/maxChangeCount%2 == 0 {
 			l.recordMaintenanceResult(l.runMaintenance())
 		}
