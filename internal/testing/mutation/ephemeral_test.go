@@ -1,5 +1,7 @@
 package mutation
 
+import "slices"
+
 const (
 	lossOfEphemeralNodesTest = "simulator.TestLossOfEphemeralNodesMovesNoRoleAndLosesNoWrite"
 	ephemeralDeclarationTest = "simulator.TestEphemeralMembersNeitherPermitNorBlockDeclaration"
@@ -51,7 +53,10 @@ var ephemeralMutations = []mutation{
 	{"M26 links to ephemeral members count", "simulator.TestLinksToEphemeralMembersCauseNoResignation", forceFalse("protocol/health#surveyLinks", "!peer.isStable()")},
 	{
 		"M26 stable members are compared with ephemeral ones", "simulator.TestBusyStableMembersAreNotSlowBesideIdleEphemeralOnes",
-		replaceText("protocol/health", "summarizeRoundTrips(d.stableMembers,", "summarizeRoundTrips(d.members,"),
+		slices.Concat(
+			replaceText("protocol/health", "summarizeRoundTrips(d.stableMembers,", "summarizeRoundTrips(d.members,"),
+			replaceText("protocol/health", "comparedRoundTrip := d.stableMembers,", "comparedRoundTrip := d.members,"),
+		),
 	},
 	{
 		"M26 ephemeral members use up the demotions of stable ones", "simulator.TestEphemeralMembersDoNotUseUpDemotionsOfStableOnes",
