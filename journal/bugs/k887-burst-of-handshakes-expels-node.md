@@ -25,4 +25,4 @@ This is inferred from the fix's effect. No trace shows the preempted goroutine.
 
 **Cost.** Twenty short goroutines a second on a node with a watcher. A starved node that is cut off while its watcher is not stays for up to 10 s.
 
-**Tests.** `TestBurstOfHandshakes` requires again that the node stays. It begins no handshake after 5 s, since a burst beyond the 10 s of M14 may expel. `TestBurstOfRunnableGoroutinesIsStarvation` and `TestStarvedNodeThatTicksGetsNoticesWhileItsGrantIsOverdue` cover the two halves.
+**Tests.** `TestBurstOfHandshakes` requires again that the node stays. Only a burst of over 9 s may expel it, since M16 excuses it for 10 s. [K1120](k1120-long-burst-expels-node-early.md) is what remains in those. `TestBurstOfRunnableGoroutinesIsStarvation` and `TestStarvedNodeThatTicksGetsNoticesWhileItsGrantIsOverdue` cover the two halves.

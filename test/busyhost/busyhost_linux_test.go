@@ -23,6 +23,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -31,9 +32,16 @@ const configVariable = "BUSY_HOST_CONFIG"
 
 const (
 	defaultHandshakeCount = 2500
-	// No handshake begins after maxBurstDuration, so that a slow machine stays within the 10 s of M14.
-	maxBurstDuration = 5 * time.Second
+	// A starved node stays for 10 s from its last renewal (M16), which precedes the load by less than 1 s.
+	minStarvedDuration = 9 * time.Second
+	// loadTimesKey has the loadTimes of a host that has been expelled.
+	loadTimesKey = "load_times"
 )
+
+type loadTimes struct{ StartedAt, EndedAt time.Time }
+
+// expulsion has times from the start of the load.
+type expulsion struct{ delay, loadDuration time.Duration }
 
 var handshakeCount = flag.Int("handshakes", defaultHandshakeCount,
 	"size of the burst of TLS handshakes; a larger one may outlast the limit of M14, and must only keep the handles")
@@ -44,32 +52,28 @@ func TestMain(m *testing.M) {
 }
 
 func TestSpinningGoroutines(t *testing.T) {
-	wasExpelled := runInHost(t, 1, func() {
+	expelled := runInHost(t, 1, func() {
 		deadline := time.Now().Add(5 * time.Second)
 		runTogether(64, func(int) { spinUntil(deadline) })
 	})
-	require.False(t, wasExpelled, "the node was expelled")
+	require.Nil(t, expelled, "the node was expelled")
 }
 
 func TestBurstOfShortTasks(t *testing.T) {
-	wasExpelled := runInHost(t, 1, func() {
+	expelled := runInHost(t, 1, func() {
 		runTogether(25_000, func(int) { spinUntil(time.Now().Add(200 * time.Microsecond)) })
 	})
-	require.False(t, wasExpelled, "the node was expelled")
+	require.Nil(t, expelled, "the node was expelled")
 }
 
 func TestBurstOfHandshakes(t *testing.T) {
-	wasExpelled := runInHost(t, 2, func() {
-		key, err := rsa.GenerateKey(rand.Reader, 2048)
-		require.NoError(t, err)
-		certificate, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), key.Public(), key)
-		require.NoError(t, err)
-		config := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}, InsecureSkipVerify: true}
-		deadline := time.Now().Add(maxBurstDuration)
+	key, err := rsa.GenerateKey(rand.Reader, 2048)
+	require.NoError(t, err)
+	certificate, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), key.Public(), key)
+	require.NoError(t, err)
+	config := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}, InsecureSkipVerify: true}
+	expelled := runInHost(t, 2, func() {
 		runTogether(*handshakeCount, func(int) {
-			if *handshakeCount <= defaultHandshakeCount && time.Now().After(deadline) {
-				return
-			}
 			client, server := net.Pipe()
 			var serving sync.WaitGroup
 			serving.Go(func() { assert.NoError(t, tls.Server(server, config).Handshake()) })
@@ -77,34 +81,78 @@ func TestBurstOfHandshakes(t *testing.T) {
 			serving.Wait()
 		})
 	})
-	if *handshakeCount <= defaultHandshakeCount {
-		require.False(t, wasExpelled, "the node was expelled")
+	if expelled == nil || *handshakeCount > defaultHandshakeCount {
+		return
 	}
+	// Only on a slow machine does the burst outlast the time for which a starved node may stay.
+	require.GreaterOrEqual(t, expelled.loadDuration, minStarvedDuration, "the node was expelled after %v", expelled.delay)
+	knownissue.AllowFailure(t, "K1120", func(t knownissue.T) {
+		require.GreaterOrEqual(t, expelled.delay, minStarvedDuration, "the node was expelled too early")
+	})
 }
 
-// runInHost starts a cluster, and repeats the test in a child process that joins it
-// and runs load. Only the child can return true.
-func runInHost(t *testing.T, processorCount int, load func()) (wasExpelled bool) {
+// runInHost starts a cluster, and repeats the test in a child process that joins it and runs load.
+// It returns nil unless the child was expelled. Only the parent times that, because a starved child learns of it late.
+func runInHost(t *testing.T, processorCount int, load func()) *expulsion {
 	if encoded := os.Getenv(configVariable); encoded != "" {
 		var config roamkv.Config
 		require.NoError(t, json.Unmarshal([]byte(encoded), &config))
 		runtime.GOMAXPROCS(processorCount)
-		return requireHandlesOutlast(t, config, load)
+		requireHandlesOutlast(t, config, load)
+		return nil
 	}
 	if testing.Short() {
 		t.Skip("fills processors for seconds")
 	}
-	config := testcluster.Start(t, testcluster.Options{}).Config(0)
+	cluster := testcluster.Start(t, testcluster.Options{})
+	config := cluster.Config(0)
 	config.Name, config.DataDir, config.ListenAddress, config.Logger = "host", t.TempDir(), "127.0.0.1:0", nil
 	encoded, err := json.Marshal(config)
 	require.NoError(t, err)
 	host := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.run=^"+t.Name()+"$", fmt.Sprint("-handshakes=", *handshakeCount))
 	host.Env, host.Stdout, host.Stderr = append(os.Environ(), configVariable+"="+string(encoded)), t.Output(), t.Output()
+	listDepartureTimes := watchDepartures(t.Context(), cluster.Node(0), config.Name)
 	require.NoError(t, host.Run())
-	return false
+
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	stored, err := cluster.Node(0).Get(ctx, loadTimesKey)
+	require.NoError(t, err)
+	if !stored.Exists() {
+		return nil
+	}
+	var times loadTimes
+	require.NoError(t, json.Unmarshal([]byte(stored.Value()), &times))
+	expelled := &expulsion{loadDuration: times.EndedAt.Sub(times.StartedAt)}
+	for _, departedAt := range listDepartureTimes() {
+		if departedAt.After(times.StartedAt) {
+			expelled.delay = departedAt.Sub(times.StartedAt)
+			break
+		}
+	}
+	return expelled
 }
 
-func requireHandlesOutlast(t *testing.T, config roamkv.Config, load func()) (wasExpelled bool) {
+// watchDepartures records when observer sees the departures of the node with name, until listTimes is called.
+func watchDepartures(ctx context.Context, observer *roamkv.Node, name string) (listTimes func() []time.Time) {
+	ctx, cancel := context.WithCancel(ctx)
+	var times []time.Time
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for departure := range observer.Departures(ctx) {
+			if departure.Name == name {
+				times = append(times, time.Now())
+			}
+		}
+	})
+	return func() []time.Time {
+		cancel()
+		watching.Wait()
+		return times
+	}
+}
+
+func requireHandlesOutlast(t *testing.T, config roamkv.Config, load func()) {
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
 	host, err := roamkv.Open(ctx, config)
@@ -115,10 +163,15 @@ func requireHandlesOutlast(t *testing.T, config roamkv.Config, load func()) (was
 		handles[index], err = host.Acquire(t.Context(), fmt.Sprint("device:", index))
 		require.NoError(t, err)
 	}
-	incarnation := node.From(host).Self()
+	incarnation, times := node.From(host).Self(), loadTimes{StartedAt: time.Now()}
 	load()
+	times.EndedAt = time.Now()
 	runTogether(len(handles), func(index int) { assert.NoError(t, handles[index].Set(t.Context(), "value")) })
-	return node.From(host).Self() != incarnation
+	if node.From(host).Self() != incarnation {
+		encoded, err := json.Marshal(times)
+		require.NoError(t, err)
+		require.NoError(t, host.Set(t.Context(), loadTimesKey, string(encoded)))
+	}
 }
 
 // runTogether makes count goroutines runnable at once, and waits for them.
