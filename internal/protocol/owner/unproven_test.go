@@ -9,6 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 func makeUndeliveredAcquire(reportsLoss bool) Request {
@@ -58,6 +59,30 @@ func TestEventNamesLastDeliveredTokenForEveryOrderOfProofs(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// The holder has asked for an expiry event, and the two tokens that follow it have not. The last is discarded first.
+func TestLateProofDropsExpiryRequestOnlyAfterDelivery(t *testing.T) {
+	const lifetime = 2 * time.Second
+	for _, isSent := range []bool{false, true} {
+		c := newEventCluster(t)
+		c.acquireWithOptions(clientapi.TokenOptions{ReportsExpiry: true}, record.Set("value", lifetime.Milliseconds()))
+		second := c.requireSuccess(c.call(nodeB, makeUndeliveredAcquire(false))).GetHandle()
+		third := c.requireSuccess(c.call(nodeC, makeUndeliveredAcquire(false))).GetHandle()
+		c.nodes[nodeC].DiscardHandle(testKey, third.Token())
+		c.runWithHints(lifetime / 4)
+
+		var expected []uint64
+		if isSent {
+			second.MarkDelivered()
+		} else {
+			c.nodes[nodeB].DiscardHandle(testKey, second.Token())
+			expected = []uint64{c.handle.Token()}
+		}
+		c.runWithHints(lifetime + time.Second)
+
+		require.Equal(t, expected, c.takeDelivered(), "isSent is %v", isSent)
 	}
 }
 

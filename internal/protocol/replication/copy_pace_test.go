@@ -65,7 +65,9 @@ func TestCopyYieldsForAsLongAsItsSourcesServeTakeovers(t *testing.T) {
 func TestCopyDoesNotYieldWithoutNeedOrAtRisk(t *testing.T) {
 	fullCount := startPacedCopy(t, "c", "abd", attachedHolder).countCopiesDuring(0)
 	overdue := startPacedCopy(t, "c", "abd", attachedHolder)
-	overdue.getNode("d").voter.copies.pace.yieldTickCount = maxYieldTickCount
+	// The copy must count the last 100 ticks itself.
+	overdue.getNode("d").voter.copies.pace.yieldTickCount = maxYieldTickCount - 100
+	overdue.countCopiesDuring(4)
 	for name, c := range map[string]pacedCopy{
 		"loads of offline devices": startPacedCopy(t, "c", "abd", 0),
 		"one running node":         startPacedCopy(t, "bc", "ade", attachedHolder),

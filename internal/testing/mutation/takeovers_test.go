@@ -27,6 +27,10 @@ var takeoverMutations = []mutation{
 		forceFalse("protocol/replication", "pace.yieldTickCount >= maxYieldTickCount"),
 	},
 	{
+		"B12 a copy does not count how long it has yielded", "replication.TestCopyDoesNotYieldWithoutNeedOrAtRisk",
+		skipStatement("protocol/replication", "pace.yieldTickCount++"),
+	},
+	{
 		"B12 the copy of a last disk yields", "replication.TestCopyDoesNotYieldWithoutNeedOrAtRisk",
 		forceFalse("protocol/replication", "runningCount < 2"),
 	},

@@ -85,10 +85,7 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 	}
 	if previous != nil {
 		expected := previous.listEventIDs()
-		before := &previous.getMetadata().Token
-		// The proof of an earlier token may remove the request that a discarded one has taken over (H25).
-		isCorrected := before.LossToken != 0 && (before.Unproven != token.Unproven || before.DeliveredToken != token.DeliveredToken)
-		if before.Token == token.Token && before.Options.ReportsExpiry && !token.Options.ReportsExpiry && !isCorrected {
+		if before := &previous.getMetadata().Token; before.Token == token.Token && before.Options.ReportsExpiry && !token.Options.ReportsExpiry && !h.mayDropExpiryRequest(key, previous, next) {
 			expiryToken := cmp.Or(before.ExpiryToken, before.Token)
 			own := clientapi.EventID{Kind: clientapi.RecordExpired, Token: expiryToken}
 			hasOwnEvent := slices.Contains(next.listEventIDs(), own) || h.acknowledged[clientapi.Event{Key: key, ID: own}]
@@ -102,6 +99,24 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 		h.checkExpiry(p, key, previous, next)
 		h.checkDetach(p, key, previous, next)
 	}
+}
+
+// mayDropExpiryRequest reports whether a proof between previous and next may have removed the request that a discarded token
+// has taken over (H25). It must not if a client has the token of that request, and no client has a token between those two.
+func (h *history) mayDropExpiryRequest(key string, previous, next *recordVersion) bool {
+	before, after := &previous.getMetadata().Token, &next.getMetadata().Token
+	if before.LossToken == 0 || before.Unproven == after.Unproven && before.DeliveredToken == after.DeliveredToken {
+		return false
+	}
+	var lastDeliveredToken uint64
+	for _, o := range h.operations[key] {
+		for _, a := range o.attempts {
+			if handle := a.request.GetHandle(); handle != nil && !o.isUndelivered && handle.Token() <= before.Token {
+				lastDeliveredToken = max(lastDeliveredToken, handle.Token())
+			}
+		}
+	}
+	return lastDeliveredToken != before.ExpiryToken
 }
 
 // checkTombstoneDeadline asserts that the cutoff of a purge will cover the batches that ran on key (O19).

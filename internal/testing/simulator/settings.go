@@ -207,7 +207,8 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	ownership.MaxBatchBytes = drawOne(random, ownership.MaxBatchBytes, ownership.MaxBatchBytes, 128)
 	ownership.MaxLocalWrites = drawOne(random, ownership.MaxLocalWrites, 1)
 	ownership.MaxLookups = drawOne(random, ownership.MaxLookups, 1)
-	ownership.MaxWindowGrowth = min(ownership.MaxWindowGrowth, ownership.MaxLocalWrites)
+	// A window of one slot does not grow, so that its bound (B2) stays exact.
+	ownership.MaxWindowGrowth = min(ownership.MaxWindowGrowth, ownership.MaxLocalWrites, ownership.MaxLookups)
 	ownership.MaxOtherCommits = drawOne(random, ownership.MaxOtherCommits, 1)
 	ownership.MaxBytesPerCommit = drawOne(random, ownership.MaxBytesPerCommit, ownership.MaxBytesPerCommit, 1)
 	ownership.MaxQueuedBytes = drawOne(random, ownership.MaxQueuedBytes, ownership.MaxQueuedBytes, 1024)
