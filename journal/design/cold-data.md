@@ -40,7 +40,6 @@ The replayed segments reach three times the checkpoint, so the worst restart rea
 
 `dense-restart-3` on 32 idle cores, one run: three nodes with five million copies each. A killed node was ready after 5.2 s, with its files in the page cache. The first takeover of an offline record had a p99 of 8.6 ms. A cold cache and a slow disk were not measured; 1 GB takes 8 s at 125 MB/s.
 
-
 The cost of compaction and checkpoints, on four busy cores: three nodes with 310 MB of live data, and 4,000 writes of 4 KB a second to 8% of it for 30 s. In alternating runs, the p99 was 13.2, 14.3 and 24.4 ms, against 13.4, 10.9 and 14.2 ms in a build without either.
 The host took 0.6 cores from the worst run. This was not measured on idle cores or at full size.
 

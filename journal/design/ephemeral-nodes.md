@@ -46,7 +46,7 @@ Fifty nodes stop at 8 s, and their devices reconnect over 2 s. No run had a viol
 A stable node took 0.52 cores. The machine used 12 to 14 cores before the event and 5 after it, so an ephemeral node with its load generator took about 0.16 cores at 200 operations/s. A profile showed wake-ups and system calls, and no single cause.
 An idle one beside three stable nodes took 0.02 cores and 35 MB.
 
-On 10 cores that other work saturated, the crash also lost nothing, but had one false expulsion and `healthy_s` 13.8: a stable node was demoted as saturated, and its homes moved back afterwards.
+On 10 saturated cores, the crash also lost nothing, but had one false expulsion and `healthy_s` 13.8: a stable node was demoted as saturated, and its homes moved back afterwards.
 
 ## Left open
 

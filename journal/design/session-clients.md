@@ -24,7 +24,7 @@ The node stops reading at 1,024 commands or 64 reads in progress, so the clients
 - **A write without a reply is repeated even after the loss,** under the last token. The request log then gives its first result or a final refusal (O14, O15).
 - **A broken connection ends the lease,** because it may have carried a token that nobody else would release. An oversized command also breaks its connection, and so moved every session. Requests above 2 MiB now get their own.
 - **`INFO` reports a drain.** Absence from `ROAM.NODES` was the first idea, but a node with only a Unix socket is always absent.
-- **The example multiplexes devices over a connection.** The test machine allows a process 20,000 file descriptors.
+- **The example multiplexes devices over a connection.** A process may be limited to fewer file descriptors than it has devices.
 
 ## What the libraries do
 

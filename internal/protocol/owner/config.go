@@ -104,7 +104,7 @@ type Config struct {
 	// MaxBytesPerCommit bounds the size of a record times the operations that run on
 	// it for one write. Later ones wait, so that other records get the processor.
 	MaxBytesPerCommit int
-	// MaxWorkPerTick bounds the work, as record.WorkMeter counts it, of all records together.
+	// MaxWorkPerTick bounds the work, as record.WorkMeter counts it, of all records of one shard together.
 	// Beyond it, a record's operations wait unless they process less than MinDeferredWork.
 	MaxWorkPerTick  int
 	MinDeferredWork int
