@@ -45,3 +45,5 @@ require (
 	go.yaml.in/yaml/v3 v3.0.6 // indirect
 	gonum.org/v1/gonum v0.17.0 // indirect
 )
+
+ignore node_modules
