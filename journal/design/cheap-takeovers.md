@@ -74,7 +74,20 @@ What holds it back:
    With the default of 5 processors for each node, five survivors can use only 25 cores.
 2. **The first second is lost.** The workload kills the exit watcher too, so the expulsion waits for the lease. The map then takes 80 to 110 ms to install, and the rebuilds end after 140 to 370 ms. That leaves a backlog of about 180,000 operations.
 3. **A backlog costs more than prompt work.** Each waiting caller has a stack, and a node grows from 2.5 to about 4 GB. Single seconds then have a quarter of the takeovers, presumably during a garbage collection.
-4. **Homes move again** 3 to 4 s after the expulsion, in both runs whose logs were read. That is another rebuild of about 200 ms. Its cause was not traced.
+4. **Homes move again** 3 to 4 s after the expulsion, in both runs whose logs were read. That is another rebuild of about 200 ms. In the later runs below, each such move followed the demotion of a survivor as `saturated` or `slow`.
+
+### On a slower host
+
+Six more runs of f74975e3 with `--gomaxprocs=8` alternated while the host withheld 2 to 6.5 cores. None had a violation or a false expulsion.
+
+| Build | 99% resume, s | Unfinished operations | First demotion as `saturated`, s after the expulsion |
+|---|---|---|---|
+| f74975e3 | 24.3, 19.5, 18.0 | **587,278**, 0, 0 | 7.9, 11.3, none |
+| Saturation must last 2 s instead of 250 ms, for 10 s after a departure | 13.4, 14.0, 15.8 | 0, 0, 0 | 10.1, 10.2, 7.3 |
+
+The second build was not kept. Its rule could have changed at most one run of the first row, so the difference is the host's.
+The run with unfinished operations had fallen to a fifth of the peak before the kill. It demoted three survivors in turn, each of which sent its work to the others.
+So a cluster without spare CPU time still recovers slowly, and its demotions may add to that.
 
 A lost zone, and 47 survivors on separate machines, were not measured.
 
