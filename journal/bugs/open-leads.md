@@ -22,3 +22,17 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - The order of `ROAM.DEPARTURES` differed between nodes in two simulated runs, probably after a skipped map. The manual promises no order across nodes.
 - With counters of 5 bits in the simulator, the renewal of a home term (M24) seemed to starve while every pass of the planner changed the map. A real term has 2^27 sequences left when its renewal is due.
 - Two runs of the history checker on heavily overloaded cores missed its limit of 90 s for a recovery. They were not traced, and later runs of those sizes recovered.
+
+## Stated limits that have a fix left to try
+
+A model reviewed these limits of the manual, and found none of them impossible to remove.
+
+| Limit | Fix |
+|---|---|
+| A go-redis pipeline gets no long pause at a size that its connection has completed before, or where a proxy cuts it (K932) | Always pause |
+| In a flood, a cancellation is noticed only at the result or the deadline (B7) | Poll the contexts, for an estimated 7% of a core for each 25,000 callers |
+| While over 4,096 nodes leave within a grace period, that of a crashed node does not end | Keep a time for each range of incarnations |
+| With an empty one of three coordinators, a recovery waits for every member (M29) | With five or more nodes, store the position on one more |
+| An old disk is not detected from the opening of a set whose copy is deferred (R8) | Keep writing marks meanwhile |
+
+The status does not say that a plain restart repairs a node whose log was damaged before its checkpoint. One small run of `dense-power-loss-6` on a busy machine took 40 s to become ready, which was not traced.
