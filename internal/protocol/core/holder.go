@@ -14,16 +14,19 @@ import (
 // members' commits wait neither for this node's callers nor for its replicas.
 type holderPlane struct {
 	endpoint
+	core  *Core
 	layer *ownerlog.Holder
 	// These are the layer's answers as of the last unlock.
 	status                   atomic.Pointer[ownerlog.HolderStatus]
 	hasWrite, isWriteAwaited atomic.Bool
+	writeAt                  atomic.Int64
 	// writeStartedAt is above writeEndedAt while a write is in progress.
 	writeStartedAt, writeEndedAt, lastWriteDelay time.Duration
 }
 
 func (p *holderPlane) unlock() {
 	hasWrite, isAwaited := p.layer.HasWrite()
+	p.writeAt.Store(int64(p.layer.GetWriteTime()))
 	storeIfChanged(&p.hasWrite, hasWrite)
 	storeIfChanged(&p.isWriteAwaited, isAwaited)
 	p.status.Store(p.layer.GetStatus())
@@ -32,6 +35,7 @@ func (p *holderPlane) unlock() {
 
 func (c *Core) startHolder(storedWrites [][]byte) (err error) {
 	holder := &c.holder
+	holder.core = c
 	holder.layer, err = ownerlog.NewHolder(c.config.OwnerLog, c.config.Membership.Name, &holderHost{c.host, &holder.endpoint}, storedWrites)
 	holder.status.Store(holder.layer.GetStatus())
 	return err
@@ -41,6 +45,13 @@ func (c *Core) startHolder(storedWrites [][]byte) (err error) {
 // for it. It takes no lock.
 func (c *Core) HasHolderWrite() (hasData, isAwaited bool) {
 	return c.holder.hasWrite.Load(), c.holder.isWriteAwaited.Load()
+}
+
+// CanHolderWriteWait reports whether an awaited write will probably cover more batches if it
+// is taken a little later. That holds only while this node's own batches are paced. It takes no lock.
+func (c *Core) CanHolderWriteWait() bool {
+	writeAt, sequencer := time.Duration(c.holder.writeAt.Load()), c.sequencer.Load()
+	return writeAt != 0 && sequencer != nil && sequencer.IsPacing() && c.host.Now().Monotonic < writeAt
 }
 
 // TakeHolderWrite returns the next write of the file of owner logs. The caller makes it
@@ -71,6 +82,9 @@ func (c *Core) ListLogCopies() []ownerlog.Tail {
 
 func (p *holderPlane) handleMessage(from clustermap.Incarnation, message wire.Message) {
 	p.layer.Receive(from, message)
+	if sequencer := p.core.sequencer.Load(); sequencer != nil && message.Kind() == ownerlog.KindAppend && from != p.getSelf() {
+		sequencer.RecordPartnerBatch(p.core.host.Now().Monotonic)
+	}
 }
 
 // tickHolder returns what measureSyncDelays does, for the file of owner logs (D2).

@@ -13,6 +13,8 @@ type Config struct {
 	// BatchInterval is the least time between the batches of a member with many independent
 	// writers. Each batch costs a sync on every holder, whatever its size.
 	BatchInterval time.Duration
+	// MaxSyncDelay is how long a holder may wait for the batches of its other logs before it syncs one.
+	MaxSyncDelay time.Duration
 	// HedgeTimeout is the least that a batch waits for its last holder before its writes
 	// go to the voters, and MaxTimeout the most while those are prompt. MaxTimeout also limits every back-off.
 	HedgeTimeout, MaxTimeout time.Duration
@@ -43,6 +45,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		BatchInterval:    5 * time.Millisecond,
+		MaxSyncDelay:     2500 * time.Microsecond,
 		HedgeTimeout:     20 * time.Millisecond,
 		MaxTimeout:       time.Second,
 		RetryInterval:    100 * time.Millisecond,
@@ -90,6 +93,10 @@ const (
 	// A commit has an eighth of the weight in the mean latency, and counts as at most 20 intervals.
 	latencySmoothing    = 8
 	maxLatencyIntervals = 20
+	// A holder expects a batch of each log that has had one within activeLogIntervals times BatchInterval.
+	activeLogIntervals = 2
+	// A batch that joins a partner's advances the next one by a quarter of its lead.
+	phaseStepDivisor = 4
 	// A wait has paid if an entry came a fifth of the interval after the first.
 	lateEntryDivisor = 5
 )

@@ -3,6 +3,7 @@ package ownerlog
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
@@ -37,6 +38,8 @@ type logCopy struct {
 	// queued awaits the next write of the file, and writing the one in progress.
 	queued, writing AppendReply
 	syncedStart     uint64
+	// appendedAt is when the last append was queued.
+	appendedAt time.Duration
 }
 
 // searchBatches returns the index of the first batch at or after position.

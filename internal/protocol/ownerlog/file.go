@@ -3,6 +3,7 @@ package ownerlog
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -57,6 +58,8 @@ type FileWrite struct {
 
 // fileState is the progress of a Holder's writes. One is in progress at a time.
 type fileState struct {
+	// writeAt is the result of GetWriteTime.
+	writeAt         time.Duration
 	queued, writing []byte
 	// isAwaited is set if someone waits for queued to be durable.
 	isAwaited bool
@@ -142,7 +145,7 @@ func (h *Holder) TakeWrite() FileWrite {
 		h.queueSnapshot()
 	}
 	f.byteCount += max(len(f.queued), minWriteBytes)
-	f.writing, f.queued, f.isAwaited = f.queued, f.writing[:0], false
+	f.writing, f.queued, f.isAwaited, f.writeAt = f.queued, f.writing[:0], false, 0
 	f.hasWritingSeal, f.hasQueuedSeal = f.hasUnsyncedSeal(), false
 	if count := len(h.storedIncarnations); count > 0 {
 		f.writingIncarnation = h.storedIncarnations[count-1]

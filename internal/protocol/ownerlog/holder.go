@@ -145,8 +145,25 @@ func (h *Holder) handleAppend(message *Append) {
 		return
 	}
 	held.queued.Positions = append(held.queued.Positions, message.Batch.Position)
+	held.appendedAt = h.host.Now().Monotonic
+	h.scheduleWrite(held.appendedAt)
+}
+
+// scheduleWrite lets the write of an append wait for those of the other logs that are in use, so that they share a sync.
+func (h *Holder) scheduleWrite(now time.Duration) {
+	isExpected := func(held *logCopy) bool {
+		return held.state == Open && len(held.queued.Positions) == 0 && now < held.appendedAt+activeLogIntervals*h.config.BatchInterval
+	}
+	if !slices.ContainsFunc(h.copies, isExpected) {
+		h.file.writeAt = 0
+	} else if !h.file.isAwaited {
+		h.file.writeAt = now + h.config.MaxSyncDelay
+	}
 	h.file.isAwaited = true
 }
+
+// GetWriteTime returns the monotonic time until which an awaited write can wait for further appends, or 0.
+func (h *Holder) GetWriteTime() time.Duration { return h.file.writeAt }
 
 // acknowledgeWrite answers the appends that the finished write has made durable. With
 // memory durability there are usually none, and the next reply carries the start position.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +18,7 @@ type holderNode struct {
 	*Holder
 	file [][]byte
 	sent []sentMessage
+	now  time.Duration
 }
 
 type sentMessage struct {
@@ -24,7 +26,7 @@ type sentMessage struct {
 	message wire.Message
 }
 
-func (*holderNode) Now() clock.Instant { return clock.Instant{} }
+func (n *holderNode) Now() clock.Instant { return clock.Instant{Monotonic: n.now} }
 
 func (n *holderNode) Send(to clustermap.Incarnation, _ wire.Lane, message wire.Message) {
 	n.sent = append(n.sent, sentMessage{to, message})
@@ -113,4 +115,34 @@ func TestUnsyncedSealOfRemovedLogIsNotDoubtful(t *testing.T) {
 	installEverywhere(nodes, current)
 
 	require.False(t, failing.GetStatus().HasDoubtfulCopy)
+}
+
+func TestHolderWaitsOnlyForLogsInUse(t *testing.T) {
+	n, current := &holderNode{now: time.Second}, &clustermap.Map{Members: []clustermap.Member{{Incarnation: 1, Name: "a"}, {Incarnation: 2, Name: "b"}}}
+	for _, member := range current.Members {
+		current.Logs = append(current.Logs, clustermap.Log{ID: clustermap.LogID{Owner: member.Incarnation}, Holders: []clustermap.Replica{{Incarnation: 1, Name: "a"}}})
+	}
+	n.start(t, "a")
+	n.InstallMap(current, 1)
+	receiveAppend := func(owner clustermap.Incarnation) (writeAt time.Duration) {
+		n.now += time.Microsecond
+		n.Receive(owner, &Append{Log: clustermap.LogID{Owner: owner}, Batch: Batch{Position: uint64(n.now), Payload: "entries"}})
+		return n.GetWriteTime()
+	}
+	finishWrite := func() {
+		n.TakeWrite()
+		n.FinishWrite(nil)
+		require.Zero(t, n.GetWriteTime())
+	}
+	finishWrite()
+
+	require.Zero(t, receiveAppend(2), "log 1 has had no append")
+	finishWrite()
+	writeAt := receiveAppend(1)
+	require.Equal(t, n.now+n.config.MaxSyncDelay, writeAt)
+	require.Equal(t, writeAt, receiveAppend(1), "a further append does not extend the delay")
+	require.Zero(t, receiveAppend(2), "every log has an append")
+	finishWrite()
+	n.now += activeLogIntervals * n.config.BatchInterval
+	require.Zero(t, receiveAppend(1), "log 2 is idle")
 }

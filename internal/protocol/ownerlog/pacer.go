@@ -6,7 +6,8 @@ import "time"
 // meanwhile. They do from many independent devices, but not from a few callers that each
 // await their last write, nor from a hot key. So it waits only while recent waits have paid.
 type pacer struct {
-	interval   time.Duration
+	interval time.Duration
+	// lastSentAt is when the last batch left, or a later time if it joined a partner's.
 	lastSentAt time.Duration
 	// meanLatency runs from the departure of a batch to its commit.
 	meanLatency time.Duration
@@ -18,6 +19,8 @@ type pacer struct {
 	// These describe the open batch.
 	openedAt                 time.Duration
 	hasLateEntry, hasOverlap bool
+	// joinsPartner makes it due at once.
+	joinsPartner bool
 }
 
 // recordEntry follows each addition to the open batch.
@@ -35,8 +38,18 @@ func (p *pacer) getSendTime(isAnotherInFlight bool) time.Duration {
 	if p.credit == 0 && !isAnotherInFlight {
 		return p.lastSentAt
 	}
-	// While commits are slow the processors are usually saturated, and fewer batches relieve them.
-	return p.lastSentAt + max(p.interval, p.meanLatency*3/4)
+	if p.joinsPartner {
+		return p.openedAt
+	}
+	return p.lastSentAt + p.getPeriod()
+}
+
+// getPeriod grows while commits are slow. The processors are then usually saturated, and fewer batches relieve them.
+func (p *pacer) getPeriod() time.Duration { return max(p.interval, p.meanLatency*3/4) }
+
+// recordPartnerBatch lets the open batch leave up to half a period early, so that the holders sync both at once.
+func (p *pacer) recordPartnerBatch(now time.Duration) {
+	p.joinsPartner = p.credit > 0 && now >= p.lastSentAt+p.getPeriod()/2
 }
 
 // recordCommit limits latency, so that a pause does not delay the batches after it.
@@ -55,5 +68,10 @@ func (p *pacer) recordSend(now time.Duration) {
 			p.credit, p.unpacedCount = 2, 0
 		}
 	}
-	p.lastSentAt, p.hasLateEntry, p.hasOverlap = now, false, false
+	if p.joinsPartner {
+		// If the phase moved at once, distant partners would advance each other's batches in turn, and double their rate.
+		lead := max(p.lastSentAt+p.getPeriod()-now, 0)
+		now += lead - lead/phaseStepDivisor
+	}
+	p.lastSentAt, p.hasLateEntry, p.hasOverlap, p.joinsPartner = now, false, false, false
 }

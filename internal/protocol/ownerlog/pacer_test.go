@@ -1,6 +1,7 @@
 package ownerlog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -79,5 +80,47 @@ func TestPacerDoesNotDelayCallersThatAwaitTheirWrites(t *testing.T) {
 			})
 			require.InEpsilon(t, commitLatency, spacing, 0.01)
 		})
+	}
+}
+
+// simulatePartners runs three pacers whose batches reach each other after delay. It returns the times of each one's batches.
+func simulatePartners(delay time.Duration) (sendTimes [3][]time.Duration) {
+	var pacers [3]pacer
+	var isOpen [3]bool
+	for index := range pacers {
+		pacers[index] = pacer{interval: pacerInterval, credit: maxPacingCredit, lastSentAt: -time.Duration(index) * pacerInterval / 3}
+	}
+	for now := time.Duration(0); now < time.Second; now += pacerStep {
+		for index := range pacers {
+			p := &pacers[index]
+			p.recordEntry(now, !isOpen[index], false)
+			for partner, times := range sendTimes {
+				if partner != index && slices.Contains(times, now-delay) {
+					p.recordPartnerBatch(now)
+				}
+			}
+			if isOpen[index] = now < p.getSendTime(false); !isOpen[index] {
+				p.recordSend(now)
+				sendTimes[index] = append(sendTimes[index], now)
+			}
+		}
+	}
+	return sendTimes
+}
+
+func TestBatchesOfPartnersLeaveTogether(t *testing.T) {
+	const delay, round = 3 * pacerStep, 100
+	sendTimes := simulatePartners(delay)
+	for _, times := range sendTimes[1:] {
+		index, _ := slices.BinarySearch(times, sendTimes[0][round]-delay)
+		require.InDelta(t, sendTimes[0][round], times[index], float64(delay))
+	}
+}
+
+func TestPartnersRaiseRateOfBatchesByAtMostOneSeventh(t *testing.T) {
+	for delay := pacerStep; delay <= 2*pacerInterval; delay += pacerStep {
+		for _, times := range simulatePartners(delay) {
+			require.LessOrEqual(t, len(times), int(time.Second/pacerInterval)*8/7+1, "delay %v", delay)
+		}
 	}
 }

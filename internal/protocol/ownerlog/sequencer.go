@@ -19,6 +19,8 @@ type Sequencer struct {
 	sendAt atomic.Int64
 	// isBusy is set unless openShards and awaitingShards are empty.
 	isBusy atomic.Bool
+	// isPacing is set while the pacer has credit.
+	isPacing atomic.Bool
 	// closedBytes has the latest result of each Appender's countClosedBytes.
 	closedBytes []atomic.Int64
 	tails       decodedTails
@@ -64,6 +66,18 @@ func (s *Sequencer) BeginRound(now time.Duration) (due sharding.Set) {
 	return due
 }
 
+// IsPacing reports whether batches wait for Config.BatchInterval. It takes no lock.
+func (s *Sequencer) IsPacing() bool { return s.isPacing.Load() }
+
+// RecordPartnerBatch follows the arrival of another owner's batch at this node. It may make the open batches due.
+func (s *Sequencer) RecordPartnerBatch(now time.Duration) {
+	s.mutex.Lock()
+	defer s.unlock()
+	if s.openShards != 0 {
+		s.pacer.recordPartnerBatch(now)
+	}
+}
+
 // unlock publishes the state that is read without the mutex.
 func (s *Sequencer) unlock() {
 	var sendAt int64
@@ -75,6 +89,9 @@ func (s *Sequencer) unlock() {
 	}
 	if isBusy := s.openShards|s.awaitingShards != 0; s.isBusy.Load() != isBusy {
 		s.isBusy.Store(isBusy)
+	}
+	if isPacing := s.pacer.credit > 0; s.isPacing.Load() != isPacing {
+		s.isPacing.Store(isPacing)
 	}
 	s.mutex.Unlock()
 }
