@@ -13,6 +13,8 @@ type Config struct {
 	// BatchInterval is the least time between the batches of a member with many independent
 	// writers. Each batch costs a sync on every holder, whatever its size.
 	BatchInterval time.Duration
+	// MemoryBatchInterval replaces it with memory durability, where a batch costs only packets.
+	MemoryBatchInterval time.Duration
 	// MaxSyncDelay is how long a holder may wait for the batches of its other logs before it syncs one.
 	MaxSyncDelay time.Duration
 	// HedgeTimeout is the least that a batch waits for its last holder before its writes
@@ -44,17 +46,18 @@ type Config struct {
 // DefaultConfig returns the production settings, for a tick of about 10 ms.
 func DefaultConfig() Config {
 	return Config{
-		BatchInterval:    5 * time.Millisecond,
-		MaxSyncDelay:     2500 * time.Microsecond,
-		HedgeTimeout:     20 * time.Millisecond,
-		MaxTimeout:       time.Second,
-		RetryInterval:    100 * time.Millisecond,
-		FlushInterval:    time.Second,
-		PurgeInterval:    time.Minute,
-		SyncMarkInterval: time.Minute,
-		MaxLogBytes:      16 << 20,
-		MaxMessageBytes:  128 << 10,
-		Logger:           slog.New(slog.DiscardHandler),
+		BatchInterval:       8 * time.Millisecond,
+		MemoryBatchInterval: 5 * time.Millisecond,
+		MaxSyncDelay:        2500 * time.Microsecond,
+		HedgeTimeout:        20 * time.Millisecond,
+		MaxTimeout:          time.Second,
+		RetryInterval:       100 * time.Millisecond,
+		FlushInterval:       time.Second,
+		PurgeInterval:       time.Minute,
+		SyncMarkInterval:    time.Minute,
+		MaxLogBytes:         16 << 20,
+		MaxMessageBytes:     128 << 10,
+		Logger:              slog.New(slog.DiscardHandler),
 	}
 }
 
@@ -90,9 +93,9 @@ const (
 	// again after pacingRetryBatches, so fewer than 1% of the batches wait in vain.
 	maxPacingCredit    = 8
 	pacingRetryBatches = 256
-	// A commit has an eighth of the weight in the mean latency, and counts as at most 20 intervals.
-	latencySmoothing    = 8
-	maxLatencyIntervals = 20
+	// A commit has an eighth of the weight in the mean latency, and counts as at most maxCountedLatency.
+	latencySmoothing  = 8
+	maxCountedLatency = 100 * time.Millisecond
 	// A holder expects a batch of each log that has had one within activeLogIntervals times BatchInterval.
 	activeLogIntervals = 2
 	// A batch that joins a partner's advances the next one by a quarter of its lead.

@@ -54,7 +54,7 @@ func (p *pacer) recordPartnerBatch(now time.Duration) {
 
 // recordCommit limits latency, so that a pause does not delay the batches after it.
 func (p *pacer) recordCommit(latency time.Duration) {
-	p.meanLatency += (min(latency, maxLatencyIntervals*p.interval) - p.meanLatency) / latencySmoothing
+	p.meanLatency += (min(latency, maxCountedLatency) - p.meanLatency) / latencySmoothing
 }
 
 func (p *pacer) recordSend(now time.Duration) {
