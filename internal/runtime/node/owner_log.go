@@ -36,10 +36,12 @@ func (l *ownerLogs) addSyncs(stats storage.Stats) storage.Stats {
 	return stats
 }
 
-// sendLogBatch passes the writes that are due to the transport and to this node's holder, and so the
-// requests of the read barrier. While the transport paces, each poll calls it, which saves the wake-up of a timer.
+// sendLogBatch passes the writes that are due to the transport and to this node's holder.
+// While the transport paces, each poll calls it, which saves the wake-up of a timer. Otherwise it also sends the requests of the read barrier.
 func (n *Node) sendLogBatch() {
-	n.core.SendReadRequests(readbarrier.RequestSpacing)
+	if !n.transport.IsPacing() {
+		n.core.SendReadRequests(readbarrier.RequestSpacing)
+	}
 	if delay := n.core.SendLogBatch(); delay > 0 && !n.transport.IsPacing() && n.logs.isTimerArmed.CompareAndSwap(false, true) {
 		time.AfterFunc(delay, func() {
 			n.logs.isTimerArmed.Store(false)
