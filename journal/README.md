@@ -52,6 +52,7 @@ Decisions are in `design/`, series of measurements in `measurements/`, and bugs 
 - [A local read takes no mutex](design/local-read.md): O7
 - [Reads that depend on no clock are optional](design/confirmed-reads.md): O7
 - [One exchange confirms all reads](design/read-barrier.md): O24 to O26
+- [The CPU of a lightly loaded cluster](design/light-load.md)
 - [The first read of an absent key writes nothing](design/misses.md): O17
 - [A committed acquire is final](design/final-acquires.md)
 - [An acquire that has waited yields to newer ones](design/late-acquires.md)

@@ -62,4 +62,4 @@ On four overloaded cores, where each hop waits for a processor, that build had 0
 
 With shards and the barrier, it completed 3,900 operations per CPU-second, against 4,930 for the previous release and 4,290 with one shard.
 One cause was that each shard searched all partitions for a blocked one, every second and at each map. That took 3% of the samples of 24 lightly loaded nodes, and 10% in an overload. It now searches its own, once for each map.
-The log's syncs are the largest remaining part by the costs in [many-processors.md](../measurements/many-processors.md). A longer interval between batches would lower them and slow every write, and was not measured.
+The log's syncs are the largest remaining part by the costs in [many-processors.md](../measurements/many-processors.md). [light-load.md](light-load.md) lowers them.

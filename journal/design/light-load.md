@@ -1,0 +1,43 @@
+# The CPU of a lightly loaded cluster
+
+**Problem.** With replica sets, [shards](shards.md) and the [read barrier](read-barrier.md), `steady-24` took 12.1 cores, against 10.6 for the previous release.
+In a profile of 24 nodes at a fifth of that load, the holder's loop had 18% of the samples, socket writes 14%, the scheduler 13% and the data tick 5%.
+Each holder synced up to three times in an interval, because the batches of three partners arrived at unrelated times.
+
+## Options
+
+A prototype switched all nodes between the variants every 0.5 s, on an idle 32-core guest with 8 processors for each node. Cores are the means of three runs of 41 s.
+The p99 is the median over intervals of 0.1 s, of all operations.
+
+| Batch interval, ms | Shared syncs | Read requests only with polls | Further change | Cores | Change | p99, ms |
+|---|---|---|---|---|---|---|
+| 5 | | | | 12.4, 12.0, 12.0 | | 11.5 |
+| 8 | | | | 12.0, 10.8, 11.1 | -7% | 14.2 |
+| 10 | | | | 11.3, 10.5, 10.9 | -10% | 16.3 |
+| 5 | Yes | | | 12.2, 11.1, 11.4 | -5% | 12.1 |
+| 5 | | Yes | | 12.4, 11.4, 11.7 | -2% | 11.5 |
+| 8 | Yes | | | 11.4, 10.4, 10.7 | -11% | 14.7 |
+| 8 | Yes | | The poller yields from 64 frames instead of 12 | 11.2, 10.2, 10.7 | -12% | 14.7 |
+| 8 | Yes | | Background syncs every 200 ms instead of 50 | 11.2, 10.3, 10.6 | -12% | 14.7 |
+| **8** | **Yes** | **Yes** | | 10.6, 10.1, 10.5 | -14% | 14.7 |
+| 8 | Yes | Yes | Only the poller writes to sockets | 10.7, 9.7, 10.3 | -16% | 15.7 |
+| 8 | Yes | Yes | The same, with polls 0.7 ms apart | 11.6, 10.7, 11.3 | -8% | 14.7 |
+| 10 | Yes | Yes | Only the poller writes to sockets | 10.4, 9.7, 9.9 | -18% | 17.8 |
+
+The further changes gain no more than the noise, and 10 ms leaves a write's p99 too near its limit of 20 ms. With `memory` durability a batch costs no sync, so its interval stays 5 ms.
+
+## Shared syncs
+
+A batch that waits for its interval leaves up to half of one early when a partner's arrives, and the holder delays its sync by up to 2.5 ms for the logs in use. No clocks need to agree.
+The holder delays only while both its log and its transport pace, so a cluster with few callers never waits. Few callers on one node do wait if its partners are busy.
+
+If an early batch moved the next one by its whole lead, distant partners could advance each other in turn, and double their rate. If it did not move it at all, three partners never met (`TestBatchesOfPartnersLeaveTogether`).
+A quarter of the lead converges, and raises the rate by at most a seventh.
+
+Saturation does not suffer: 24 nodes in closed loop on six shared cores wrote 55,000, 59,000 and 62,000 times a second before, and 59,000, 69,000 and 62,000 after.
+
+## What remains
+
+- **A read's p50 stays above 2 ms.** Polls 0.7 ms apart cost 9% more CPU, which would again exceed the previous release's.
+- **1.5 times Valkey's operations per CPU-second** would be 6.8 cores. The [roofline](../measurements/many-processors.md#roofline) with 8 processors is about 9.
+- **One sequential caller** has the same path in the profiles of both releases. The owner's own sync runs beside the other two, and the write waits for the slowest of three instead of two.
