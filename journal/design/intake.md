@@ -66,3 +66,26 @@ Replication's client already had a heap and a budget for each tick. The gain was
 - In a profile, the `select` on a shared context took 2.5% of the CPU, half of it in the channel's lock. Callers now watch one of 64 copies of such a channel.
 - Waking a caller took 2.6%, nearly all in cache misses. Deferring that until the shard unlocks would only move it, so it was not built.
 - Reading the clock for the deadline inside the queue's lock made each waiting caller's stack grow past 4 KiB, which took 6% of the CPU after a crash. `Execute` now has a frame of 112 bytes instead of 336, and the loop converts the time.
+
+## With shards, on idle cores
+
+An idle 32-core guest whose speed varied between runs, with several of these Go benchmarks side by side on separate cores. *Before* is 571c534a, which also lacks the shards and the read barrier, so these are not the intake's own gains.
+
+| | Before, two runs | After, two runs |
+|---|---|---|
+| `BenchmarkStormOfAcquires`, 300,000 at once: thousand acquires/s | 21, 13 | 49, 37 |
+| Thousand failed calls | 325, 696 | 1, 122 |
+| Connected devices' writes, p50 and p99, ms | 6, 213; 11, 255 | 3, 286; 7, 213 |
+| `BenchmarkFivefoldOverload` with timeouts of 5 s: peak, thousands/s | 66, 45 | 182, 125 |
+| Goodput, percent of that | 17, 5 | 28, 43 |
+| Recovery, s | 3.2, over 7 | 0.6, 2.4 |
+
+**The target of 90% of the peak is missed.** Twelve further runs kept 14% to 25% with timeouts of 1 s, and 24% to 52% with 5 s. They recovered within 0.3 to 3.2 s.
+That benchmark starts a goroutine for each call in the node's process. Five times its peak would be 900,000 a second, more than its processors can start, and it reached only 0.5 to 1.4 times the peak. So the run queue is never short.
+The probable cause is that each hop of a commit then waits behind thousands of new goroutines, while the window narrows because of that latency. That was not traced.
+
+- **A submission queue without a lock gained nothing,** although a mutex profile had 95% of all waiting on that lock. Goodput was 14%, 20% and 25% against 18%, 23% and 24%, and with 5 s 42%, 48% and 52% against 24%, 50% and 45%. It is not in the code.
+- **The shards made failures late again.** Their loops lengthen each round of the pacer, so it held 22,000 of the 25,000 callers while the rest kept the node busy. Releasing four batches at once, while at most 50 wait, cut the longest delay from 0.35–0.88 s to 0.26–0.54 s in nine runs each.
+  Goodput was 36,000 to 60,000 a second before, and 37,000 to 55,000 after. 75,000 callers were 1.9 to 3.0 s late with either.
+- **Larger windows of lookups are undecided.** In single runs of `dense-6`, 99% of the devices resumed in 18.3 s as it is, in 10.1 s with four times the slots, and in 14.8 s without the acquires' equal share. The unchanged build varies from 8 to 18 s with its host.
+  Without that share, the connected devices' p99 was 1.6 s, against 15.6 and 6.4 s.

@@ -22,6 +22,10 @@ const (
 	failuresPerProcessor = 300
 	// batchInterval lets the node's own goroutines run between two batches. Without it they get no work done.
 	batchInterval = time.Millisecond
+	// The processors can return maxTimelyBatches in a quarter of a second, so several go at once.
+	// With more, calls are late in any case, and single batches leave more time for useful work.
+	maxTimelyBatches      = 50
+	timelyBatchesPerRound = 4
 )
 
 // failurePacer limits the share of the processors that failed calls and their
@@ -134,17 +138,29 @@ func (p *failurePacer) releaseBatches() {
 		if p.isOverloaded() || !p.hasFullBatch() {
 			time.Sleep(batchInterval)
 		}
-		p.mutex.Lock()
-		first := p.batches[0]
-		p.batches = p.batches[1:]
-		hasMore = len(p.batches) > 0
-		p.mutex.Unlock()
-		close(first.released)
-		for _, waiter := range first.waiters {
-			waiter.finishStep()
+		var released []*failureBatch
+		released, hasMore = p.takeBatches()
+		for _, batch := range released {
+			close(batch.released)
+			for _, waiter := range batch.waiters {
+				waiter.finishStep()
+			}
 		}
-		first.callers.Wait()
+		for _, batch := range released {
+			batch.callers.Wait()
+		}
 	}
+}
+
+func (p *failurePacer) takeBatches() (taken []*failureBatch, hasMore bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	count := 1
+	if len(p.batches) <= maxTimelyBatches {
+		count = min(timelyBatchesPerRound, len(p.batches))
+	}
+	taken, p.batches = p.batches[:count], p.batches[count:]
+	return taken, len(p.batches) > 0
 }
 
 func (p *failurePacer) hasFullBatch() bool {

@@ -25,12 +25,14 @@ func newExhaustedPacer(t *testing.T) *failurePacer {
 }
 
 func TestFailuresArePacedAfterABurst(t *testing.T) {
-	const batchCount = 3
+	// The first two batches go alone, and the timely ones in rounds.
+	const batchCount, roundCount = 2 + maxTimelyBatches, 2 + (maxTimelyBatches+timelyBatchesPerRound-1)/timelyBatchesPerRound
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for name, test := range map[string]struct {
 		hasSuccess    bool
 		expectedDelay time.Duration
 	}{
-		"overload": {hasSuccess: true, expectedDelay: batchCount * batchInterval},
+		"overload": {hasSuccess: true, expectedDelay: (roundCount - 1) * batchInterval},
 		"outage":   {},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -39,7 +41,7 @@ func TestFailuresArePacedAfterABurst(t *testing.T) {
 				pacer.recordSuccess()
 			}
 			var callers sync.WaitGroup
-			for range (1 + batchCount) * failuresPerProcessor * runtime.GOMAXPROCS(0) {
+			for range batchCount * failuresPerProcessor * runtime.GOMAXPROCS(0) {
 				callers.Go(func() { pacer.waitForPermit(t.Context()) })
 				synctest.Wait()
 			}
