@@ -109,16 +109,23 @@ func TestDeadCoordinatorsAreReplaced(t *testing.T) {
 
 func TestMajorityOfCoordinatorsDown(t *testing.T) {
 	runScenario(t, clusterOptions{nodeCount: 8}, func(c *cluster) {
-		before := c.waitUntilBalanced()
-		c.network.resetSilence()
-		coordinators := c.listCoordinators(before)
-		dead, owner := coordinators[:len(coordinators)/2+1], c.pickNode(coordinators...)
+		var before admin.Status
+		var dead []*node
+		var owner *node
+		var locations map[session]location
+		// On a busy machine, a demotion can move roles while the sessions open.
+		c.waitUntil("the roles outlast the opening of the sessions", func() bool {
+			before = c.waitUntilBalanced()
+			c.network.resetSilence()
+			coordinators := c.listCoordinators(before)
+			dead, owner, locations = coordinators[:len(coordinators)/2+1], c.pickNode(coordinators...), map[session]location{}
+			for range 32 {
+				opened := owner.openSession(newKey("targeted"))
+				locations[opened] = c.locateKey(opened.key)
+			}
+			return reflect.DeepEqual(c.findLeader().getStatus().Nodes, before.Nodes)
+		})
 		requester := c.pickNode(append([]*node{owner}, dead...)...)
-		locations := map[session]location{}
-		for range 32 {
-			opened := owner.openSession(newKey("targeted"))
-			locations[opened] = c.locateKey(opened.key)
-		}
 		if !c.killCoordinators(before, dead) {
 			return
 		}
