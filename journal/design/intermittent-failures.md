@@ -16,6 +16,14 @@ One run of CI failed because a data directory's lock outlived `Close` in a forke
 
 The simulator's traces are identical across processes, so its fixed seeds cannot fail by chance.
 
+## Seven failures in one run
+
+One run of CI failed seven tests that pass elsewhere, and its log had the cause of none.
+
+- **The systemd unit's test** failed 8 of 41 repeats. Its pattern read the flags of the next line when `strace` split a system call.
+- **Six tests under the race detector** did not fail again: neither on oversubscribed cores, nor with pauses of the test binary of up to 3 s. The guess is a disk that stalled behind the compilers.
+  So the concurrent jobs keep their nodes' data in memory, and the raced packages are compiled beforehand. That is unproven. `.ci/run` now ends with the failed assertions.
+
 ## Faults in the product
 
 | Fault | Fix |
