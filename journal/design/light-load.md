@@ -34,10 +34,27 @@ The holder delays only while both its log and its transport pace, so a cluster w
 If an early batch moved the next one by its whole lead, distant partners could advance each other in turn, and double their rate. If it did not move it at all, three partners never met (`TestBatchesOfPartnersLeaveTogether`).
 A quarter of the lead converges, and raises the rate by at most a seventh.
 
-Saturation does not suffer: 24 nodes in closed loop on six shared cores wrote 55,000, 59,000 and 62,000 times a second before, and 59,000, 69,000 and 62,000 after.
+## Result
+
+Three alternating runs each on the idle guest, without switching. `steady-24` has 120,000 records and lasts 15 s.
+
+| `steady-24` | Previous release | With the three changes |
+|---|---|---|
+| Operations per CPU-second | 4,621, 4,578, 5,004 | 4,343, 4,465, 4,700 |
+| A read's p50, ms | 5.7, 5.8, 5.5 | 3.3, 3.1, 3.1 |
+| The same inside the library | 4.8, 5.0, 4.6 | 2.3, 2.2, 2.2 |
+| A write's p99, ms | 11.9, 12.0, 11.3 | 15.9, 15.2, 15.0 |
+
+| 24 nodes of two processors in closed loop, thousand writes/s | Previous release, on another guest | Before the changes | After |
+|---|---|---|---|
+| 3,072 callers | 268, 253, 258 | 216, 240, 224 | 259, 243, 248 |
+| 12,288 callers | | 323, 342, 348 | 348, 311, 340 |
+
+The hypervisor withheld up to 3 cores in the last two columns, more of them before the changes. So they show no loss, but prove no gain.
 
 ## What remains
 
-- **A read's p50 stays above 2 ms.** Polls 0.7 ms apart cost 9% more CPU, which would again exceed the previous release's.
+- **The previous release still does 3% to 6% more for each CPU-second.** The last row of the options gained another 4%, for 3 ms of the p99.
+- **A read's p50 stays above 2 ms.** Polls 0.7 ms apart cost 9% more CPU.
 - **1.5 times Valkey's operations per CPU-second** would be 6.8 cores. The [roofline](../measurements/many-processors.md#roofline) with 8 processors is about 9.
 - **One sequential caller** has the same path in the profiles of both releases. The owner's own sync runs beside the other two, and the write waits for the slowest of three instead of two.
