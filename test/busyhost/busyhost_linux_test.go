@@ -86,6 +86,7 @@ func TestBurstOfHandshakes(t *testing.T) {
 	}
 	// Only on a slow machine does the burst outlast the time for which a starved node may stay.
 	require.GreaterOrEqual(t, expelled.loadDuration, minStarvedDuration, "the node was expelled after %v", expelled.delay)
+	require.Positive(t, expelled.delay, "no departure of the node was recorded")
 	knownissue.AllowFailure(t, "K1120", func(t knownissue.T) {
 		require.GreaterOrEqual(t, expelled.delay, minStarvedDuration, "the node was expelled too early")
 	})

@@ -113,8 +113,8 @@ func TestMajorityOfCoordinatorsDown(t *testing.T) {
 		var dead []*node
 		var owner *node
 		var locations map[session]location
-		// On a busy machine, a demotion can move roles while the sessions open.
-		c.waitUntil("the roles outlast the opening of the sessions", func() bool {
+		// A busy machine can saturate a node while the sessions open, which moves its homes.
+		c.waitUntil("the sessions open without a saturated node", func() bool {
 			before = c.waitUntilBalanced()
 			c.network.resetSilence()
 			coordinators := c.listCoordinators(before)
@@ -123,7 +123,14 @@ func TestMajorityOfCoordinatorsDown(t *testing.T) {
 				opened := owner.openSession(newKey("targeted"))
 				locations[opened] = c.locateKey(opened.key)
 			}
-			return reflect.DeepEqual(c.findLeader().getStatus().Nodes, before.Nodes)
+			after := owner.getStatus()
+			if !slices.ContainsFunc(after.Nodes, func(member admin.Member) bool { return strings.Contains(member.Demotion, "saturated") }) {
+				return true
+			}
+			c.logEvent("a node is saturated, so the sessions are opened again")
+			hasExpulsion := slices.ContainsFunc(c.nodes, func(n *node) bool { return getIncarnation(after, n) != getIncarnation(before, n) })
+			c.requireUnlessStalled(!hasExpulsion, newIntervalSince(time.Time{}), "no member is expelled")
+			return false
 		})
 		requester := c.pickNode(append([]*node{owner}, dead...)...)
 		if !c.killCoordinators(before, dead) {
