@@ -17,16 +17,28 @@ func TestClientThatWritesBeforeItReadsGetsEveryReply(t *testing.T) {
 	const readCount, writeCount = 100, 150
 	store, value := testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0), strings.Repeat("x", 100_000)
 	resptest.ConnectClient(t, serveStore(t, store)).RequireReply("SET large "+value, resptest.OKReply)
-	for name, config := range map[string]Config{"own limit": {MaxOutputBytes: 1 << 20}, "share": {MaxMemoryBytes: 8 << 20, StallTimeout: longStallTimeout}} {
+	for name, test := range map[string]struct {
+		config  Config
+		isNamed bool
+		// heldBytes is the input that the node may hold until the pipeline has arrived, since the client may be go-redis.
+		heldBytes int
+	}{
+		"own limit":          {config: Config{MaxOutputBytes: 1 << 20}, isNamed: true},
+		"own limit, unnamed": {config: Config{MaxOutputBytes: 1 << 20}, heldBytes: writeCount * len(value)},
+		"share":              {config: Config{MaxMemoryBytes: 8 << 20, StallTimeout: longStallTimeout}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runOnEachTransport(t, store, config, func(t *testing.T, server *Server, client *resptest.Client) {
+			runOnEachTransport(t, store, test.config, func(t *testing.T, server *Server, client *resptest.Client) {
+				if test.isNamed {
+					client.RequireReply("CLIENT SETINFO LIB-NAME test", resptest.OKReply)
+				}
 				transaction := resptest.EncodeCommand("MULTI") + resptest.EncodeCommand("INCR", t.Name()) + resptest.EncodeCommand("ECHO", value) + resptest.EncodeCommand("EXEC")
 				stopWatching := watchPeak(server, server.budget.usedBytes.Load)
 
 				client.SendRaw(strings.Repeat(resptest.EncodeCommand("GET", "large"), readCount) + strings.Repeat(transaction, writeCount))
 
-				require.Less(t, stopWatching(), int64(writeCount*len(value)))
+				require.Less(t, stopWatching(), int64(writeCount*len(value)+test.heldBytes))
 				refusal, appliedCount := resptest.ErrorReply(codec.FormatError(errOutputBlocked)), int64(0)
 				for _, reply := range client.ReceiveElements(readCount) {
 					require.True(t, reply == value || reply == refusal)
