@@ -14,6 +14,19 @@ After a pause the node also loaded every value again.
 
 The search for hot keys releases the lock after every 1,024 entries, and a drain and the sweeper keep a cursor. Those were not timed alone.
 
+## Whole runs
+
+Three runs each at 85bdd658, on 32 idle cores with `--gomaxprocs=8`. None had a violation, an unfinished operation or a lost handle. Neither target is met.
+
+| Workload | Measure | Runs | Target |
+|---|---|---|---|
+| `dense-pause-6` | All 500,000 devices write again, s after the pause of 3 s began | 17.4, 19.1, 16.4 | 8 |
+| `dense-drain-6` | The others' p99 during a drain, ms | 2,298, 210, 323 | Twice the usual |
+| | During a status poll, ms | 171, 26, 137 | The same |
+
+The p99 before those events was itself 20 to 570 ms, which was not traced. After the pause, the node resumes about 35,000 handles a second while 11 of the cores are idle.
+In a smaller run it was demoted as saturated and slow within 2 s. Calls that await a resume also bypass the intake (B14), and the window of resumes has not been varied.
+
 ## What failed
 
 - **A cheaper eager expulsion.** A table of the right size, and dropping the old one whole, gained nothing: 1.2 to 2.1 s against 1.0, now that it also kept the copies. The guess had been that the map's growth was the cost.

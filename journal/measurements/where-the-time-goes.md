@@ -10,8 +10,8 @@ Times are from the kill, and shares are those of the median machine's 8 cores, w
 
 | | Limit | Half | 90% | Last | Notes |
 |---|---|---|---|---|---|
-| Machines have installed the expulsion | 0.5 s | 0.78 s | 0.88 s | 1.32 s | The limit is about one lease, since the exit watcher died too |
-| New homes have rebuilt their directories | 0.5 s | 1.9 s | 3.5 s | 3.5 s | Of the 7 whose logs could be matched. The median and the last waited for the same member's report |
+| Machines have installed the expulsion | 0.4 s | 0.78 s | 0.88 s | 1.32 s | The limit is about one lease, since the exit watcher died too |
+| New homes have rebuilt their directories | 0.4 s | 1.9 s | 3.5 s | 3.5 s | Of the 7 whose logs could be matched. The median and the last waited for the same member's report |
 | Machines have all their new devices writing | **2.0 s** | 13.1 s | 17.1 s | **24.3 s** | The long tail is 7.2 s. The limit is the 2 s of reconnects, and four round trips |
 | Devices write again | 2.0 s | 4.7 s | | | 99% after **13.6 s**, against a target of 3 s |
 | A request before the peak | 2 ms | 62 ms | | | The slowest 1% took 15 s. These are medians over intervals; 956,000 of a million operations/s completed |
@@ -20,12 +20,12 @@ Times are from the kill, and shares are those of the median machine's 8 cores, w
 | Sending, and other kernel time | | 24% (32%) | | | 33 MB/s for each machine. It includes the disk's system calls |
 | The disk is busy | | 12% (28%) | | | Of the time, at 36 MB/s |
 | Withheld by the hypervisor | | 3% (46%) | | | |
-| Idle | | **35% (56%)** | | | While 10 million operations waited |
+| Idle | | **35% (56%)** | | | While 7 to 24 million operations waited |
 | What a takeover waited for, as a mean of 4.25 s | 8 ms | | | | The generator's backlog 1.60 s, a window's slot 1.46 s, the commit 0.38 s, the lookup 0.32 s, the load 0.26 s |
 
 ## Why the last ones were last
 
-The very last was on the machine that lost 46% of its cores to the hypervisor. The next two lost 1% or less, and were 40% and 46% idle, so they waited for others. All had within 3% of the same number of devices.
+The very last was on the machine that lost 46% of its cores to the hypervisor. The next two lost 1% or less, and were 40% and 46% idle, so they waited for others. Every survivor got from 10,364 to 10,963 devices.
 Three machines lost 23% to 46%. Hashing on all cores, measured before the run, differed by only 9%, so it did not show them.
 
 ## What stands in the way
