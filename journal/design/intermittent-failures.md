@@ -22,7 +22,7 @@ One run of CI failed seven tests that pass elsewhere, and its log had the cause 
 
 - **The systemd unit's test** failed 8 of 41 repeats. Its pattern read the flags of the next line when `strace` split a system call.
 - **Six tests under the race detector** did not fail again: neither on oversubscribed cores, nor with pauses of the test binary of up to 3 s. The guess is a disk that stalled behind the compilers.
-  So the concurrent jobs keep their nodes' data in memory, and the raced packages are compiled beforehand. That is unproven. `.ci/run` now ends with the failed assertions.
+  So the concurrent jobs keep their nodes' data in memory, and the raced packages are compiled beforehand. That is unproven, and at most a part of the cause: one of the six, `TestLimitsApplyOnEveryNode`, later failed with its data in memory, because a stalled node was expelled. It now has a long lease. `.ci/run` now ends with the failed assertions.
 
 ## Faults in the product
 

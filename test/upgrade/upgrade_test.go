@@ -115,15 +115,23 @@ func (r testRecord) getKind() recordKind { return recordKind(r) % kindCount }
 
 func (r testRecord) getValue() string { return strings.Repeat(r.getKey()+"\x00\xff", int(r%97)) }
 
-// runPipelines returns the commands that addCommands has added for each record.
+// runPipelines returns the commands that addCommands has added for each record. Those must be
+// idempotent, because a batch is repeated if a busy machine has caused an expulsion.
 func (c *cluster) runPipelines(addCommands func(redis.Pipeliner, testRecord)) (commands []redis.Cmder) {
-	pipeline := c.client.Pipeline()
-	for record := range testRecord(recordCount) {
-		if addCommands(pipeline, record); (record+1)%batchSize == 0 {
-			batch, err := pipeline.Exec(c.t.Context())
-			require.NoError(c.t, err)
-			commands = append(commands, batch...)
+	const maxAttemptCount = 5
+	for first, attemptCount := 0, 1; first < recordCount; attemptCount++ {
+		batch, err := c.client.Pipelined(c.t.Context(), func(pipeline redis.Pipeliner) error {
+			for index := first; index < min(first+batchSize, recordCount); index++ {
+				addCommands(pipeline, testRecord(index))
+			}
+			return nil
+		})
+		if err != nil && strings.Contains(err.Error(), "the node has left the cluster") && attemptCount < maxAttemptCount {
+			c.t.Logf("repeating the batch from record %d: %v", first, err)
+			continue
 		}
+		require.NoError(c.t, err)
+		commands, first, attemptCount = append(commands, batch...), first+batchSize, 0
 	}
 	return commands
 }

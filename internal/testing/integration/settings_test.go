@@ -14,7 +14,9 @@ import (
 
 func TestLimitsApplyOnEveryNode(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4, Settings: roamkv.ClusterSettings{MaxKeyBytes: 4 << 10, MaxRecordBytes: 4 << 20}})
+	// Under the race detector, the large record can stall a node for longer than the default lease.
+	settings := roamkv.ClusterSettings{MaxKeyBytes: 4 << 10, MaxRecordBytes: 4 << 20, LeaseDuration: testcluster.LongLease.LeaseDuration}
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4, Settings: settings})
 	ctx, key := t.Context(), strings.Repeat("k", 2000)
 	require.NoError(t, cluster.Node(3).SetField(ctx, key, "padding", strings.Repeat("v", 2<<20)))
 	cluster.Stop(3)
