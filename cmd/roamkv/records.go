@@ -109,34 +109,6 @@ func newDeleteCommand() *cobra.Command {
 	return command
 }
 
-func newScanCommand() *cobra.Command {
-	command := &cobra.Command{Use: "scan", Short: "List the cluster's keys, without moving their records", Args: cobra.NoArgs}
-	prefix := command.Flags().String("prefix", "", "list only the keys that start with this `text`")
-	addClientFlags(command, defaultClientTimeout, func(_ context.Context, client *admin.Client, _ []string) error {
-		cursor, err := printKeyPage(command, client, *prefix, "")
-		for err == nil && cursor != "" {
-			cursor, err = printKeyPage(command, client, *prefix, cursor)
-		}
-		return err
-	})
-	return command
-}
-
-// printKeyPage prints a line for each key. The command's timeout applies to each page.
-func printKeyPage(command *cobra.Command, client *admin.Client, prefix, cursor string) (nextCursor string, err error) {
-	timeout, err := command.Flags().GetDuration("timeout")
-	if err != nil {
-		return "", err
-	}
-	ctx, cancel := context.WithTimeout(command.Context(), timeout)
-	defer cancel()
-	page, err := client.ListKeys(ctx, prefix, cursor)
-	for index := 0; err == nil && index < len(page.Keys); index++ {
-		err = printMessage(command, page.Keys[index], "%s", escapeText(string(page.Keys[index])))
-	}
-	return page.Cursor, err
-}
-
 func newLocateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "locate KEY", Short: "Show a record's home, owner, handle, size and replicas, without moving it", Args: cobra.ExactArgs(1)}
 	addClientFlags(command, defaultClientTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {

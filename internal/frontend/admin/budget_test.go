@@ -15,6 +15,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -50,7 +51,7 @@ func TestRequestWithoutMemoryIsRefusedAndAppliesNothing(t *testing.T) {
 	requests := []func() (any, error){
 		func() (any, error) { return client.GetRecord(t.Context(), query) },
 		func() (any, error) { return client.SetRecord(t.Context(), query, value) },
-		func() (any, error) { return client.ListKeys(t.Context(), "", "") },
+		func() (any, error) { return client.ListKeys(t.Context(), "", node.ScanFilter{}, "") },
 		func() (any, error) {
 			return client.ReadPage(t.Context(), terms, bulk.Cursor{EndPartition: 1})
 		},

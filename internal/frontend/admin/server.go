@@ -141,7 +141,7 @@ func (s *Server) visitEndpoints(handle func(pattern string, role access.Role, ha
 	handle("PUT /v1/record", access.RoleReadWrite, withParameters(s.withBody(s.reserveWriteInput, MaxValueBytes, s.setRecord), "key", "field", "ttl", "request_id"))
 	handle("DELETE /v1/record", access.RoleReadWrite, withParameters(s.deleteRecord, "key", "field", "request_id"))
 	handle("POST /v1/release", access.RoleReadWrite, withParameters(s.releaseHandle, "key", "token", "abandon"))
-	handle("GET /v1/keys", access.RoleReadOnly, withParameters(s.withInputMemory(s.reserveBulkInput, getMaxKeyPageBytes, s.listKeys), "prefix", "cursor"))
+	handle("GET /v1/keys", access.RoleReadOnly, withParameters(s.withInputMemory(s.reserveBulkInput, getMaxKeyPageBytes, s.listKeys), "prefix", "field...", "value...", "held", "cursor"))
 	handle("GET /v1/bulk/terms", access.RoleReadOnly, endpoint(s.getTerms))
 	handle("GET /v1/bulk/records", access.RoleReadOnly, withParameters(s.withInputMemory(s.reserveBulkInput, s.getMaxPageBytes, s.readPage), "cluster_id", "cursor"))
 	handle("POST /v1/bulk/records", access.RoleReadWrite, withParameters(s.withBody(s.reserveBulkInput, bulk.MaxBatchBytes, s.writeBatch), "backup_id", "overwrite"))

@@ -96,3 +96,6 @@ func isMajorityAcrossZones(subset, replicas []Replica) bool {
 
 // HasScopedEvents reports whether a credit for events can name key prefixes (N13).
 func (m *Map) HasScopedEvents() bool { return m.GetFormatVersion() >= replicaSetsFormatVersion }
+
+// HasScanFilters reports whether every voter applies the filter of a scan (R16).
+func (m *Map) HasScanFilters() bool { return m.GetFormatVersion() >= replicaSetsFormatVersion }

@@ -13,6 +13,8 @@ type pageBuilder struct {
 	keys        []string
 	minKeyCount int
 	needsValue  func(versioned.Header) bool
+	// trimCopy, if not nil, edits each copy before it is added.
+	trimCopy func(*versioned.Copy)
 	// checkRequest repeats the checks that admitted the request (R2).
 	checkRequest func() bool
 	sendReply    func([]Entry)
@@ -23,8 +25,12 @@ type pageBuilder struct {
 }
 
 func (p *pageBuilder) addCopy(copied versioned.Copy) {
-	entry := Entry{Key: p.keys[len(p.entries)], Copy: copied}
-	p.entries, p.byteCount = append(p.entries, entry), p.byteCount+entry.countBytes()
+	p.entries = append(p.entries, Entry{Key: p.keys[len(p.entries)], Copy: copied})
+	entry := &p.entries[len(p.entries)-1]
+	if p.trimCopy != nil {
+		p.trimCopy(&entry.Copy)
+	}
+	p.byteCount += entry.countBytes()
 }
 
 func (v *Voter) startPage(page *pageBuilder) {

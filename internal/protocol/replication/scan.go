@@ -25,6 +25,8 @@ type ScanOptions struct {
 	// Prefix omits the keys that do not start with it.
 	Prefix     string
 	WithValues bool
+	// Filter applies to the Entries and the Retained of a page, but not to its Doubtful.
+	Filter ScanFilter
 }
 
 // ScanPage is one page of a partition's records.
@@ -61,6 +63,23 @@ type scan struct {
 	replies []*ScanReply
 	// headerSource is a demoted source that is asked for no values, or 0.
 	headerSource clustermap.Incarnation
+	// isFilteredByVoters is false if the Client applies options.Filter itself (R16).
+	isFilteredByVoters bool
+}
+
+func (s *scan) needsValues() bool {
+	return s.options.WithValues || s.options.Filter.NeedsValue() && !s.isFilteredByVoters
+}
+
+func (r *request) makeScanRequest(target clustermap.Incarnation) *ScanRequest {
+	message := &ScanRequest{
+		Exchange: Exchange{Partition: r.partition, ConfigNumber: r.number, ID: r.id},
+		AfterKey: r.key, Prefix: r.scan.options.Prefix, WithValues: r.scan.needsValues() && target != r.scan.headerSource,
+	}
+	if r.scan.isFilteredByVoters {
+		message.Filter = r.scan.options.Filter
+	}
+	return message
 }
 
 // Scan reads one page of the keys above afterKey from the voters, and moves
@@ -88,7 +107,7 @@ func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, options
 func (c *Client) selectHeaderSource(scanning *request) clustermap.Incarnation {
 	sources := listSources(c.clusterMap, c.getConfiguration(scanning))
 	for _, source := range sources {
-		if scanning.scan.options.WithValues && len(sources) > 1 && source.Demotion.DelaysQuorums() {
+		if scanning.scan.needsValues() && len(sources) > 1 && source.Demotion.DelaysQuorums() {
 			return source.Incarnation
 		}
 	}
@@ -161,7 +180,9 @@ func (c *Client) finishScanWithPage(finished *request) {
 		replies[index], replies[last] = replies[last], replies[index]
 		sources[index], sources[last] = sources[last], sources[index]
 	}
-	c.finishScan(finished, mergeScanReplies(replies, c.listSettlingSets(finished)), nil)
+	page := mergeScanReplies(replies, c.listSettlingSets(finished))
+	c.applyLocalFilter(finished.scan, &page)
+	c.finishScan(finished, page, nil)
 }
 
 func (c *Client) finishScan(finished *request, page ScanPage, err error) {
@@ -193,10 +214,8 @@ func mergeScanReplies(replies []*ScanReply, settlingSets []replicaMask) ScanPage
 			}
 			entries = append(entries, entry)
 		}
-		if reply.Truncated {
-			if lastKey := reply.Entries[len(reply.Entries)-1].Key; page.Done || lastKey < page.NextKey {
-				page.NextKey, page.Done = lastKey, false
-			}
+		if reply.Truncated && (page.Done || reply.LastKey < page.NextKey) {
+			page.NextKey, page.Done = reply.LastKey, false
 		}
 	}
 	slices.SortStableFunc(entries, func(a, b scannedEntry) int {
@@ -236,21 +255,22 @@ func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 	maxKeys := max(v.config.MaxPageKeys, minScanKeys)
 	keys := v.findLowestKeys(message.Partition, message.Prefix, message.AfterKey, maxKeys+1)
 	v.scans.budget.spend(partitionCost + len(keys)*scannedKeyCost)
+	selection := &scanSelection{voter: v, request: message}
 	v.startPage(&pageBuilder{
 		request:      requestID{from: from, kind: KindScanRequest, exchange: message.Exchange},
 		keys:         keys[:min(len(keys), maxKeys)],
 		minKeyCount:  minScanKeys,
-		needsValue:   func(held versioned.Header) bool { return message.WithValues && (!held.Tombstone || held.Deadline != 0) },
+		needsValue:   selection.needsValue,
+		trimCopy:     selection.trimCopy,
 		checkRequest: func() bool { return v.checkConfigNumber(from, message.Partition, message.ConfigNumber) != nil },
 		sendReply: func(entries []Entry) {
-			// A scan does not use these fields, which can be several times as large as the value.
-			for index := range entries {
-				entries[index].Copy.Metadata, entries[index].Copy.Log = "", versioned.Log{}
+			reply := &ScanReply{Exchange: message.Exchange, Truncated: len(entries) < len(keys), Marks: v.getMarks(message.Partition)}
+			if reply.Truncated {
+				reply.LastKey = entries[len(entries)-1].Key
 			}
-			v.host.Send(from, wire.BulkLane, &ScanReply{
-				Exchange: message.Exchange, Entries: entries, Truncated: len(entries) < len(keys),
-				UnsettledKeys: v.listUnsettledKeys(message.Partition, entries, message.WithValues), Marks: v.getMarks(message.Partition),
-			})
+			reply.UnsettledKeys = v.listUnsettledKeys(message.Partition, entries, selection.readsValues())
+			reply.Entries = selection.selectEntries(entries, reply.UnsettledKeys)
+			v.host.Send(from, wire.BulkLane, reply)
 		},
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,9 +20,6 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
-
-// scanConcurrency is the number of partitions that Count and VisitRecords read at once.
-const scanConcurrency = 8
 
 // Scanner scans through one node. It is safe for concurrent use.
 type Scanner struct{ host Host }
@@ -92,7 +90,15 @@ func (s *Scanner) Scan(ctx context.Context, partition clustermap.PartitionID, af
 
 // VisitRecords calls visit for every record whose key starts with prefix, until it returns false.
 func (s *Scanner) VisitRecords(ctx context.Context, prefix string, visit func(key string, encoded record.Record) bool) error {
-	for entry, err := range s.scanCluster(ctx, replication.ScanOptions{Prefix: prefix, WithValues: true}) {
+	return s.VisitMatches(ctx, prefix, replication.ScanFilter{}, visit)
+}
+
+// VisitMatches is VisitRecords for the records that match filter.
+func (s *Scanner) VisitMatches(ctx context.Context, prefix string, filter replication.ScanFilter, visit func(key string, encoded record.Record) bool) error {
+	if err := filter.Validate(); err != nil {
+		return err
+	}
+	for entry, err := range s.scanCluster(ctx, replication.ScanOptions{Prefix: prefix, WithValues: true, Filter: filter}) {
 		encoded := record.Record(entry.Copy.Value)
 		if err = cmp.Or(err, encoded.Validate()); err != nil || !visit(entry.Key, encoded) {
 			return err
@@ -127,20 +133,22 @@ type partitionPage struct {
 func (s *Scanner) scanCluster(ctx context.Context, options replication.ScanOptions) iter.Seq2[replication.Entry, error] {
 	return func(yield func(replication.Entry, error) bool) {
 		var pages []*partitionPage
+		var window Window
 		partitionCount, err := s.waitForPartitionCount(ctx)
 		if err == nil {
 			err = s.retryScanStep(ctx, s.BeginScan)
 		}
-		for next := clustermap.PartitionID(0); err == nil; err = s.readNextPages(ctx, pages, options) {
+		for next := clustermap.PartitionID(0); err == nil; err = s.readRound(ctx, pages, options, &window) {
 			for _, page := range pages {
 				for _, entry := range page.Entries {
 					if !yield(entry, nil) {
 						return
 					}
 				}
+				page.Entries, page.Retained = nil, nil
 			}
 			pages = slices.DeleteFunc(pages, func(page *partitionPage) bool { return page.Done })
-			for ; len(pages) < scanConcurrency && next < partitionCount; next++ {
+			for ; len(pages) < window.GetSize() && next < partitionCount; next++ {
 				pages = append(pages, &partitionPage{partition: next})
 			}
 			if len(pages) == 0 {
@@ -151,7 +159,9 @@ func (s *Scanner) scanCluster(ctx context.Context, options replication.ScanOptio
 	}
 }
 
-func (s *Scanner) readNextPages(ctx context.Context, pages []*partitionPage, options replication.ScanOptions) error {
+// readRound reads the next page of as many of pages as window allows.
+func (s *Scanner) readRound(ctx context.Context, pages []*partitionPage, options replication.ScanOptions, window *Window) error {
+	pages, startedAt := pages[:min(len(pages), window.GetSize())], time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, page := range pages {
 		afterKey := page.NextKey
@@ -162,7 +172,13 @@ func (s *Scanner) readNextPages(ctx context.Context, pages []*partitionPage, opt
 			})
 		})
 	}
-	return group.Wait()
+	err, byteCount := group.Wait(), 0
+	for _, page := range pages {
+		byteCount += MeasurePage(&page.ScanPage)
+		page.NextKey = strings.Clone(page.NextKey) // which may alias a whole reply
+	}
+	window.RecordRound(len(pages), byteCount, time.Since(startedAt))
+	return err
 }
 
 // retryScanStep repeats step until it succeeds, or until the deadline of ctx or the

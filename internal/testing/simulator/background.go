@@ -21,7 +21,8 @@ func (w *workload) startScan(p *process) {
 	if newest == nil {
 		return
 	}
-	partition := newest.HashKey(w.drawKey().name)
+	drawnKey := w.drawKey().name
+	partition, filter := newest.HashKey(drawnKey), w.drawScanFilter(drawnKey)
 	expected, listed := maps.Clone(w.invariants.commits), map[string]versioned.Version{}
 	maps.DeleteFunc(expected, func(key string, _ versioned.Header) bool { return newest.HashKey(key) != partition })
 	callIndex := w.history.lastIndex + 1
@@ -38,16 +39,19 @@ func (w *workload) startScan(p *process) {
 				p.failRule("R16", "scanned %q, which had expired: %+v", entry.Key, header)
 			}
 		}
-		if page.Done {
-			// The commits of this step are recorded when it ends.
-			w.schedule(0, func() { w.checkScan(callIndex, expected, listed) })
-		} else {
+		// The commits of this step are recorded when it ends.
+		switch {
+		case !page.Done:
 			w.schedule(0, func() { scanPage(page.NextKey) })
+		case filter.IsZero():
+			w.schedule(0, func() { w.checkScan(callIndex, expected, listed) })
+		default:
+			w.schedule(0, func() { w.checkFilteredScan(filter, expected, listed) })
 		}
 	}
 	scanPage = func(afterKey string) {
 		p.runStep(func() {
-			p.core.Scan(partition, afterKey, replication.ScanOptions{WithValues: w.drawChance(0.5)}, w.settings.leaseDuration, handlePage)
+			p.core.Scan(partition, afterKey, replication.ScanOptions{WithValues: w.drawChance(0.5), Filter: filter}, w.settings.leaseDuration, handlePage)
 		})
 	}
 	scope := ownerlog.AllPartitions

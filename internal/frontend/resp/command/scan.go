@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,9 +23,8 @@ import (
 const (
 	defaultScanCount = 10
 	maxPatternBytes  = 1 << 10
-	// One SCAN reads at most maxScanPartitions, maxScanConcurrency at a time.
-	maxScanPartitions  = 256
-	maxScanConcurrency = 16
+	// maxScanDuration is the time after which one SCAN begins no further partitions.
+	maxScanDuration = time.Second
 )
 
 var scanCommands = []*command{
@@ -38,6 +39,7 @@ type scanOptions struct {
 	count       int64
 	typeName    string
 	omitsValues bool
+	filter      node.ScanFilter
 	scope       clientapi.KeyScope
 	// A page ends once its keys have maxBatchBytes, and one batch of partitions adds at most as much again.
 	maxBatchBytes int
@@ -69,9 +71,20 @@ func parseScanOptions(arguments []string, isHashScan bool) (options scanOptions,
 			}
 		case option == "TYPE" && len(rest) > 1 && !isHashScan:
 			options.typeName, rest = rest[1], rest[1:]
+		case option == "FIELD" && len(rest) > 2 && !isHashScan:
+			// A request to the voters may outlive the command's buffer.
+			condition := node.FieldCondition{Name: strings.Clone(rest[1]), Value: strings.Clone(rest[2])}
+			options.filter.Fields, rest = append(options.filter.Fields, condition), rest[2:]
+		case option == "HELD" && !isHashScan:
+			options.filter.OnlyHeld = true
+		case option == "UNHELD" && !isHashScan:
+			options.filter.OnlyUnheld = true
 		default:
 			err = errSyntax
 		}
+	}
+	if filterErr := options.filter.Validate(); err == nil && filterErr != nil {
+		err = codec.NewError("ERR %v", filterErr)
 	}
 	return options, err
 }
@@ -91,7 +104,7 @@ func (c *client) runCount([]string, requestOptions) error {
 	return nil
 }
 
-// runScan runs: SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]
+// runScan runs: SCAN cursor [MATCH pattern] [COUNT count] [TYPE type] [FIELD name value]... [HELD|UNHELD]
 //
 // The cursor is the next partition and a bucket in it, so it needs no state and is valid on any node.
 func (c *client) runScan(arguments []string, _ requestOptions) error {
@@ -105,7 +118,7 @@ func (c *client) runScan(arguments []string, _ requestOptions) error {
 	}
 	options.scope, options.maxBatchBytes = c.GetUser().GetScope(), c.service.config.MaxOutputBytes/2
 	c.RunKeyScan(math.MaxInt, func(ctx context.Context, memory *conn.ScanMemory) (func(*codec.Writer), error) {
-		keys, next, err := c.service.scanKeys(ctx, cursor, maxScanPartitions, &options, memory)
+		keys, next, err := c.service.scanKeys(ctx, cursor, maxScanDuration, &options, memory)
 		return func(w *codec.Writer) { writeScanPage(w, next, keys) }, err
 	})
 	return nil
@@ -118,15 +131,15 @@ func (c *client) runKeys(arguments []string, _ requestOptions) error {
 	}
 	options.scope, options.count, options.maxBatchBytes = c.GetUser().GetScope(), math.MaxInt64, math.MaxInt
 	c.RunKeyScan(c.service.config.MaxOutputBytes, func(ctx context.Context, memory *conn.ScanMemory) (func(*codec.Writer), error) {
-		keys, _, err := c.service.scanKeys(ctx, 0, math.MaxUint32, &options, memory)
+		keys, _, err := c.service.scanKeys(ctx, 0, math.MaxInt64, &options, memory)
 		return func(w *codec.Writer) { w.WriteBulkArray(keys...) }, err
 	})
 	return nil
 }
 
-// scanKeys reads partitions from cursor on, in batches that double, until
-// it has enough keys. It returns the next cursor, which is 0 at the end.
-func (s *Service) scanKeys(ctx context.Context, cursor, maxPartitions uint64, options *scanOptions, memory *conn.ScanMemory) ([]string, uint64, error) {
+// scanKeys reads partitions from cursor on, in batches that grow, until it has enough
+// keys or maxDuration has passed. It returns the next cursor, which is 0 at the end.
+func (s *Service) scanKeys(ctx context.Context, cursor uint64, maxDuration time.Duration, options *scanOptions, memory *conn.ScanMemory) ([]string, uint64, error) {
 	if s.node.Self() == 0 {
 		return nil, 0, fmt.Errorf("%w: the node is not a member of the cluster", clientapi.ErrUnavailable)
 	}
@@ -141,11 +154,12 @@ func (s *Service) scanKeys(ctx context.Context, cursor, maxPartitions uint64, op
 		}
 	}
 	var keys []string
-	end, keyBytes := min(partition+maxPartitions, partitionCount), 0
-	for batchSize := uint64(1); partition < end && int64(len(keys)) < options.count && keyBytes <= options.maxBatchBytes; {
-		batch := slices.Repeat([]keyRange{{endBucket: bucketCount}}, int(min(batchSize, end-partition)))
+	var window node.ScanWindow
+	firstPartition, keyBytes, startedAt := partition, 0, time.Now()
+	for partition < partitionCount && int64(len(keys)) < options.count && keyBytes <= options.maxBatchBytes && time.Since(startedAt) < maxDuration {
+		batch := slices.Repeat([]keyRange{{endBucket: bucketCount}}, min(window.GetSize(), int(partitionCount-partition)))
 		batch[0].firstBucket = firstBucket
-		if err := s.scanPartitions(ctx, clustermap.PartitionID(partition), batch, options, memory); err != nil {
+		if err := s.scanPartitions(ctx, clustermap.PartitionID(partition), batch, options, memory, &window); err != nil {
 			return nil, 0, err
 		}
 		for _, found := range batch {
@@ -154,27 +168,33 @@ func (s *Service) scanKeys(ctx context.Context, cursor, maxPartitions uint64, op
 			}
 			partition++
 		}
-		firstBucket, batchSize = 0, min(2*batchSize, maxScanConcurrency)
+		firstBucket = 0
+		window.LimitToKeys(options.count-int64(len(keys)), len(keys), int(partition-firstPartition))
 	}
 	return keys, partition % partitionCount, nil
 }
 
-// scanPartitions adds the matching keys of consecutive partitions to ranges.
-func (s *Service) scanPartitions(ctx context.Context, first clustermap.PartitionID, ranges []keyRange, options *scanOptions, memory *conn.ScanMemory) error {
+// scanPartitions adds the matching keys of consecutive partitions to ranges, in one round of window.
+func (s *Service) scanPartitions(ctx context.Context, first clustermap.PartitionID, ranges []keyRange, options *scanOptions, memory *conn.ScanMemory, window *node.ScanWindow) error {
 	literalPrefix := options.pattern[:strings.IndexAny(options.pattern+"*", `*?[\`)]
-	selection := node.ScanOptions{Prefix: strings.Clone(options.scope.NarrowPrefix(literalPrefix)), WithValues: options.typeName != ""}
+	selection := node.ScanOptions{Prefix: strings.Clone(options.scope.NarrowPrefix(literalPrefix)), WithValues: options.typeName != "", Filter: options.filter}
+	var byteCount atomic.Int64
+	startedAt := time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range ranges {
 		group.Go(func() (err error) {
 			for page := (node.ScanPage{}); !page.Done && err == nil; {
 				if page, err = s.node.Scan(ctx, first+clustermap.PartitionID(index), page.NextKey, selection); err == nil {
+					byteCount.Add(int64(node.MeasureScanPage(&page)))
 					err = memory.ChargeKeys(ctx, ranges[index].addKeys(options.appendMatchingKeys(nil, page.Entries), options.maxBatchBytes/len(ranges)))
 				}
 			}
 			return err
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	window.RecordRound(len(ranges), int(byteCount.Load()), time.Since(startedAt))
+	return err
 }
 
 func (o *scanOptions) appendMatchingKeys(keys []string, entries []node.ScanEntry) []string {

@@ -109,6 +109,8 @@ func TestUserListsOnlyItsKeysAndUsesOnlyItsLeases(t *testing.T) {
 		cursor, scanned = page[0].(string), append(scanned, page[1].([]any)...)
 	}
 	require.ElementsMatch(t, []any{"a:1", "c:1"}, scanned)
+	all.RequireReply("HSET b:2 field 1", int64(1))
+	require.Empty(t, some.CallCommand("SCAN 0 FIELD field 1").([]any)[1], "a filter reveals no key of another user")
 
 	leaseID := all.CallForString("ROAM.LEASE 3600000")
 	some.RequireError("ROAM.NOTICES "+leaseID+" 0 1", "NOLEASE")

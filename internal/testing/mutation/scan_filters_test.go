@@ -1,0 +1,25 @@
+package mutation
+
+// scanFilterMutations break the filters of scans.
+var scanFilterMutations = []mutation{
+	{
+		"R16 a filter omits an unsettled copy", "replication.TestFilterDoubtsUnsyncedCopyThatDoesNotMatch",
+		replaceText("protocol/replication#selectEntries", "|| isUnsettled", "|| isUnsettled && false"),
+	},
+	{
+		"R16 the members of a closed set apply the filter", "replication.TestFilterDoubtsKeyOfClosedSetThatDoesNotMatch",
+		forceTrue("protocol/replication#canVotersFilter", "len(configuration.ClosedSets) == 0"),
+	},
+	{
+		"R16 nobody applies the filter during a change of sets", "replication.TestScanningNodeFiltersUnlessVotersCan",
+		skipStatement("protocol/replication", "c.applyLocalFilter(finished.scan, &page)"),
+	},
+	{
+		"R16 the token of a departed process counts as held", "replication.TestHeldFilterNeedsTokenOfMember",
+		forceTrue("protocol/replication#matchesHeader", "m.FindMemberByProcess(clustermap.Incarnation(process)) != nil"),
+	},
+	{
+		"R16 an owner's answer is not filtered", "simulator.TestFilterAppliesToDoubtfulKeys",
+		forceTrue("protocol/core#finishRead", "read.isMatch"),
+	},
+}

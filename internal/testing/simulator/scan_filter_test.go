@@ -1,0 +1,52 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+func (s *script) isScanned(n *node, key string, filter replication.ScanFilter) (isListed bool) {
+	isDone, p := false, n.process
+	p.runStep(func() {
+		p.core.Scan(s.invariants.newest.HashKey(key), "", replication.ScanOptions{Filter: filter}, 10*time.Second, func(page replication.ScanPage, err error) {
+			require.NoError(s.t, err)
+			isDone, isListed = true, len(page.Entries) > 0
+		})
+	})
+	s.await("the scan", func() bool { return isDone })
+	return isListed
+}
+
+// The voters differ, so the scan asks the owner.
+func TestFilterAppliesToDoubtfulKeys(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(7), func(s *script) {
+		const key = "key"
+		voters := s.listVoters(key)
+		others := s.listOthers(voters...)
+		owner, scanner := others[0], others[1]
+		token := s.acquireAndIncrement(owner, key)
+		for _, test := range []struct {
+			filter  replication.ScanFilter
+			isMatch bool
+		}{
+			{replication.ScanFilter{OnlyHeld: true}, true},
+			{replication.ScanFilter{OnlyUnheld: true}, false},
+			{replication.ScanFilter{Fields: []replication.FieldCondition{{Name: "absent"}}}, false},
+		} {
+			// The write reaches only one voter until the scan has read the voters.
+			isRead := false
+			s.network.intercept = func(sent *packet) bool {
+				isRead = isRead || sent.getKind() == replication.KindScanReply
+				return !isRead && sent.getKind() == replication.KindWriteRequest && sent.getRecipient() != voters[0].process.core.Self()
+			}
+			s.startOperation(owner, &operation{key: key, action: actionIncrement, token: token})
+			require.Equal(t, test.isMatch, s.isScanned(scanner, key, test.filter), "filter %+v", test.filter)
+			s.runFor(s.settings.leaseDuration)
+		}
+		require.Empty(t, scanner.process.core.ListOwned())
+	})
+}
