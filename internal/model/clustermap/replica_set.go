@@ -204,7 +204,24 @@ func (m *Map) ListAwaitedReplicas(p *Partition, isStopping map[string]bool) (awa
 }
 
 // CanRead reports whether the running nodes can read every set of p, as far as the map shows.
-func (m *Map) CanRead(p *Partition) bool { return len(m.ListAwaitedReplicas(p, nil)) == 0 }
+func (m *Map) CanRead(p *Partition) bool {
+	// Each installation of a map asks this of every partition, and one continuous member usually settles a set.
+	for _, set := range p.ListSets() {
+		if set.IsMajority || !m.hasAnyMember(set.Members) {
+			return len(m.ListAwaitedReplicas(p, nil)) == 0
+		}
+	}
+	return true
+}
+
+func (m *Map) hasAnyMember(replicas []Replica) bool {
+	for index := range replicas {
+		if m.IsMember(replicas[index].Incarnation) {
+			return true
+		}
+	}
+	return false
+}
 
 // IsWriteQuorum reports whether a write of p commits once the replicas that match hasStored have stored it (R3).
 func (r ZoneRule) IsWriteQuorum(p *Partition, hasStored func(Replica) bool) bool {

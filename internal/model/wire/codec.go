@@ -78,6 +78,9 @@ func (c *Codec) Decoding() bool { return c.decoding }
 // HasInput reports whether a decoder has input left.
 func (c *Codec) HasInput() bool { return c.decoding && len(c.buffer) > 0 }
 
+// GetInputLength returns the number of bytes that a decoder has left.
+func (c *Codec) GetInputLength() int { return len(c.buffer) }
+
 // SharePayloads makes the remaining payloads of a decoder refer to one copy of its input, in place of one allocation each.
 // Any of them keeps that copy in memory.
 func (c *Codec) SharePayloads() {

@@ -36,7 +36,7 @@ func Compressed(c *Codec, visit func(*Codec)) {
 
 // compressors are reused because each has about 1 MB, and a node sends to all homes at once.
 var compressors = sync.Pool{New: func() any {
-	writer, _ := flate.NewWriter(nil, flate.DefaultCompression) // Only an invalid level fails.
+	writer, _ := flate.NewWriter(nil, flate.BestSpeed) // Only an invalid level fails.
 	return writer
 }}
 

@@ -86,6 +86,7 @@ func (c *Core) visitShards(visit func(*ownerPlane)) {
 	}
 	for _, plane := range c.shards {
 		plane.mutex.Lock()
+		plane.installPending(plane.installMap)
 		visit(plane)
 		plane.unlock()
 	}
@@ -111,6 +112,7 @@ func (p *ownerPlane) lock() {
 	holdsFormat5Mutex := p.core.format5.lock()
 	p.mutex.Lock()
 	p.holdsFormat5Mutex = holdsFormat5Mutex
+	p.installPending(p.installMap)
 }
 
 // tryLock is lock, unless that would wait for this shard's own mutex.
@@ -119,7 +121,11 @@ func (p *ownerPlane) tryLock() bool {
 		p.lock()
 		return true
 	}
-	return p.mutex.TryLock()
+	isLocked := p.mutex.TryLock()
+	if isLocked {
+		p.installPending(p.installMap)
+	}
+	return isLocked
 }
 
 // unlock first sends the shard's frames, so that no later ones overtake them. It also publishes the state that is read without the mutex.

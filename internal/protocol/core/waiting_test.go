@@ -16,7 +16,7 @@ func startUnverifiedHandle(t *testing.T) (*testNode, *owner.Handle) {
 	n := newTestNode(t)
 	acquire := &owner.Request{Key: "key", Payload: &owner.Acquire{}}
 	n.runUntil(t, n.submit(acquire).Load)
-	n.installInOwner(&view{announcement: &announcement{clusterMap: n.Map()}})
+	n.replaceOwners(&view{announcement: &announcement{clusterMap: n.Map()}})
 	return n, acquire.GetHandle()
 }
 

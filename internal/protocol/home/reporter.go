@@ -11,6 +11,14 @@ import (
 
 // This file tells homes which records the node owns (O8), and which not (O11).
 
+const (
+	// A page is hedged after minHedgeDelay, or hedgeDelayPerMember for each member, since all may dial its home then.
+	minHedgeDelay       = 100 * time.Millisecond
+	hedgeDelayPerMember = 2 * time.Millisecond
+	// If more than maxHedgedHomes are late, the cause is not their links.
+	maxHedgedHomes = 4
+)
+
 // pendingReport is the snapshot of this node's records in one partition that
 // the new home has yet to acknowledge.
 type pendingReport struct {
@@ -18,6 +26,8 @@ type pendingReport struct {
 	home     clustermap.Incarnation
 	claims   []lookup.Claim
 	timer    lookup.RetryTimer
+	// hedgeAt is when nextPage is also sent on the bulk lane, or 0 if it has been.
+	hedgeAt time.Duration
 }
 
 // Reporter tells homes what one incarnation owns. It is not safe for concurrent use. All times are monotonic.
@@ -54,30 +64,71 @@ func (r *Reporter) InstallMap(next *clustermap.Map, changed []clustermap.Partiti
 	r.SendDueReports(now)
 }
 
-// SendDueReports sends the next page of each report that is due. Reports are
-// sorted by home, so that those for one home share a message.
+// SendDueReports sends the next page of each report that is due. A rebuild waits for the slowest of
+// all links to its home, so a page that is late on the data lane is sent once more on the bulk lane.
 func (r *Reporter) SendDueReports(now time.Duration) {
-	var message lookup.Report
+	if len(r.reports) == 0 {
+		return
+	}
+	isSlow := lookup.IsSlowMember(r.clusterMap, r.self)
+	hedgeDelay := max(minHedgeDelay, time.Duration(len(r.clusterMap.Members))*hedgeDelayPerMember)
+	r.sendPages(lookup.Report{IsCompressed: isSlow}, func(pending *pendingReport) bool {
+		if !pending.timer.IsDue(now, r.network, pending.home) {
+			return false
+		}
+		if pending.timer.Interval == 0 {
+			pending.hedgeAt = now + hedgeDelay
+		}
+		pending.timer.Schedule(now, r.config.Backoff)
+		return true
+	})
+	if isSlow || r.countHomes() > maxHedgedHomes {
+		return
+	}
+	r.sendPages(lookup.Report{IsHedge: true}, func(pending *pendingReport) bool {
+		isLate := pending.hedgeAt != 0 && now >= pending.hedgeAt
+		if isLate {
+			pending.hedgeAt = 0
+		}
+		return isLate
+	})
+}
+
+// countHomes returns how many homes have yet to acknowledge a page.
+func (r *Reporter) countHomes() (homeCount int) {
+	for index := range r.reports {
+		if r.isLastForHome(index) {
+			homeCount++
+		}
+	}
+	return homeCount
+}
+
+// isLastForHome relies on the reports being sorted by home.
+func (r *Reporter) isLastForHome(index int) bool {
+	return index+1 == len(r.reports) || r.reports[index+1].home != r.reports[index].home
+}
+
+// sendPages sends the next page of each report that matches isDue, in copies of message. Those for one home share them.
+func (r *Reporter) sendPages(message lookup.Report, isDue func(*pendingReport) bool) {
 	keyCount := 0
-	sendPages := func(home clustermap.Incarnation) {
-		r.network.Send(home, &lookup.Report{IsCompressed: lookup.IsSlowMember(r.clusterMap, r.self), Pages: message.Pages})
+	sendMessage := func(home clustermap.Incarnation) {
+		r.network.Send(home, new(message))
 		message.Pages, keyCount = nil, 0
 	}
 	for index, pending := range r.reports {
-		if pending.timer.IsDue(now, r.network, pending.home) {
-			pending.timer.Schedule(now, r.config.Backoff)
+		if isDue(pending) {
 			count := min(len(pending.claims), r.config.MaxKeysPerMessage)
 			if keyCount+count > r.config.MaxKeysPerMessage {
-				sendPages(pending.home)
+				sendMessage(pending.home)
 			}
 			message.Pages = append(message.Pages, lookup.ReportPage{
 				ID: pending.nextPage, Claims: pending.claims[:count], IsLast: count == len(pending.claims),
 			})
 			keyCount += count
 		}
-		isLastForHome := index+1 == len(r.reports) || r.reports[index+1].home != pending.home
-		if len(message.Pages) > 0 && isLastForHome {
-			sendPages(pending.home)
+		if len(message.Pages) > 0 && r.isLastForHome(index) {
+			sendMessage(pending.home)
 		}
 	}
 }

@@ -1,7 +1,9 @@
 package home
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,4 +40,34 @@ func TestReportOfSeveralPartitionsStaysWithinMaxKeys(t *testing.T) {
 	sender.SendDueReports(0)
 
 	require.Equal(t, []int{7, 8, 8, 1}, network.keyCounts)
+}
+
+// backloggedNetwork delivers nothing, and has the lane of each message.
+type backloggedNetwork struct{ lanes []wire.Lane }
+
+func (n *backloggedNetwork) Send(to clustermap.Incarnation, message wire.Message) {
+	n.lanes = append(n.lanes, lookup.ChooseLane(new(clustermap.Map), 0, to, message))
+}
+
+func (*backloggedNetwork) HasConsumed(clustermap.Incarnation, time.Duration) bool { return false }
+
+func TestLateReportIsHedgedOnceIfFewHomesAreLate(t *testing.T) {
+	var network backloggedNetwork
+	sender := NewReporter(Config{MaxKeysPerMessage: 1, Backoff: lookup.Backoff{MinInterval: time.Second, MaxInterval: time.Second}}, 1, &network)
+	sender.InstallMap(new(clustermap.Map), nil, nil, 0)
+	for index := range maxHedgedHomes + 1 {
+		sender.reports = append(sender.reports, &pendingReport{nextPage: lookup.PageID{Partition: clustermap.PartitionID(index)}, home: clustermap.Incarnation(index + 2)})
+	}
+	takeLanesAt := func(now time.Duration) []wire.Lane {
+		network.lanes = nil
+		sender.SendDueReports(now)
+		return network.lanes
+	}
+
+	require.Equal(t, slices.Repeat([]wire.Lane{wire.DataLane}, maxHedgedHomes+1), takeLanesAt(0))
+	require.Empty(t, takeLanesAt(minHedgeDelay))
+	sender.HandleReportAck(&lookup.ReportAck{Pages: []lookup.PageID{{Partition: 0}}}, minHedgeDelay)
+	require.Empty(t, takeLanesAt(minHedgeDelay-1))
+	require.Equal(t, slices.Repeat([]wire.Lane{wire.BulkLane}, maxHedgedHomes), takeLanesAt(minHedgeDelay))
+	require.Empty(t, takeLanesAt(time.Minute))
 }

@@ -6,11 +6,14 @@ import (
 )
 
 // ChooseLane returns the lane for message. Every key without an
-// owner waits for a slow member's reports (O8), so those bypass its backlog (D1).
+// owner waits for a slow member's reports (O8), so those bypass its backlog (D1), and so do late ones.
 func ChooseLane(clusterMap *clustermap.Map, from, to clustermap.Incarnation, message wire.Message) wire.Lane {
 	var reporter clustermap.Incarnation
-	switch message.(type) {
+	switch message := message.(type) {
 	case *Report:
+		if message.IsHedge {
+			return wire.BulkLane
+		}
 		reporter = from
 	case *ReportAck:
 		reporter = to

@@ -39,7 +39,9 @@ func (m *ReportPage) Code(c *wire.Codec) {
 type Report struct {
 	// IsCompressed is set by a slow member, because every key without an owner waits for its link.
 	IsCompressed bool
-	Pages        []ReportPage
+	// IsHedge is not encoded. It selects the other lane, for pages whose first copy is late.
+	IsHedge bool
+	Pages   []ReportPage
 }
 
 // Kind implements wire.Message.

@@ -2,7 +2,6 @@ package ownerlog
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -53,26 +52,6 @@ func DecodeEntries(payload string) ([]Entry, error) {
 type Tail struct {
 	Log     clustermap.LogID
 	Batches []Batch
-}
-
-// listRecords returns the entries that a load may need, sorted by key.
-func (t *Tail) listRecords() ([]TailRecord, error) {
-	chains := map[string]entrySeries{}
-	for _, batch := range t.Batches {
-		entries, err := DecodeEntries(batch.Payload)
-		if err != nil {
-			return nil, fmt.Errorf("decode the batch at position %d: %w", batch.Position, err)
-		}
-		for _, entry := range entries {
-			chain := chains[entry.Key]
-			chains[entry.Key] = append(chain[max(0, len(chain)-int(entry.BaseCount)):], entry)
-		}
-	}
-	records := make([]TailRecord, 0, len(chains))
-	for _, key := range slices.Sorted(maps.Keys(chains)) {
-		records = append(records, TailRecord{key, string(wire.Append(nil, new(chains[key])))})
-	}
-	return records, nil
 }
 
 // grantedEntries are a key's entries from each tail that its home has (L9).

@@ -1,7 +1,15 @@
 package mutation
 
-// takeoverMutations remove the rules that make the takeovers after a crash cheap (R4, R11, B12).
+// takeoverMutations remove the rules that make the takeovers after a crash cheap (O8, R4, R11, B12).
 var takeoverMutations = []mutation{
+	{
+		"O8 a late report is not hedged", "home.TestLateReportIsHedgedOnceIfFewHomesAreLate",
+		forceFalse("protocol/home", "pending.hedgeAt != 0"),
+	},
+	{
+		"O8 reports are hedged to any number of homes", "home.TestLateReportIsHedgedOnceIfFewHomesAreLate",
+		forceFalse("protocol/home", "r.countHomes() > maxHedgedHomes"),
+	},
 	{
 		"R4 a load never uses the node's own copy", "replication.TestLoadThatAnotherNodeHasGrantedUsesOwnCopy",
 		forceFalse("protocol/replication", "delay == chosenDelay && member.Incarnation == c.self"),
