@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -102,83 +101,6 @@ func printSummary(command *cobra.Command, summary backup.Summary) error {
 		return rows.flush()
 	})
 	return errors.Join(err, withExitCode(exitNegative, summary.CheckTokenFloor()))
-}
-
-func newRestoreCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "restore FILE",
-		Short: "Write the records of a backup to a new cluster, or some to a running one",
-		Long: `Write the records of a backup to a new cluster. Create that cluster with
-'roamkv init --restore ID', where ID is what 'roamkv restore --check FILE' prints. It then
-accepts only this backup, keeps fencing tokens rising, and serves no client until the restore
-has finished. If a restore is interrupted, repeat it.
-
-With --key or --prefix, write only those records, to any cluster that serves clients. That restores
-no locks. It keeps a record that exists, and exits with code 3 if its contents differ from the
-backup's. --overwrite replaces each in one step instead.
-
-FILE may be a named pipe, or - for standard input. That needs space for an encrypted copy in TMPDIR.`,
-	}
-	isCheck := command.Flags().Bool("check", false, "verify FILE and print its summary, without contacting a cluster")
-	isOverwrite := command.Flags().Bool("overwrite", false, "with --key or --prefix, replace the records that exist")
-	selection := newKeySelection()
-	command.Flags().StringArrayVar(&selection.keys, "key", nil, "restore only this `key`, to a running cluster (repeatable)")
-	command.Flags().StringArrayVar(&selection.prefixes, "prefix", nil, "restore only the keys that start with this `text`, to a running cluster (repeatable)")
-	addTransferFlags(command, func(target backup.Connection, display *progressDisplay, path string) error {
-		if slices.Contains(selection.prefixes, "") {
-			return withExitCode(exitUsage, errors.New("--prefix is empty, which would bring back every deleted key"))
-		}
-		isSelective := len(selection.keys)+len(selection.prefixes) > 0
-		if *isOverwrite && !isSelective {
-			return withExitCode(exitUsage, errors.New("--overwrite requires --key or --prefix"))
-		}
-		if *isCheck {
-			summary, err := verifyBackup(command, path, display.showProgress)
-			if display.endLine(); err != nil {
-				return err
-			}
-			return printSummary(command, summary)
-		}
-		file, err := openBackup(command, path, display.showProgress)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		display.endLine()
-		var report backup.Report
-		if isSelective {
-			report, err = file.RestoreKeys(command.Context(), target, selection.matchKey, *isOverwrite, display.showProgress)
-		} else {
-			report, err = file.Restore(command.Context(), target, display.showProgress)
-		}
-		if report.IsEndUnconfirmed {
-			return withExitCode(exitOutcomeUnknown, fmt.Errorf("%w\nevery record is written, but the end of the restore was not confirmed; "+
-				"repeat the command only if 'roamkv status' still asks for the restore, which has otherwise finished", err))
-		}
-		if err != nil {
-			return explainInterruption(err, report.WrittenCount, report.HasUnknownOutcome)
-		}
-		display.endLine()
-		if err := printMessage(command, report, "%s", describeCounts(report.WrittenCount, report.ExistingCount, report.ExpiredCount)); err != nil {
-			return err
-		}
-		return withExitCode(exitNegative, errors.Join(checkNoneSkipped(report), selection.checkAllMatched()))
-	})
-	command.ValidArgsFunction = nil // complete file names
-	return command
-}
-
-func checkNoneSkipped(report backup.Report) error {
-	var problems []error
-	if skipped := report.TooLarge; skipped.Count > 0 {
-		problems = append(problems, fmt.Errorf("%d records exceed the cluster's size limits, such as %q, so the restore is unfinished; "+
-			"raise --max-key-bytes or --max-record-bytes with 'roamkv configure', and repeat the restore", skipped.Count, skipped.ExampleKeys))
-	}
-	if skipped := report.Different; skipped.Count > 0 {
-		problems = append(problems, fmt.Errorf("%d records were not restored, because they exist with other contents, such as %q; "+
-			"pass --overwrite to replace them", skipped.Count, skipped.ExampleKeys))
-	}
-	return errors.Join(problems...)
 }
 
 func describeCounts(writtenCount, existingCount, expiredCount int64) string {

@@ -36,7 +36,7 @@ func TestRepairNamesRecordThatItsDeviceHasWrittenAgain(t *testing.T) {
 		require.Equal(t, 1, stored.QueueLength())
 		require.Contains(t, runTransfer(t, exitSuccess, writer, "restore", path, "--prefix", "device:"), "1 keys were already written")
 	}
-	runTransfer(t, exitUsage, writer, "restore", path, "--overwrite")
+	runTransfer(t, exitUsage, writer, "restore", path, "--prefix", "device:", "--delete")
 }
 
 func TestOverwriteKeepsRecordWhoseReplacementIsTooLarge(t *testing.T) {

@@ -31,6 +31,10 @@ type Terms struct {
 	ClusterTime time.Time           `json:"cluster_time"`
 	// CreationID differs even between clusters with the same credentials.
 	CreationID string `json:"creation_id"`
+	// AwaitedBackup is the id of the backup that the cluster awaits, if any.
+	AwaitedBackup string `json:"awaited_backup,omitempty"`
+	// TokenFloor is below every token of a cluster with a ceiling.
+	TokenFloor uint64 `json:"token_floor,string"`
 	// Prefixes are those to which the user's transfers are limited, if any.
 	Prefixes []string `json:"prefixes,omitempty"`
 }
@@ -58,17 +62,9 @@ type Destination struct {
 	CreationID string
 	// HasAbsoluteTimes says that the deadlines come from a backup, even if BackupID is empty.
 	HasAbsoluteTimes bool
-	// IsOverwrite replaces the contents of existing records. BackupID must be empty.
-	IsOverwrite bool
 }
 
-func (d Destination) buildQuery() url.Values {
-	query := url.Values{"backup_id": {d.BackupID}}
-	if d.IsOverwrite {
-		query.Set("overwrite", "true")
-	}
-	return query
-}
+func (d Destination) buildQuery() url.Values { return url.Values{"backup_id": {d.BackupID}} }
 
 func (c *Client) withTransferHeaders(creationID string, hasAbsoluteTimes bool) *Client {
 	extended := *c
@@ -88,6 +84,9 @@ func (c *Client) EndRestore(ctx context.Context, destination Destination) error 
 	_, err := callEndpoint[struct{}](ctx, c, http.MethodPost, "/v1/bulk/end-restore", destination.buildQuery(), "")
 	return err
 }
+
+// CheckBackupID returns an error unless the cluster awaits the backup with backupID, or none if that is empty.
+func (t Terms) CheckBackupID(backupID string) error { return checkBackupID(backupID, t.AwaitedBackup) }
 
 func checkBackupID(backupID, awaitedID string) error {
 	const advice = "to restore this backup, create a new cluster with 'roamkv init --restore %s'"
@@ -131,7 +130,7 @@ func (s *Server) getTerms(request *http.Request) (any, error) {
 		return nil, err
 	}
 	terms := Terms{ClusterID: current.Settings.ClusterID, PartitionCount: clustermap.PartitionID(len(current.Partitions))}
-	terms.CreationID = formatCreationID(&current.Settings)
+	terms.CreationID, terms.AwaitedBackup = formatCreationID(&current.Settings), current.Settings.AwaitedBackup
 	if scope := getUser(request).GetScope(); scope != clientapi.AllKeys {
 		terms.Prefixes = scope.ListPrefixes()
 	}
@@ -143,6 +142,7 @@ func (s *Server) getTerms(request *http.Request) (any, error) {
 	if current.Settings.HasTermCeiling() {
 		// The terms are above the ceiling if the clock was ahead when the cluster was created.
 		terms.Ceiling = new(current.Settings.TermCeiling.RaiseTo(highestTerm, terms.ClusterTime))
+		terms.TokenFloor = current.Settings.MakeSequence(current.Settings.FirstHomeTerm, 0)
 	}
 	return terms, nil
 }
@@ -175,45 +175,49 @@ func (s *Server) readPage(request *http.Request) (*largeReply, error) {
 	return &largeReply{base64CodingFactor * pageBytes, func() any { return page }}, nil
 }
 
-func (s *Server) decodeBatch(ctx context.Context, encoded []byte, isRestore bool) (*bulk.Batch, error) {
-	coding, err := s.reserveMemory(ctx, s.codingMemory, codingFactor*len(encoded))
+// decodeBatch decodes the body of a bulk write, if the user may send that.
+func decodeBatch[B interface{ ValidateExternal() error }](s *Server, request *http.Request, encoded []byte, decode func([]byte) (B, error)) (batch B, err error) {
+	isRestore := request.URL.Query().Get("backup_id") != ""
+	if isRestore {
+		if err := checkWholeRestore(getUser(request)); err != nil {
+			return batch, err
+		}
+	}
+	coding, err := s.reserveMemory(request.Context(), s.codingMemory, codingFactor*len(encoded))
 	if err != nil {
-		return nil, err
+		return batch, err
 	}
 	defer coding.releaseAll()
-	batch, err := bulk.DecodeBatch(encoded)
-	if err == nil && !isRestore { // A restore keeps whatever its source had stored.
+	if batch, err = decode(encoded); err == nil && !isRestore { // A restore keeps whatever its source had stored.
 		err = batch.ValidateExternal()
 	}
 	if err != nil {
-		return nil, newError(CodeInvalid, "invalid batch: %v", err)
+		return batch, newError(CodeInvalid, "invalid batch: %v", err)
 	}
 	return batch, nil
 }
 
-func parseWriteMode(query url.Values) (bulk.Mode, error) {
-	isOverwrite, err := parseParameter(query, "overwrite", false, strconv.ParseBool)
-	switch isRestore := query.Get("backup_id") != ""; {
-	case isRestore && isOverwrite:
-		return 0, newError(CodeInvalid, "the parameters backup_id and overwrite exclude each other")
-	case isRestore:
-		return bulk.Restore, err
-	case isOverwrite:
-		return bulk.Overwrite, err
+// checkDestination returns an error unless the cluster can take the bulk write of request.
+func (s *Server) checkDestination(request *http.Request, hasAbsoluteTimes bool) error {
+	current, err := s.waitForTransferMap(request)
+	if err != nil {
+		return err
 	}
-	return bulk.KeepExisting, err
+	if err := checkBackupID(request.URL.Query().Get("backup_id"), current.Settings.AwaitedBackup); err != nil {
+		return err
+	}
+	if hasAbsoluteTimes && s.node.GetTimeStatus().IsAhead {
+		return newError(CodeUnavailable, "cluster time is far ahead of the wall clocks, so restored records would expire early; see 'roamkv step-time'")
+	}
+	return nil
 }
 
 func (s *Server) writeBatch(request *http.Request, encoded []byte) (any, error) {
-	backupID := request.URL.Query().Get("backup_id")
-	mode, err := parseWriteMode(request.URL.Query())
-	if err == nil && mode == bulk.Restore {
-		err = checkWholeRestore(getUser(request))
+	mode := bulk.KeepExisting
+	if request.URL.Query().Get("backup_id") != "" {
+		mode = bulk.Restore
 	}
-	if err != nil {
-		return nil, err
-	}
-	batch, err := s.decodeBatch(request.Context(), encoded, mode == bulk.Restore)
+	batch, err := decodeBatch(s, request, encoded, bulk.DecodeBatch)
 	if err != nil {
 		return nil, err
 	}
@@ -222,16 +226,8 @@ func (s *Server) writeBatch(request *http.Request, encoded []byte) (any, error) 
 			return nil, err
 		}
 	}
-	current, err := s.waitForTransferMap(request)
-	if err != nil {
+	if err := s.checkDestination(request, mode == bulk.Restore || request.Header.Get(absoluteTimesHeader) == "true"); err != nil {
 		return nil, err
-	}
-	if err := checkBackupID(backupID, current.Settings.AwaitedBackup); err != nil {
-		return nil, err
-	}
-	hasAbsoluteTimes := backupID != "" || request.Header.Get(absoluteTimesHeader) == "true"
-	if hasAbsoluteTimes && s.node.GetTimeStatus().IsAhead {
-		return nil, newError(CodeUnavailable, "cluster time is far ahead of the wall clocks, so restored records would expire early; see 'roamkv step-time'")
 	}
 	return bulk.WriteBatch(s.store, batch, mode), nil
 }

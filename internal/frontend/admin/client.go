@@ -19,32 +19,42 @@ import (
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
-const maxResponseBytes = 64 << 20
+const (
+	maxResponseBytes   = 64 << 20
+	maxIdleConnections = 64
+	// idleConnectionTimeout is below the node's, so that no request meets a connection that the node is closing.
+	idleConnectionTimeout = readTimeout / 2
+)
 
 // ClientConfig configures a Client.
 type ClientConfig struct {
 	// Address is host:port, or a URL with the scheme http or https. Without a
 	// scheme, TLS is used unless the host is loopback and AuthorityFile is empty.
 	Address string
+	// FallbackAddresses are those of other nodes. After a call that got no reply or CodeUnavailable, later calls go to the next address.
+	FallbackAddresses []string
 	// User is a name in the node's users file, or empty.
 	User     string
 	Password string
 	// AuthorityFile holds the PEM certificates to trust instead of the system's.
 	AuthorityFile string
+	// KeepsConnections saves the handshakes of a client that makes many calls. It needs a call of Close.
+	KeepsConnections bool
 }
 
 // Client calls one node's HTTP interface. Its errors are of type *Error.
 type Client struct {
-	base           url.URL
+	bases []url.URL
+	// baseIndex selects the element of bases that calls use. Copies of the client share it.
+	baseIndex      *atomic.Int32
 	user, password string
 	http           http.Client
 	// header is added to every request.
 	header http.Header
 }
 
-// NewClient validates config. It does not connect.
-func NewClient(config ClientConfig) (*Client, error) {
-	address := config.Address
+func (config ClientConfig) parseAddress(text string) (*url.URL, error) {
+	address := text
 	if !strings.Contains(address, "://") {
 		if node.IsLoopbackHost(address) && config.AuthorityFile == "" {
 			address = "http://" + address
@@ -57,18 +67,37 @@ func NewClient(config ClientConfig) (*Client, error) {
 		return nil, errors.New("the address must be host:port, http://host:port or https://host:port")
 	}
 	if base.Scheme == "http" && config.Password != "" && !node.IsLoopbackHost(base.Host) {
-		return nil, fmt.Errorf("address %q would send the password without TLS; use https", config.Address)
+		return nil, fmt.Errorf("address %q would send the password without TLS; use https", text)
+	}
+	return base, nil
+}
+
+// NewClient validates config. It does not connect.
+func NewClient(config ClientConfig) (*Client, error) {
+	var bases []url.URL
+	for _, address := range append([]string{config.Address}, config.FallbackAddresses...) {
+		base, err := config.parseAddress(address)
+		if err != nil {
+			return nil, err
+		}
+		bases = append(bases, *base)
 	}
 	authorities, err := access.LoadAuthorities(config.AuthorityFile)
 	if err != nil {
 		return nil, err
 	}
 	tlsConfig := &tls.Config{RootCAs: authorities}
-	return &Client{base: *base, user: config.User, password: config.Password, http: http.Client{
-		Transport:     &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true},
+	return &Client{bases: bases, baseIndex: new(atomic.Int32), user: config.User, password: config.Password, http: http.Client{
+		Transport:     &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: !config.KeepsConnections, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleConnectionTimeout},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, nil
 }
+
+// Close closes the connections that no call uses.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// CountAddresses returns the number of nodes that the client can call.
+func (c *Client) CountAddresses() int { return len(c.bases) }
 
 // GetStatus returns the node's view of the cluster.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
@@ -115,10 +144,19 @@ func (c *Client) DeleteRecord(ctx context.Context, query url.Values) (Record, er
 	return callEndpoint[Record](ctx, c, http.MethodDelete, "/v1/record", query, "")
 }
 
-func callEndpoint[T any](ctx context.Context, c *Client, method, path string, query url.Values, body string) (result T, err error) {
+func callEndpoint[T any](ctx context.Context, c *Client, method, path string, query url.Values, body string) (T, error) {
+	index := c.baseIndex.Load()
+	result, err := callNode[T](ctx, c, &c.bases[index], method, path, query, body)
+	if failure, found := errors.AsType[*Error](err); found && failure.IsRetryable() && !errors.Is(ctx.Err(), context.Canceled) {
+		c.baseIndex.CompareAndSwap(index, (index+1)%int32(len(c.bases)))
+	}
+	return result, err
+}
+
+func callNode[T any](ctx context.Context, c *Client, base *url.URL, method, path string, query url.Values, body string) (result T, err error) {
 	var isConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
-	target := c.base.JoinPath(path)
+	target := base.JoinPath(path)
 	target.RawQuery = query.Encode()
 	statusCode, content, err := c.sendRequest(ctx, method, target.String(), body)
 	if err != nil {
@@ -126,11 +164,11 @@ func callEndpoint[T any](ctx context.Context, c *Client, method, path string, qu
 			err = wrapper.Err // without the URL, which repeats the key
 		}
 		if !isConnected.Load() {
-			return result, newError(CodeUnavailable, "cannot reach a node's HTTP port at %s: %v", &c.base, err)
+			return result, newError(CodeUnavailable, "cannot reach a node's HTTP port at %s: %v", base, err)
 		}
-		failure := newError(CodeUnavailable, "no reply from %s: %v", &c.base, err)
+		failure := newError(CodeUnavailable, "no reply from %s: %v", base, err)
 		if method != http.MethodGet {
-			failure = newError(CodeOutcomeUnknown, "no reply from %s, so the request may have been applied: %v", &c.base, err)
+			failure = newError(CodeOutcomeUnknown, "no reply from %s, so the request may have been applied: %v", base, err)
 		}
 		failure.IsUnanswered = errors.Is(ctx.Err(), context.DeadlineExceeded)
 		return result, failure
@@ -141,7 +179,7 @@ func callEndpoint[T any](ctx context.Context, c *Client, method, path string, qu
 	if failure := new(Error); json.Unmarshal(content, failure) == nil && failure.Code != "" {
 		return result, failure
 	}
-	return result, newError(CodeInternal, "unexpected reply from %s: HTTP %d: %.200q", &c.base, statusCode, content)
+	return result, newError(CodeInternal, "unexpected reply from %s: HTTP %d: %.200q", base, statusCode, content)
 }
 
 func (c *Client) sendRequest(ctx context.Context, method, target, body string) (statusCode int, content []byte, err error) {

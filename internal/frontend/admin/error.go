@@ -46,6 +46,9 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
+// IsRetryable reports whether a request that is safe to repeat may succeed later, or at another node.
+func (e *Error) IsRetryable() bool { return e.Code == CodeUnavailable || e.Code == CodeOutcomeUnknown }
+
 func newError(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }

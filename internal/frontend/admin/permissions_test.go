@@ -41,6 +41,7 @@ var permittedRequests = map[string][2]string{
 	"DELETE /v1/record":         {"write", "/v1/record?key=KEY"},
 	"POST /v1/release":          {"write", "/v1/release?key=KEY"},
 	"POST /v1/bulk/records":     {"write", "/v1/bulk/records"},
+	"POST /v1/bulk/changes":     {"write", "/v1/bulk/changes"},
 	"POST /v1/settings":         {"admin", "/v1/settings"},
 	"POST /v1/drain":            {"admin", "/v1/drain"},
 	"POST /v1/remove":           {"admin", "/v1/remove?node=absent"},
@@ -123,8 +124,10 @@ func TestEveryEndpointWithEachRoleAndOutsidePrefixes(t *testing.T) {
 	}
 	subtests.Wait()
 	for _, user := range testUsers[1:4] {
-		statusCode, _ := sendRequest(t, user, http.MethodPost, "/v1/bulk/records?backup_id=1")
-		require.Equal(t, http.StatusForbidden, statusCode, user)
+		for _, target := range []string{"/v1/bulk/records?backup_id=1", "/v1/bulk/changes?backup_id=1&mode=exact&epoch=1&created_at=1"} {
+			statusCode, _ := sendRequest(t, user, http.MethodPost, target)
+			require.Equal(t, http.StatusForbidden, statusCode, "%s %s", user, target)
+		}
 	}
 }
 

@@ -11,14 +11,13 @@ type Clock struct {
 }
 
 // ReadClock asks the node for cluster time.
-func (c Connection) ReadClock(ctx context.Context) (clock Clock, err error) {
-	err = c.retryCall(ctx, func(ctx context.Context) error {
-		terms, err := c.Client.GetTerms(ctx)
-		clock = Clock{terms.ClusterTime, time.Now()}
-		return err
-	})
-	return clock, err
+func (c Connection) ReadClock(ctx context.Context) (Clock, error) {
+	terms, err := c.readTerms(ctx)
+	return Clock{terms.ClusterTime, time.Now()}, err
 }
 
 // Now returns the cluster time, in UTC.
-func (c Clock) Now() time.Time { return c.clusterTime.Add(time.Since(c.readAt)).UTC() }
+func (c Clock) Now() time.Time { return c.At(time.Now()) }
+
+// At returns the cluster time, in UTC, at which time.Now returned local.
+func (c Clock) At(local time.Time) time.Time { return c.clusterTime.Add(local.Sub(c.readAt)).UTC() }

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	firstRetryDelay = 20 * time.Millisecond
-	maxRetryDelay   = time.Second
+	firstRetryDelay    = 20 * time.Millisecond
+	maxRetryDelay      = time.Second
+	attemptsPerTimeout = 4
 )
 
 // Connection is the node through which records are read or written.
@@ -19,6 +20,8 @@ type Connection struct {
 	Client *admin.Client
 	// Timeout is how long one page or batch may fail before the transfer does.
 	Timeout time.Duration
+	// OnTimeout, if not nil, gets that error instead, and the transfer keeps trying.
+	OnTimeout func(error)
 }
 
 // Progress is told that doneCount of totalCount units of a phase are complete.
@@ -28,11 +31,21 @@ type Progress func(phase string, doneCount, totalCount int64)
 // retryCall repeats call, with back-off, while its error is retryable and the
 // timeout has not passed.
 func (c Connection) retryCall(ctx context.Context, call func(context.Context) error) error {
+	for {
+		err := c.retryUntilTimeout(ctx, call)
+		if c.OnTimeout == nil || !isRetryable(err) || ctx.Err() != nil {
+			return err
+		}
+		c.OnTimeout(err)
+	}
+}
+
+func (c Connection) retryUntilTimeout(ctx context.Context, call func(context.Context) error) error {
 	callContext, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	var lastErr error
 	for delay := firstRetryDelay; callContext.Err() == nil; delay = min(2*delay, maxRetryDelay) {
-		err := call(callContext)
+		err := c.attemptCall(callContext, call)
 		if !isRetryable(err) {
 			return err
 		}
@@ -40,10 +53,7 @@ func (c Connection) retryCall(ctx context.Context, call func(context.Context) er
 		if lastErr == nil || callContext.Err() == nil {
 			lastErr = err
 		}
-		select {
-		case <-time.After(delay):
-		case <-callContext.Done():
-		}
+		_ = sleep(callContext, delay) // The loop ends after an error.
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -54,15 +64,50 @@ func (c Connection) retryCall(ctx context.Context, call func(context.Context) er
 	return fmt.Errorf("still failing after the timeout of %v: %w", c.Timeout, lastErr)
 }
 
-func isRetryable(err error) bool {
-	reply, found := errors.AsType[*admin.Error](err)
-	return found && (reply.Code == admin.CodeUnavailable || reply.Code == admin.CodeOutcomeUnknown)
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
-// checkNode returns the terms without retrying, so that a wrong address or
-// password fails at once.
-func (c Connection) checkNode(ctx context.Context) (admin.Terms, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+func (c Connection) readTerms(ctx context.Context) (terms admin.Terms, err error) {
+	err = c.retryCall(ctx, func(ctx context.Context) (err error) {
+		terms, err = c.Client.GetTerms(ctx)
+		return err
+	})
+	return terms, err
+}
+
+func isRetryable(err error) bool {
+	reply, found := errors.AsType[*admin.Error](err)
+	return found && reply.IsRetryable()
+}
+
+// attemptCall leaves time for another node, if there is one, in case this one is paused.
+func (c Connection) attemptCall(ctx context.Context, call func(context.Context) error) error {
+	timeout := c.Timeout
+	if c.Client.CountAddresses() > 1 {
+		timeout /= attemptsPerTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return c.Client.GetTerms(ctx)
+	return call(ctx)
+}
+
+// checkNode returns the terms, and tries each address only once, so that a wrong address or
+// password fails at once.
+func (c Connection) checkNode(ctx context.Context) (terms admin.Terms, err error) {
+	for range c.Client.CountAddresses() {
+		err = c.attemptCall(ctx, func(ctx context.Context) (err error) {
+			terms, err = c.Client.GetTerms(ctx)
+			return err
+		})
+		if !isRetryable(err) {
+			break
+		}
+	}
+	return terms, err
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -51,12 +52,7 @@ func Stream(ctx context.Context, source Connection, output io.Writer, progress P
 	if err != nil {
 		return Summary{}, err
 	}
-	writer, err := newFileWriter(output)
-	if err != nil {
-		return Summary{}, err
-	}
-	e := exporter{source: source, terms: terms, progress: progress, writer: writer}
-	return e.exportCluster(ctx)
+	return exportCluster(ctx, source, terms, output, progress)
 }
 
 func writeFile(ctx context.Context, source Connection, path string, progress Progress, publish func(*renameio.PendingFile) error) (Summary, error) {
@@ -78,39 +74,41 @@ func writeFile(ctx context.Context, source Connection, path string, progress Pro
 
 // exporter writes concurrently read pages to one file.
 type exporter struct {
-	source   Connection
-	terms    admin.Terms
-	progress Progress
+	counter *partitionCounter
 
-	mutex              sync.Mutex
-	writer             *fileWriter
-	recordCount        int64
-	donePartitionCount int64
-	highestSequence    uint64
+	mutex           sync.Mutex
+	writer          *fileWriter
+	recordCount     int64
+	highestSequence uint64
 }
 
-func (e *exporter) exportCluster(ctx context.Context) (Summary, error) {
-	clock, err := e.source.ReadClock(ctx)
+func exportCluster(ctx context.Context, source Connection, terms admin.Terms, output io.Writer, progress Progress) (Summary, error) {
+	writer, err := newFileWriter(output)
 	if err != nil {
 		return Summary{}, err
 	}
-	startedAt := clock.Now()
-	if err := e.source.visitPages(ctx, e.terms, e.writePage); err != nil {
+	clock, err := source.ReadClock(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	startedAt, cursors := clock.Now(), listRanges(Selection{}, terms.PartitionCount)
+	e := exporter{counter: newPartitionCounter(cursors, progress), writer: writer}
+	if err := source.visitPages(ctx, terms, cursors, e.writePage); err != nil {
 		return Summary{}, err
 	}
 	summary := Summary{
-		ClusterID:   e.terms.ClusterID,
+		ClusterID:   terms.ClusterID,
 		StartedAt:   startedAt,
 		FinishedAt:  clock.Now(),
 		RecordCount: e.recordCount,
-		Ceiling:     e.terms.Ceiling,
-		Prefixes:    e.terms.Prefixes,
+		Ceiling:     terms.Ceiling,
+		Prefixes:    terms.Prefixes,
 	}
-	summary.TokenFloor = computeTokenFloor(e.terms, e.highestSequence, summary.FinishedAt)
+	summary.TokenFloor = computeTokenFloor(terms, e.highestSequence, summary.FinishedAt)
 	return summary, e.writer.writeSummary(summary)
 }
 
-func (e *exporter) writePage(start bulk.Cursor, page bulk.Page) error {
+func (e *exporter) writePage(_ context.Context, start bulk.Cursor, page bulk.Page, _ time.Time) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, batch := range page.Batches {
@@ -120,7 +118,6 @@ func (e *exporter) writePage(start bulk.Cursor, page bulk.Page) error {
 	}
 	e.recordCount += int64(page.RecordCount)
 	e.highestSequence = max(e.highestSequence, page.HighestSequence)
-	e.donePartitionCount += int64(page.Next.Partition - start.Partition)
-	e.progress("Reading partitions", e.donePartitionCount, int64(e.terms.PartitionCount))
+	e.counter.countPage(start, page)
 	return nil
 }

@@ -182,7 +182,7 @@ func TestRestoreOfKeysIsRefusedWhileClusterTimeIsAhead(t *testing.T) {
 		writer.WriteHeader(reply.Code)
 		_, _ = reply.Body.WriteTo(writer) // The client may have left.
 	})
-	_, err := file.RestoreKeys(ctx, connection, func(string) bool { return true }, false, backuptest.IgnoreProgress)
+	_, err := file.RestoreKeys(ctx, connection, backup.Selection{}, backuptest.IgnoreProgress)
 	require.Error(t, err)
 	require.Contains(t, refusal.Load(), "restored records would expire early")
 }

@@ -41,6 +41,10 @@ type Report struct {
 	ExpiredCount int64   `json:"expired"`
 	// TooLarge has the keys that exceed the cluster's key or record limit.
 	TooLarge Skipped `json:"too_large"`
+	// Superseded has the keys that a later overwrite had already written.
+	Superseded Skipped `json:"superseded,omitzero"`
+	// Unmatched is the part of the selection for which the backup has no record.
+	Unmatched Selection `json:"-"`
 	// HasUnknownOutcome is set if a request may have had effects that the counts omit.
 	HasUnknownOutcome bool `json:"-"`
 	// IsEndUnconfirmed is set if the cluster has every record of a backup, but did not confirm the end of the restore.
@@ -106,14 +110,25 @@ type loader struct {
 	differentKeyHashes map[uint64]bool
 }
 
-// writeBatch sends the entries that fail again, as when the node is at its
-// memory limit. The timeout restarts whenever one of them succeeds.
 func (l *loader) writeBatch(ctx context.Context, batch *bulk.Batch) error {
+	getKey := func(entry bulk.Entry) string { return entry.Key }
+	return writeEntries(ctx, l, batch.Entries, getKey, func(ctx context.Context, entries []bulk.Entry) (bulk.Outcome, error) {
+		remaining := new(bulk.Batch)
+		for _, entry := range entries {
+			remaining.Add(entry)
+		}
+		return l.target.Client.WriteBatch(ctx, l.destination, remaining)
+	})
+}
+
+// writeEntries sends the entries that fail again, as when the node is at its
+// memory limit. The timeout restarts whenever one of them succeeds.
+func writeEntries[E any](ctx context.Context, l *loader, entries []E, getKey func(E) string, send func(context.Context, []E) (bulk.Outcome, error)) error {
 	for {
 		var outcome bulk.Outcome
 		err := l.retryWrite(ctx, func(ctx context.Context) (err error) {
-			outcome, err = l.target.Client.WriteBatch(ctx, l.destination, batch)
-			if err == nil && len(outcome.Failed) > 0 && len(outcome.Failed) == len(batch.Entries) {
+			outcome, err = send(ctx, entries)
+			if err == nil && len(outcome.Failed) > 0 && len(outcome.Failed) == len(entries) {
 				return &admin.Error{Code: admin.CodeOutcomeUnknown, Message: outcome.Failure}
 			}
 			return err
@@ -121,19 +136,22 @@ func (l *loader) writeBatch(ctx context.Context, batch *bulk.Batch) error {
 		if err != nil {
 			return err
 		}
-		l.addOutcome(batch, outcome)
+		l.addOutcome(outcome, func(index int) string { return getKey(entries[index]) })
+		if outcome.IsOutdated {
+			return ErrOutdated
+		}
 		if len(outcome.Failed) == 0 {
 			return nil
 		}
-		failed := new(bulk.Batch)
+		var failed []E
 		for _, index := range outcome.Failed {
-			failed.Add(batch.Entries[index])
+			failed = append(failed, entries[index])
 		}
-		batch = failed
+		entries = failed
 	}
 }
 
-func (l *loader) addOutcome(batch *bulk.Batch, outcome bulk.Outcome) {
+func (l *loader) addOutcome(outcome bulk.Outcome, getKey func(index int) string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.report.WrittenCount += int64(outcome.WrittenCount)
@@ -141,13 +159,16 @@ func (l *loader) addOutcome(batch *bulk.Batch, outcome bulk.Outcome) {
 	l.report.HasUnknownOutcome = l.report.HasUnknownOutcome || len(outcome.Failed) > 0
 	l.report.ExpiredCount += int64(outcome.ExpiredCount)
 	for _, index := range outcome.Different {
-		key := batch.Entries[index].Key
+		key := getKey(index)
 		if hash := xxh3.HashString(key); !l.differentKeyHashes[hash] {
 			l.differentKeyHashes[hash] = true
 			l.report.Different.AddKey(key)
 		}
 	}
 	for _, index := range outcome.TooLarge {
-		l.report.TooLarge.AddKey(batch.Entries[index].Key)
+		l.report.TooLarge.AddKey(getKey(index))
+	}
+	for _, index := range outcome.Superseded {
+		l.report.Superseded.AddKey(getKey(index))
 	}
 }

@@ -84,6 +84,15 @@ func (f *File) Restore(ctx context.Context, target Connection, progress Progress
 	})
 }
 
+// CheckTarget returns the error with which Restore would refuse target, and writes nothing.
+func (f *File) CheckTarget(ctx context.Context, target Connection) error {
+	terms, err := target.checkNode(ctx)
+	if err != nil {
+		return err
+	}
+	return terms.CheckBackupID(f.Summary.FormatID())
+}
+
 // Close closes the file.
 func (f *File) Close() error { return f.file.Close() }
 

@@ -8,13 +8,15 @@ import (
 )
 
 // RestoreKeys writes the selected records to a cluster that serves clients. It keeps existing
-// contents unless isOverwrite is set. It omits locks, which may have been released since.
-func (f *File) RestoreKeys(ctx context.Context, target Connection, isSelected func(key string) bool, isOverwrite bool, progress Progress) (Report, error) {
-	return loadInto(ctx, target, admin.Destination{HasAbsoluteTimes: true, IsOverwrite: isOverwrite}, func(ctx context.Context, send func(*bulk.Batch) error) error {
+// contents. It omits locks, which may have been released since.
+func (f *File) RestoreKeys(ctx context.Context, target Connection, selection Selection, progress Progress) (Report, error) {
+	unmatched := selection.clone()
+	report, err := loadInto(ctx, target, admin.Destination{HasAbsoluteTimes: true}, func(ctx context.Context, send func(*bulk.Batch) error) error {
 		_, err := f.visitBatches("Restoring", progress, func(batch *bulk.Batch) error {
 			selected := new(bulk.Batch)
 			for _, entry := range batch.Entries {
-				if entry.Record.Exists() && isSelected(entry.Key) {
+				if entry.Record.Exists() && selection.ContainsKey(entry.Key) {
+					unmatched.removeMatches(entry.Key)
 					selected.Add(bulk.Entry{Key: entry.Key, Record: entry.Record.WithoutLocks()})
 				}
 			}
@@ -25,4 +27,6 @@ func (f *File) RestoreKeys(ctx context.Context, target Connection, isSelected fu
 		})
 		return err
 	})
+	report.Unmatched = unmatched
+	return report, err
 }

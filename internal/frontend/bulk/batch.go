@@ -32,20 +32,24 @@ func (e *Entry) Code(c *wire.Codec) {
 	wire.String(c, &e.Record)
 }
 
-// getRestorableRecord returns the record with its idle timeout stopped. An entry has no
-// token, so its session may be live, and its client cannot reconnect before the restore.
-func (e *Entry) getRestorableRecord() record.Record {
-	if e.Record.IdleExpiresAt() == 0 {
-		return e.Record
+// stopIdleTimeout returns source with its idle timeout stopped. An entry has no token,
+// so its session may be live, and its client cannot reconnect before the restore.
+func stopIdleTimeout(source record.Record) record.Record {
+	if source.IdleExpiresAt() == 0 {
+		return source
 	}
-	return e.Record.WithIdleTimeout(e.Record.IdleTimeout())
+	return source.WithIdleTimeout(source.IdleTimeout())
+}
+
+// HasContents reports whether source would have contents if it were restored at now, in Unix milliseconds.
+func HasContents(source record.Record, now int64) bool {
+	expiresAt := stopIdleTimeout(source).ExpiresAt()
+	return source.Exists() && (expiresAt == 0 || expiresAt > now)
 }
 
 // isExpired reports whether neither contents nor locks remain at now, in Unix milliseconds.
 func (e *Entry) isExpired(now int64) bool {
-	expiresAt := e.getRestorableRecord().ExpiresAt()
-	hasContents := e.Record.Exists() && (expiresAt == 0 || expiresAt > now)
-	return !hasContents && e.Record.RetainUntil() <= now
+	return !HasContents(e.Record, now) && e.Record.RetainUntil() <= now
 }
 
 // Batch is a list of entries. Its encoding is part of the backup format.
@@ -74,14 +78,19 @@ func (b *Batch) Encode() []byte {
 	return wire.Append(make([]byte, 0, b.byteCount+lengthBytesPerEntry*len(b.Entries)), b)
 }
 
-// DecodeBatch decodes a batch and validates its records.
-func DecodeBatch(encoded []byte) (*Batch, error) {
+// decodeEntries decodes a Batch or a ChangeBatch.
+func decodeEntries(encoded []byte, batch wire.Codable) error {
 	// The count comes first. An empty entry takes 2 bytes of encoded, and 32 once decoded.
 	if entryCount, _ := binary.Uvarint(encoded); entryCount > fullBatchEntries {
-		return nil, fmt.Errorf("the batch has %d entries, and the limit is %d", entryCount, fullBatchEntries)
+		return fmt.Errorf("the batch has %d entries, and the limit is %d", entryCount, fullBatchEntries)
 	}
+	return wire.Decode(encoded, batch)
+}
+
+// DecodeBatch decodes a batch and validates its records.
+func DecodeBatch(encoded []byte) (*Batch, error) {
 	batch := new(Batch)
-	if err := wire.Decode(encoded, batch); err != nil {
+	if err := decodeEntries(encoded, batch); err != nil {
 		return nil, err
 	}
 	for index, entry := range batch.Entries {

@@ -18,6 +18,8 @@ type Cursor struct {
 	AfterKey []byte `json:"after_key"`
 	// EndPartition is the first partition beyond the range.
 	EndPartition clustermap.PartitionID `json:"end_partition"`
+	// Prefix omits the keys that do not start with it.
+	Prefix []byte `json:"prefix,omitempty"`
 	// IsContinuation is set in every cursor that ReadPage returns.
 	IsContinuation bool `json:"continuation,omitempty"`
 }
@@ -53,7 +55,7 @@ func ReadPage(ctx context.Context, source Source, cursor Cursor) (Page, error) {
 	}
 	builder := pageBuilder{page: Page{Next: cursor}}
 	for next := &builder.page.Next; !next.IsDone() && len(builder.page.Batches) == 0; {
-		scanned, err := source.Scan(ctx, next.Partition, string(next.AfterKey), node.ScanOptions{WithValues: true})
+		scanned, err := source.Scan(ctx, next.Partition, string(next.AfterKey), node.ScanOptions{Prefix: string(next.Prefix), WithValues: true})
 		if err != nil {
 			return Page{}, err
 		}

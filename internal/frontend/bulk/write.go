@@ -23,6 +23,10 @@ type Outcome struct {
 	ExpiredCount int   `json:"expired"`
 	// TooLarge has the indexes of the entries that exceed the node's limits.
 	TooLarge []int `json:"too_large"`
+	// Superseded has the indexes of the changes whose record has a higher stamp.
+	Superseded []int `json:"superseded,omitempty"`
+	// IsOutdated is set if a change was refused because of Overwrite.CreatedAt.
+	IsOutdated bool `json:"outdated,omitempty"`
 	// Failed has the indexes of the entries to send again, and Failure the
 	// error of one of them.
 	Failed  []int  `json:"failed"`
@@ -35,8 +39,6 @@ type Mode uint8
 const (
 	// KeepExisting fills a key that has expired, was deleted or has only locks, and compares any other.
 	KeepExisting Mode = iota
-	// Overwrite deletes the contents and writes the entry in one step.
-	Overwrite
 	// Restore is for the only writer of a cluster. A key with a revision is one
 	// that it has already written, even if that has only locks.
 	Restore
@@ -53,29 +55,15 @@ type Target interface {
 // WriteBatch writes the entries concurrently. It returns within the request
 // timeout, and leaves none of the records in the node's memory.
 func WriteBatch(target Target, batch *Batch, mode Mode) Outcome {
-	var pending sync.WaitGroup
-	onDone := func(*node.Request) { pending.Done() }
 	requests := make([]*node.Request, len(batch.Entries))
-	keys := make([]string, 0, len(batch.Entries))
 	now, isSynchronized := target.GetClusterTime()
 	for index, entry := range batch.Entries {
 		// This only saves a write: the owner applies the expiry too.
-		if isSynchronized && entry.isExpired(now.UnixMilli()) {
-			continue
+		if !isSynchronized || !entry.isExpired(now.UnixMilli()) {
+			requests[index] = newRequest(entry.Key, buildOperations(stopIdleTimeout(entry.Record), mode), mode == Restore)
 		}
-		operations := buildOperations(entry.getRestorableRecord(), mode)
-		requests[index] = &node.Request{
-			Key:       entry.Key,
-			Payload:   &node.Execute{Step: node.Step{Operations: operations}, IsRestore: mode == Restore},
-			Unordered: true, Done: onDone,
-		}
-		keys = append(keys, entry.Key)
-		pending.Add(1)
-		target.Submit(requests[index])
 	}
-	target.Flush()
-	pending.Wait()
-	target.EvictRecords(keys)
+	runRequests(target, requests)
 
 	var outcome Outcome
 	for index, request := range requests {
@@ -88,25 +76,46 @@ func WriteBatch(target Target, batch *Batch, mode Mode) Outcome {
 	return outcome
 }
 
-func buildOperations(source record.Record, mode Mode) []record.Operation {
-	switch mode {
-	case Restore:
-		return []record.Operation{record.RequireRevision(versioned.Version{}), record.Restore(source)}
-	case Overwrite:
-		return []record.Operation{record.Delete(), record.Restore(source).With(record.IfAbsent | record.MustSucceed)}
-	default:
-		return []record.Operation{record.Read(), record.Restore(source).With(record.IfAbsent)}
+func newRequest(key string, operations []record.Operation, isRestore bool) *node.Request {
+	return &node.Request{Key: key, Payload: &node.Execute{Step: node.Step{Operations: operations}, IsRestore: isRestore}, Unordered: true}
+}
+
+// runRequests runs those of requests that are not nil, and then releases their records.
+func runRequests(target Target, requests []*node.Request) {
+	var pending sync.WaitGroup
+	onDone := func(*node.Request) { pending.Done() }
+	keys := make([]string, 0, len(requests))
+	for _, request := range requests {
+		if request != nil {
+			keys, request.Done = append(keys, request.Key), onDone
+			pending.Add(1)
+			target.Submit(request)
+		}
 	}
+	target.Flush()
+	pending.Wait()
+	target.EvictRecords(keys)
+}
+
+// getLastResult returns the result of the request's last operation, and the failure of either.
+func getLastResult(request *node.Request) (record.Result, error) {
+	if request.Err != nil {
+		return record.Result{}, request.Err
+	}
+	result := request.GetResults()[len(request.GetResults())-1]
+	return result, result.Err()
+}
+
+func buildOperations(source record.Record, mode Mode) []record.Operation {
+	if mode == Restore {
+		return []record.Operation{record.RequireRevision(versioned.Version{}), record.Restore(source)}
+	}
+	return []record.Operation{record.Read(), record.Restore(source).With(record.IfAbsent)}
 }
 
 func (o *Outcome) addRequest(index int, source record.Record, request *node.Request) {
-	isApplied, err := false, request.Err
-	if err == nil {
-		result := &request.GetResults()[len(request.GetResults())-1]
-		isApplied, err = result.Applied, result.Err()
-	}
-	switch {
-	case isApplied:
+	switch result, err := getLastResult(request); {
+	case result.Applied:
 		o.WrittenCount++
 	case errors.Is(err, record.ErrRevisionMismatch):
 		o.ExistingCount++
@@ -114,9 +123,15 @@ func (o *Outcome) addRequest(index int, source record.Record, request *node.Requ
 		if o.ExistingCount++; !hasSameContents(record.Record(request.GetResults()[0].Value), source) {
 			o.Different = append(o.Different, index)
 		}
-	case errors.Is(err, record.ErrTooLarge), errors.Is(err, clientapi.ErrTooLarge):
-		o.TooLarge = append(o.TooLarge, index)
 	default:
+		o.addFailure(index, err)
+	}
+}
+
+func (o *Outcome) addFailure(index int, err error) {
+	if errors.Is(err, record.ErrTooLarge) || errors.Is(err, clientapi.ErrTooLarge) {
+		o.TooLarge = append(o.TooLarge, index)
+	} else {
 		o.Failed, o.Failure = append(o.Failed, index), err.Error()
 	}
 }

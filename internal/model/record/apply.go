@@ -240,6 +240,8 @@ func (e *editor) runWrite(operation *Operation) Result {
 			return e.commitDraft(operation)
 		}
 		return e.replace(operation)
+	case KindRepair:
+		return e.repair(operation)
 	}
 	return newFailure(FailureInvalidOperation, "unknown kind %d", operation.Kind)
 }
@@ -342,11 +344,7 @@ func (e *editor) replace(operation *Operation) Result {
 		if !operation.hasFlag(IfAbsent) || source.idleTimeout != 0 {
 			e.context.Suspension.discard()
 		}
-		if !e.context.HasSession {
-			e.queue = Queue{}
-		}
-		source.queue = source.queue.renumberAfter(e.queue.lastSequence)
-		source.queue.id = e.context.selectQueueID(e.queue)
+		source.queue = e.continueQueue(source.queue)
 		e.state = source
 		e.expire(&e.context)
 		e.commit(e.contents)

@@ -52,6 +52,8 @@ const (
 	KindEnqueue
 	KindTrimQueue
 	KindEnqueueWithLimit
+	KindRequireNewerStamp
+	KindRepair
 )
 
 // Flags modify an operation.

@@ -31,6 +31,8 @@ const (
 	FailureQueueReset
 	// FailureReplyTooLarge is an ErrTooLarge of one read, which does not abort its step.
 	FailureReplyTooLarge
+	FailureSuperseded
+	FailureOutdated
 )
 
 // The errors that Result.Err wraps. A failed operation changes nothing.
@@ -48,6 +50,8 @@ var (
 	ErrLocked           = errors.New("lock has another holder")
 	ErrQueueFull        = errors.New("queue is full")
 	ErrQueueReset       = errors.New("queue was reset")
+	ErrSuperseded       = errors.New("record has been overwritten with this state or a later one")
+	ErrOutdated         = errors.New("overwrite was not created in the last minutes of cluster time")
 )
 
 var failureErrors = [...]error{
@@ -65,6 +69,8 @@ var failureErrors = [...]error{
 	FailureQueueFull:        ErrQueueFull,
 	FailureQueueReset:       ErrQueueReset,
 	FailureReplyTooLarge:    ErrTooLarge,
+	FailureSuperseded:       ErrSuperseded,
+	FailureOutdated:         ErrOutdated,
 }
 
 // Result is the outcome of one Operation, whose constructor says which fields

@@ -66,7 +66,7 @@ func (m *WorkMeter) chargeOperation(operation *Operation, previous, next Record,
 		} else {
 			m.Total += elementWork * (queue.Len() + 1 - next.Queue().Len())
 		}
-	case KindSet, KindDelete, KindReplace, KindRestore:
+	case KindSet, KindDelete, KindReplace, KindRestore, KindRepair:
 		m.fieldCount = 0
 	}
 	if m.Total > MaxStepWork {

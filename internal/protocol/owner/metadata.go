@@ -22,6 +22,7 @@ type recordMetadata struct {
 	// Batches has the newest batch of each origin.
 	Batches []completedBatch
 	session.State
+	Stamp storedStamp
 }
 
 func (m *recordMetadata) Code(c *wire.Codec) {
@@ -31,7 +32,10 @@ func (m *recordMetadata) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Requests, wire.Struct)
 	wire.Slice(c, &m.Batches, wire.Struct)
 	// Format 2 ends here.
-	m.CodeTail(c)
+	hasStamp := m.Stamp != storedStamp{}
+	if m.CodeTail(c, hasStamp); hasStamp || c.HasInput() {
+		m.Stamp.Code(c)
+	}
 }
 
 // dropExpired removes the requests and batches whose window ended by now, in Unix milliseconds.

@@ -84,6 +84,7 @@ func (shard *Shard) encodeState(p *pipeline) versioned.Copy {
 	isTombstone := !s.record.Exists()
 	if s.isDecoded || isTombstone || len(s.metadata) > maxUntrimmedBytes {
 		s.getMetadata().dropExpired(shard.now.UnixMilli())
+		shard.dropExpiredStamp(&s.decoded)
 		s.metadata = shard.encodeString(&s.decoded)
 	}
 	copied := versioned.Copy{

@@ -36,6 +36,11 @@ func (r *stepRunner) applyOperations(p *pipeline, s step) (result lookup.Status,
 	if s.isFenced {
 		return lookup.StatusFenced, false
 	}
+	if len(s.operations) > 0 {
+		if stamp, createdAt, found := s.operations[0].GetStamp(); found {
+			return r.applyOverwrite(p, s, stamp, createdAt)
+		}
+	}
 	if s.hasRequestID && r.failOversizedStep(p.entry.key, &s) {
 		return r.checkGrowth(p, &s, p.latest.record), false
 	}

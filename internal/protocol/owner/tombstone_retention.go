@@ -19,6 +19,7 @@ func (shard *Shard) getTombstoneDeadline(p *pipeline) int64 {
 	deadline := max(
 		p.entry.requests.GetRetentionEnd(new(shard.steps.buildLogContext(p.entry))),
 		m.getLastExpiry(),
+		shard.getStampRetentionEnd(m),
 		shard.getFloorDeadline(m, p.entry.partition),
 		s.record.RetainUntil(),
 		s.record.IdleExpiresAt(),

@@ -33,8 +33,9 @@ func storeOperation(operation record.Operation) fieldRetention {
 }
 
 var (
-	withLiveToken = fieldRetention{reason: "it matters only while the token is live, and see Token.Token"}
-	derivedField  = fieldRetention{reason: "it is derived from other fields"}
+	withLiveToken   = fieldRetention{reason: "it matters only while the token is live, and see Token.Token"}
+	withStampExpiry = fieldRetention{reason: "see Stamp.ExpiresAt"}
+	derivedField    = fieldRetention{reason: "it is derived from other fields"}
 
 	fieldRetentions = map[string]fieldRetention{
 		"Copy.Header.Version.Sequence": {reason: "the home's sequences rise without it (O1)"},
@@ -61,11 +62,16 @@ var (
 		}},
 		"Record.queue": withLiveToken,
 
-		"Metadata.State.Generation":  storeMetadata(func(m *recordMetadata, _ int64) { m.Generation = 1 }),
-		"Metadata.Floor":             storeMetadata(func(m *recordMetadata, now int64) { m.Floor = now }),
-		"Metadata.RequestFloor":      storeMetadata(func(m *recordMetadata, now int64) { m.RequestFloor = uint64(now) }),
-		"Metadata.Requests":          storeMetadata(func(m *recordMetadata, now int64) { m.Requests = []format2Request{{ExpiresAt: now + 60_000}} }),
-		"Metadata.Batches":           storeMetadata(func(m *recordMetadata, now int64) { m.Batches = []completedBatch{{ExpiresAt: now + 60_000}} }),
+		"Metadata.State.Generation":             storeMetadata(func(m *recordMetadata, _ int64) { m.Generation = 1 }),
+		"Metadata.Floor":                        storeMetadata(func(m *recordMetadata, now int64) { m.Floor = now }),
+		"Metadata.RequestFloor":                 storeMetadata(func(m *recordMetadata, now int64) { m.RequestFloor = uint64(now) }),
+		"Metadata.Requests":                     storeMetadata(func(m *recordMetadata, now int64) { m.Requests = []format2Request{{ExpiresAt: now + 60_000}} }),
+		"Metadata.Batches":                      storeMetadata(func(m *recordMetadata, now int64) { m.Batches = []completedBatch{{ExpiresAt: now + 60_000}} }),
+		"Metadata.Stamp.ExpiresAt":              storeMetadata(func(m *recordMetadata, now int64) { m.Stamp.ExpiresAt = now }),
+		"Metadata.Stamp.Stamp.Epoch":            withStampExpiry,
+		"Metadata.Stamp.Stamp.Version.Sequence": withStampExpiry,
+		"Metadata.Stamp.Stamp.Version.Counter":  withStampExpiry,
+
 		"Metadata.State.Token.Token": {store: func(shard *Shard, p *pipeline) { shard.sessions.attachToken(p, session.Token{Token: 1}) }},
 		"Metadata.State.Token.GraceDeadline": {store: func(shard *Shard, p *pipeline) {
 			shard.sessions.setToken(p, session.Token{Token: 1, GraceDeadline: shard.now.UnixMilli() + 1})

@@ -8,10 +8,10 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
-// CodeTail codes all of s but its Generation. It must come last in its encoding, because
-// each format has appended its fields, and omits them while they and all later ones are zero.
-func (s *State) CodeTail(c *wire.Codec) {
-	hasSection := func(isNeeded bool) bool { return isNeeded || c.Decoding() && c.HasInput() }
+// CodeTail codes all of s but its Generation. Each format has appended its fields, and omits them while
+// they and all later ones are zero. So it must come last in its encoding, unless isFollowed is set.
+func (s *State) CodeTail(c *wire.Codec, isFollowed bool) {
+	hasSection := func(isNeeded bool) bool { return isNeeded || isFollowed || c.Decoding() && c.HasInput() }
 	if hasSection(!c.Decoding()) {
 		s.Token.codeFormat3(c)
 		s.Events.codeFormat3(c)

@@ -12,7 +12,7 @@ import (
 
 type encodedState struct{ State }
 
-func (s *encodedState) Code(c *wire.Codec) { s.CodeTail(c) }
+func (s *encodedState) Code(c *wire.Codec) { s.CodeTail(c, false) }
 
 func TestEveryCombinationOfOptionalFieldsIsDecoded(t *testing.T) {
 	setters := []func(*State){

@@ -1,6 +1,6 @@
 package mutation
 
-// queueMutations remove rules Q1 to Q4.
+// queueMutations remove rules Q1 to Q6.
 var queueMutations = []mutation{
 	{
 		"Q1 a token without a handle keeps the idle timeout", "record.TestIdleTimeoutWithoutHandleEndsWithContents",
@@ -32,7 +32,7 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q2 a restore reuses sequence numbers", "record.TestQueueNumberingContinuesWhileTokenIsLive",
-		replaceText("model/record", "if !e.context.HasSession {", "{"),
+		replaceText("model/record#continueQueue", "if !e.context.HasSession {", "{"),
 	},
 	{
 		"Q3 a cursor may exceed the queue", "record.TestQueueMatchesModel",
@@ -57,5 +57,37 @@ var queueMutations = []mutation{
 	{
 		"Q4 a queue may fill its record", "record.TestFullQueueLeavesSpaceForFields",
 		replaceText("model/record", "-e.context.MaxBytes/fieldReserveDivisor", ""),
+	},
+	{
+		"Q5 an older overwrite replaces a newer one", "owner.TestOverwriteNeverGoesBack",
+		replaceText("protocol/owner#applyOverwrite", "case order <= 0:", "case order == 0:"),
+	},
+	{
+		"Q5 a repeated overwrite runs again", "owner.TestRepeatedRepairKeepsLaterWriteOfHolder",
+		replaceText("protocol/owner#applyOverwrite", "case order <= 0:", "case order < 0:"),
+	},
+	{
+		"Q5 a purge removes a recent stamp", "owner.TestLateOverwriteDoesNotBringBackDeletedRecord",
+		replaceText("protocol/owner", "shard.getStampRetentionEnd(m),", "0,"),
+	},
+	{
+		"Q5 only the owner's clock makes an overwrite outdated", "owner.TestForgottenStampProtectsAfterTimeGoesBack",
+		replaceText("protocol/owner#applyOverwrite", "max(now, int64(m.RequestFloor))", "now"),
+	},
+	{
+		"Q5 a dropped stamp leaves no floor", "owner.TestForgottenStampProtectsAfterTimeGoesBack",
+		replaceText("protocol/owner#dropExpiredStamp", "max(m.RequestFloor, uint64(m.Stamp.ExpiresAt))", "m.RequestFloor"),
+	},
+	{
+		"Q5 an overwrite from the future outlasts the stamp", "owner.TestOverwriteMustBeRecent",
+		forceFalse("protocol/owner#applyOverwrite", "createdAt > now+r.config.BatchWindow.Milliseconds()"),
+	},
+	{
+		"Q6 a repair delivers an unchanged queue again", "record.TestRepairRenumbersOnlyChangedQueue",
+		replaceText("model/record#repair", "(hasSameEntries || operation.Number != 0)", "(hasSameEntries && false || operation.Number != 0)"),
+	},
+	{
+		"Q6 a repair replaces the idle timeout of a session", "record.TestRepairKeepsLocksAndIdleTimeoutOfSession",
+		forceTrue("model/record#repair", "!e.context.HasSession"),
 	},
 }

@@ -40,7 +40,7 @@ var experimentPlans = slices.Concat(
 	planExperiments(reserveSlotsOfLateVoters, slowVoterExperiments),
 	planExperiments(detectUnbatchedWrites, loneWriteExperiments),
 	planExperiments(shortenRetryWindow, requestIDExperiments),
-	planExperiments(hastenPurges, purgeExperiments),
+	planExperiments(hastenPurges, purgeExperiments, overwriteExperiments),
 	planExperiments(disableLogs, failedAcquireExperiments),
 	planExperiments(shortenIdleTimeout, []experimentKind{{"load before the limit of an absence", 7, 8, awaitPreload}}),
 	planExperiments(prolongDemotions, []experimentKind{
