@@ -8,6 +8,9 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
+// roundTripReasons are the demotions that round trips can cause.
+const roundTripReasons = clustermap.Slow | clustermap.Saturated | clustermap.Late
+
 // FaultSignals holds the reasons for a demotion that the latest reports show.
 type FaultSignals map[clustermap.Incarnation]clustermap.Demotion
 
@@ -29,13 +32,55 @@ func (o observation) exceeds(limit time.Duration) bool {
 
 // CompareReports finds the slow members and disks (D2), and updates the overload signal (D4).
 func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
+	interval := min(now-d.comparedAt, lease)
+	d.comparedAt = now
+	d.collectObservations()
 	// The stable members carry the load of all, so they are compared only with each other (M26).
-	observations := d.collectObservations()
-	usualRoundTrip, areStableLate := summarizeRoundTrips(d.stableMembers, observations)
-	overallRoundTrip, areAllLate := summarizeRoundTrips(d.members, observations)
-	if areStableLate || areAllLate {
+	usualRoundTrip, areStableLate := summarizeRoundTrips(d.stableMembers)
+	overallRoundTrip, areAllLate := summarizeRoundTrips(d.members)
+	if d.usualRoundTrip = usualRoundTrip; areStableLate || areAllLate {
 		d.RecordOverload(now, lease)
 	}
+	d.updateUsualDiskDelays()
+	for _, state := range d.stableMembers {
+		d.recordWeakSignal(state, roundTripResource, d.hasSlowRoundTrips(state, slowDelayFactor, overallRoundTrip), interval, now)
+		d.recordWeakSignal(state, diskResource, d.hasSlowDisk(state, slowDelayFactor) || state.report.IsSyncOverdue, interval, now)
+	}
+	d.updateMinDurations(now)
+	d.markLoadedMembers()
+
+	signals := FaultSignals{}
+	for _, state := range d.members {
+		factor := time.Duration(slowDelayFactor)
+		// An overload must not restore a demoted member, which would be demoted again after it. But while
+		// writes lack a copy or a zone without that member, it stays demoted only by the usual limits.
+		if slowReasons := state.demotion & (clustermap.Slow | clustermap.SlowDisk); d.IsOverloaded(now) && (slowReasons == 0 || d.canSpareDemotedMembers) {
+			factor, signals[state.incarnation] = overloadDelayFactor, slowReasons
+		}
+		isSlow := d.hasSlowRoundTrips(state, factor, overallRoundTrip) && !d.isExplainedByZoneLoad(state)
+		if history := &state.histories[roundTripResource]; history.timer.recordSignal(&d.config, isSlow, interval, history.minDuration) {
+			signals[state.incarnation] |= clustermap.Slow
+		}
+		if !state.isStable {
+			continue // It has no disk.
+		}
+		if history := &state.histories[diskResource]; history.timer.recordSignal(&d.config, d.hasSlowDisk(state, factor), interval, history.minDuration) {
+			signals[state.incarnation] |= clustermap.SlowDisk
+		}
+		if state.report.IsDiskFailed {
+			// Its last sync must not demote it as slow once it works again.
+			signals[state.incarnation] = signals[state.incarnation]&^clustermap.SlowDisk | clustermap.FailedDisk
+		}
+	}
+	d.updateSaturation(interval, now, lease)
+	d.recordHandoverDelays(max(usualRoundTrip, overallRoundTrip), interval)
+	for _, state := range d.members {
+		state.lateness.recordSignal(signals[state.incarnation] != 0, now)
+	}
+	return signals
+}
+
+func (d *Detector) updateUsualDiskDelays() {
 	var syncDelays, readDelays []time.Duration
 	for _, state := range d.stableMembers {
 		if state.report.SyncDelay > 0 && !state.demotion.Has(clustermap.SlowDisk) {
@@ -47,51 +92,41 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 	}
 	// In an idle cluster only a demoted member syncs, so the others' last delay must serve.
 	d.usualSyncDelay = cmp.Or(findUsualDelay(syncDelays), d.usualSyncDelay)
-
 	// A reader also waits for a processor after each read, so the minimum rises in an overload too.
-	usualReadDelay := max(findUsualDelay(readDelays), SlowRead/slowDelayFactor)
+	d.usualReadDelay = max(findUsualDelay(readDelays), SlowRead/slowDelayFactor)
+}
 
-	signals := FaultSignals{}
-	for _, state := range d.members {
-		factor := time.Duration(slowDelayFactor)
-		// An overload must not restore a demoted member, which would be demoted again after it. But while
-		// writes lack a copy or a zone without that member, it stays demoted only by the usual limits.
-		if slowReasons := state.demotion & (clustermap.Slow | clustermap.SlowDisk); d.IsOverloaded(now) && (slowReasons == 0 || d.canSpareDemotedMembers) {
-			factor, signals[state.incarnation] = overloadDelayFactor, slowReasons
-		}
-		compared, comparedRoundTrip := d.stableMembers, usualRoundTrip
-		if !state.isStable {
-			compared, comparedRoundTrip = d.members, overallRoundTrip
-		}
-		observed := observations[state.incarnation]
-		if observed.exceeds(max(d.config.SlowRoundTrip, factor*comparedRoundTrip)) && observed.exceeds(factor*findUsualRoundTripWithout(state, compared, observations)) {
-			signals[state.incarnation] |= clustermap.Slow
-		}
-		if !state.isStable {
-			continue // It has no disk.
-		}
-		if d.usualSyncDelay > 0 && state.report.SyncDelay > max(d.config.SlowSync, factor*d.usualSyncDelay) || state.report.ReadDelay > factor*usualReadDelay {
-			signals[state.incarnation] |= clustermap.SlowDisk
-		}
-		if state.report.IsDiskFailed {
-			// Its last sync must not demote it as slow once it works again.
-			signals[state.incarnation] = signals[state.incarnation]&^clustermap.SlowDisk | clustermap.FailedDisk
-		}
+// hasSlowRoundTrips compares an ephemeral member with all others, whose usual round trip is overallRoundTrip.
+func (d *Detector) hasSlowRoundTrips(state *memberState, factor, overallRoundTrip time.Duration) bool {
+	compared, comparedRoundTrip := d.stableMembers, d.usualRoundTrip
+	if !state.isStable {
+		compared, comparedRoundTrip = d.members, overallRoundTrip
 	}
-	d.updateSaturation(observations, usualRoundTrip, now, lease)
-	d.recordHandoverDelays(observations, max(usualRoundTrip, overallRoundTrip), now, lease)
-	for _, state := range d.members {
-		state.lateness.recordSignal(signals[state.incarnation] != 0, now)
+	return state.observed.exceeds(max(d.config.SlowRoundTrip, factor*comparedRoundTrip)) && state.observed.exceeds(factor*findUsualRoundTripWithout(state, compared))
+}
+
+func (d *Detector) hasSlowDisk(state *memberState, factor time.Duration) bool {
+	return d.usualSyncDelay > 0 && state.report.SyncDelay > max(d.config.SlowSync, factor*d.usualSyncDelay) || state.report.ReadDelay > factor*d.usualReadDelay
+}
+
+// ListEvidence returns the latest measurements of a member, and the usual ones, as attributes for a log.
+func (d *Detector) ListEvidence(incarnation clustermap.Incarnation) []any {
+	state := d.byIncarnation[incarnation]
+	if state == nil {
+		return nil
 	}
-	return signals
+	return []any{
+		"round_trips", state.observed.delays, "usual_round_trip", d.usualRoundTrip,
+		"sync", state.report.SyncDelay, "usual_sync", d.usualSyncDelay, "read", state.report.ReadDelay, "usual_read", d.usualReadDelay,
+	}
 }
 
 // summarizeRoundTrips returns the usual round trip of members, and whether most of them answer late.
-func summarizeRoundTrips(members []*memberState, observations map[clustermap.Incarnation]observation) (usualRoundTrip time.Duration, areMostLate bool) {
+func summarizeRoundTrips(members []*memberState) (usualRoundTrip time.Duration, areMostLate bool) {
 	var roundTrips []time.Duration
 	lateCount := 0
 	for _, state := range members {
-		if observed, isObserved := observations[state.incarnation]; isObserved {
+		if observed := state.observed; len(observed.delays) > 0 {
 			if roundTrips = append(roundTrips, observed.delays[0]); len(observed.delays) >= minObserverCount && !observed.hasFastLink {
 				lateCount++
 			}
@@ -102,13 +137,13 @@ func summarizeRoundTrips(members []*memberState, observations map[clustermap.Inc
 
 // findUsualRoundTripWithout ignores what observer has measured. At the start of an overload, the member whose report is
 // oldest would otherwise be the only one that no observer finds fast. In a larger cluster it observes too few for that.
-func findUsualRoundTripWithout(observer *memberState, members []*memberState, observations map[clustermap.Incarnation]observation) time.Duration {
+func findUsualRoundTripWithout(observer *memberState, members []*memberState) time.Duration {
 	if len(members) > 3*len(observer.report.RoundTrips) {
 		return 0
 	}
 	var roundTrips []time.Duration
 	for _, state := range members {
-		delays := observations[state.incarnation].delays
+		delays := state.observed.delays
 		if len(delays) > 1 && slices.ContainsFunc(observer.report.RoundTrips, func(own RoundTrip) bool { return own.Peer == state.incarnation && own.Delay == delays[0] }) {
 			delays = delays[1:]
 		}
@@ -121,25 +156,25 @@ func findUsualRoundTripWithout(observer *memberState, members []*memberState, ob
 
 // collectObservations also notes the suspected members. It ignores reports about expelled
 // ones, which outlast them by a renewal.
-func (d *Detector) collectObservations() map[clustermap.Incarnation]observation {
-	observations, isSuspected := map[clustermap.Incarnation]observation{}, map[clustermap.Incarnation]bool{}
+func (d *Detector) collectObservations() {
+	for _, state := range d.members {
+		state.observed, state.isSuspected = observation{}, false
+	}
 	for _, observer := range d.members {
 		for _, peer := range observer.report.Unreachable {
-			isSuspected[peer] = true
+			if state := d.byIncarnation[peer]; state != nil {
+				state.isSuspected = true
+			}
 		}
 		for _, roundTrip := range observer.report.RoundTrips {
-			if observed := observations[roundTrip.Peer]; d.byIncarnation[roundTrip.Peer] != nil {
+			if state := d.byIncarnation[roundTrip.Peer]; state != nil {
+				observed := &state.observed
 				observed.delays = append(observed.delays, roundTrip.Delay)
 				slices.Sort(observed.delays)
 				observed.hasFastLink = observed.hasFastLink || !d.config.showsQueue(roundTrip.Delay, roundTrip.Baseline)
-				observations[roundTrip.Peer] = observed
 			}
 		}
 	}
-	for _, state := range d.members {
-		state.isSuspected = isSuspected[state.incarnation]
-	}
-	return observations
 }
 
 // findUsualDelay returns the highest of delays without their upper third, so that one zone

@@ -34,6 +34,8 @@ type Config struct {
 	// A member leaves its replica sets once a fault signal has lasted LatenessDelay, and returns
 	// when it has had no fault signal for LatenessHold, or longer after a relapse (D6).
 	LatenessDelay, LatenessHold time.Duration
+	// MaxTransientDuration is how long a fault signal must last before it counts, while signals come and go on many members (D10).
+	MaxTransientDuration time.Duration
 	// OverdueSync is the age from which a single sync in progress makes a member late (D6).
 	OverdueSync time.Duration
 	// IsLosingPackets reports whether the direct link to address needs many retransmissions (M15).
@@ -58,6 +60,8 @@ func DefaultConfig() Config {
 		LatenessDelay:     150 * time.Millisecond,
 		OverdueSync:       100 * time.Millisecond,
 		LatenessHold:      4 * time.Second,
+
+		MaxTransientDuration: 4 * time.Second,
 	}
 }
 

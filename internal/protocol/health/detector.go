@@ -30,7 +30,9 @@ type Detector struct {
 	members, stableMembers []*memberState
 	byIncarnation          map[clustermap.Incarnation]*memberState
 
-	overloadedUntil, usualSyncDelay, comparedAt time.Duration
+	overloadedUntil, comparedAt time.Duration
+	// These are what two thirds of the stable members achieve (D2).
+	usualRoundTrip, usualSyncDelay, usualReadDelay time.Duration
 	// connectedAt estimates when the members that have joined will have connected to each other.
 	connectedAt time.Duration
 	// canSpareDemotedMembers is set if the others can form full replica sets, in as many zones as all can.
@@ -44,6 +46,7 @@ type memberState struct {
 	incarnation clustermap.Incarnation
 	demotion    clustermap.Demotion
 	report      Report
+	zone        string
 	isStable    bool
 
 	hasRenewed, hasWatcher, isSuspected bool
@@ -68,6 +71,11 @@ type memberState struct {
 	blockingTime time.Duration
 	saturation   saturation
 	lateness     lateness
+	histories    [resourceCount]signalHistory
+	// hasZoneLoad is set while it has the work of many demoted members of its zone (D11).
+	hasZoneLoad bool
+	// observed is the result of the latest comparison.
+	observed observation
 }
 
 // NewDetector returns a detector without members.
@@ -90,13 +98,16 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 			if member.Demotion.Has(clustermap.Late) {
 				state.lateness.begin(d.config.LatenessHold, now)
 			}
+			if member.Demotion.Has(roundTripReasons) {
+				state.histories[roundTripResource].beginTransient(&d.config, now)
+			}
 			if gracePeriod > 0 {
 				// A node whose round trip exceeds a lease would otherwise be expelled after every join.
 				state.grantDueAt = now + d.config.PeerTimeout
 				d.connectedAt = min(max(d.connectedAt, now)+d.config.PingInterval/2, now+d.config.ConnectionTimeout)
 			}
 		}
-		state.demotion = member.Demotion
+		state.demotion, state.zone = member.Demotion, member.Zone
 		state.isSlow = member.Demotion.Has(clustermap.Slow) && (state.isSlow || state.excusedUntil <= state.confirmedAt)
 		d.members, d.byIncarnation[member.Incarnation] = append(d.members, state), state
 		if state.isStable = member.IsStable(); state.isStable {

@@ -86,7 +86,7 @@ func (d *Detector) showsLateness(state *memberState, countsOverdueSyncs bool, no
 	}
 	// An overdue sync waits briefly for the reports of any members that have stalled with it.
 	return current.signalSince != 0 && current.comparedAt >= current.signalSince+d.config.LatenessDelay ||
-		countsOverdueSyncs && current.overdueSince != 0 && now >= current.overdueSince+d.config.OverdueSync/overdueDelayDivisor
+		countsOverdueSyncs && current.overdueSince != 0 && now >= current.overdueSince+d.config.OverdueSync/overdueDelayDivisor+state.histories[diskResource].minDuration
 }
 
 // IsLate reports whether the member should be in no open replica set (D6).

@@ -24,18 +24,20 @@ const (
 type saturation struct {
 	// lateSince is 0 unless its round trips have been late in every comparison since then.
 	lateSince time.Duration
+	timer     signalTimer
 	hold
 }
 
-// updateSaturation marks the members whose round trips have been far above usualRoundTrip
+// updateSaturation marks the members whose round trips have been far above the usual one
 // for SaturationDelay, the slowest first.
-func (d *Detector) updateSaturation(observations map[clustermap.Incarnation]observation, usualRoundTrip, now, lease time.Duration) {
-	maxRoundTrip := max(minSaturationFactor*d.config.SlowRoundTrip, saturationFactor*usualRoundTrip)
+func (d *Detector) updateSaturation(interval, now, lease time.Duration) {
+	maxRoundTrip := max(minSaturationFactor*d.config.SlowRoundTrip, saturationFactor*d.usualRoundTrip)
 	var candidates []*memberState
 	freeCount := len(d.stableMembers) / saturationDivisor
 	for _, state := range d.stableMembers {
 		current := &state.saturation
-		if observations[state.incarnation].exceeds(maxRoundTrip) {
+		isShown := state.observed.exceeds(maxRoundTrip) && !d.isExplainedByZoneLoad(state)
+		if current.timer.recordSignal(&d.config, isShown, interval, state.histories[roundTripResource].minDuration) {
 			current.lateSince = cmp.Or(current.lateSince, now)
 		} else {
 			current.lateSince = 0
@@ -54,7 +56,7 @@ func (d *Detector) updateSaturation(observations map[clustermap.Incarnation]obse
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b *memberState) int {
-		return cmp.Compare(observations[b.incarnation].delays[0], observations[a.incarnation].delays[0])
+		return cmp.Compare(b.observed.delays[0], a.observed.delays[0])
 	})
 	for _, state := range candidates[:min(len(candidates), max(freeCount, 0))] {
 		state.saturation.begin(d.config.SaturationHold, now)

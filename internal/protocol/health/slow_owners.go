@@ -11,11 +11,10 @@ import (
 
 // recordHandoverDelays adds the time since the last comparison for each member that answers
 // far too late, and subtracts it for the others, so that one prompt reply resets nothing.
-func (d *Detector) recordHandoverDelays(observations map[clustermap.Incarnation]observation, usualRoundTrip, now, lease time.Duration) {
-	interval, limit := min(now-d.comparedAt, lease), max(d.config.MaxRoundTrip, overloadDelayFactor*usualRoundTrip)
-	d.comparedAt = now
+func (d *Detector) recordHandoverDelays(usualRoundTrip, interval time.Duration) {
+	limit := max(d.config.MaxRoundTrip, overloadDelayFactor*usualRoundTrip)
 	for _, state := range d.members {
-		if observations[state.incarnation].exceeds(limit) {
+		if state.observed.exceeds(limit) {
 			state.blockingTime += interval
 		} else {
 			state.blockingTime = max(state.blockingTime-interval, 0)

@@ -114,7 +114,7 @@ func TestRelapsingMembersStopDisplacingEachOther(t *testing.T) {
 func TestDemotionsAreLimited(t *testing.T) {
 	c := startCluster(t, 2*leader.DemotionDivisor)
 	c.reportRoundTrips(c.nodes, c.listPlainMembers()[:6]...)
-	c.run(3 * time.Second)
+	c.run(3*time.Second + health.DefaultConfig().MaxTransientDuration)
 	require.Len(t, c.listDemoted(), 5)
 }
 

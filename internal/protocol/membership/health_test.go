@@ -283,7 +283,7 @@ func TestSlowThirdOfMembersIsDemotedAndIsNoOverload(t *testing.T) {
 	slow := c.listPlainMembers()[:4]
 	c.reportRoundTrips(c.nodes, slow...)
 	c.reportRoundTrips(slow, c.nodes...)
-	c.run(2 * time.Second)
+	c.run(2*time.Second + health.DefaultConfig().MaxTransientDuration) // They are in different zones (D10).
 	require.ElementsMatch(t, slow, c.listDemoted())
 	require.False(t, c.nodes[0].isClusterOverloaded())
 }

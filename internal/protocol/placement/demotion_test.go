@@ -42,6 +42,7 @@ func TestDemotedMemberLosesOnlyAffectedRoles(t *testing.T) {
 		require.Equal(t, demotion, c.current.FindMemberByName("n0").Demotion)
 
 		c.setDemotion("n0", 0)
+		c.run(probationFactor * c.config.RebalanceDelay)
 		c.runUntilStable()
 		requireBalanced(t, c, "after the demotion")
 	}

@@ -11,6 +11,8 @@ import (
 type homeTable struct {
 	members    []clustermap.Incarnation // ascending
 	partitions [][]int
+	// receivers are the indexes of the members that may gain partitions.
+	receivers []int
 	// orphans are the partitions whose home is not in members.
 	orphans []int
 }
@@ -28,7 +30,7 @@ func rankHome(member *clustermap.Member) int {
 	}
 }
 
-func buildHomeTable(draft *clustermap.Map) homeTable {
+func buildHomeTable(draft *clustermap.Map, onProbation probations) homeTable {
 	var table homeTable
 	bestRank := math.MaxInt
 	for member := range draft.ListStableMembers() {
@@ -38,7 +40,7 @@ func buildHomeTable(draft *clustermap.Map) homeTable {
 			table.members = append(table.members, member.Incarnation)
 		}
 	}
-	table.partitions = make([][]int, len(table.members))
+	table.partitions, table.receivers = make([][]int, len(table.members)), onProbation.listReceivers(table.members)
 	for id, partition := range draft.Partitions {
 		if index, found := slices.BinarySearch(table.members, partition.Home); found {
 			table.partitions[index] = append(table.partitions[index], id)
@@ -49,17 +51,14 @@ func buildHomeTable(draft *clustermap.Map) homeTable {
 	return table
 }
 
-// findExtremes returns the indexes of the members with the fewest and the most partitions.
+// findExtremes returns the indexes of the receiver with the fewest partitions, and of the member with the most.
 func (t *homeTable) findExtremes() (lightest, heaviest int) {
-	fewest, most := len(t.partitions[0]), len(t.partitions[0])
 	for index, partitions := range t.partitions {
-		if count := len(partitions); count < fewest {
-			lightest, fewest = index, count
-		} else if count > most {
-			heaviest, most = index, count
+		if len(partitions) > len(t.partitions[heaviest]) {
+			heaviest = index
 		}
 	}
-	return lightest, heaviest
+	return slices.MinFunc(t.receivers, func(a, b int) int { return len(t.partitions[a]) - len(t.partitions[b]) }), heaviest
 }
 
 func (t *homeTable) assign(draft *clustermap.Map, id, memberIndex int) {
@@ -69,8 +68,8 @@ func (t *homeTable) assign(draft *clustermap.Map, id, memberIndex int) {
 
 // assignOrphanedHomes gives a new home to each partition that needs one, and
 // leaves the others alone (M4).
-func assignOrphanedHomes(draft *clustermap.Map) {
-	table := buildHomeTable(draft)
+func assignOrphanedHomes(draft *clustermap.Map, onProbation probations) {
+	table := buildHomeTable(draft, onProbation)
 	for _, id := range table.orphans {
 		if len(table.members) > 0 {
 			lightest, _ := table.findExtremes()
@@ -82,11 +81,11 @@ func assignOrphanedHomes(draft *clustermap.Map) {
 }
 
 // rebalanceHomes moves up to maxMoves homes and returns the number moved.
-func rebalanceHomes(draft *clustermap.Map, maxMoves int) int {
+func rebalanceHomes(draft *clustermap.Map, onProbation probations, maxMoves int) int {
 	if countServingMembers(draft) == 0 {
 		return 0
 	}
-	table := buildHomeTable(draft)
+	table := buildHomeTable(draft, onProbation)
 	for moveCount := range maxMoves {
 		lightest, heaviest := table.findExtremes()
 		partitions := table.partitions[heaviest]

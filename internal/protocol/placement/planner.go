@@ -114,12 +114,13 @@ type Input struct {
 // Planner computes the changes of the map during one leader term. It is not
 // safe for concurrent use.
 type Planner struct {
-	config   Config
-	layout   *layout // nil until the cluster can be placed
-	reports  syncReports
-	logs     logPlanner
-	budget   mapBudget
-	overload overloadTimer
+	config     Config
+	layout     *layout // nil until the cluster can be placed
+	reports    syncReports
+	logs       logPlanner
+	budget     mapBudget
+	overload   overloadTimer
+	probations probations
 
 	rebalanceAt, repairAt time.Duration
 	repairStep            int
@@ -142,7 +143,7 @@ type conditions struct {
 
 // NewPlanner returns a planner for one leader term.
 func NewPlanner(config Config) *Planner {
-	return &Planner{budget: mapBudget{-never}, overload: overloadTimer{-never, -never}, config: config, reports: syncReports{}, logs: newLogPlanner(config), rebalanceAt: never, repairAt: never}
+	return &Planner{budget: mapBudget{-never}, overload: overloadTimer{-never, -never}, config: config, reports: syncReports{}, probations: probations{}, logs: newLogPlanner(config), rebalanceAt: never, repairAt: never}
 }
 
 // RecordSync records that from has copied partition under number (R5) or, if
@@ -306,7 +307,8 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	for id, partition := range draft.Partitions {
 		draft.Partitions[id] = recordFacts(draft, partition, p.reports.find(clustermap.PartitionID(id), partition.ConfigNumber), input.LostDisks)
 	}
-	assignOrphanedHomes(draft)
+	p.probations.update(&p.config, draft, now)
+	assignOrphanedHomes(draft, p.probations)
 	if p.layout.update(draft, input) {
 		p.rebalanceAt = min(p.rebalanceAt, now+p.config.RebalanceDelay)
 	}
@@ -315,11 +317,11 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 		p.rebalanceAt = now + p.config.RebalanceDelay
 	}
 	if now >= p.rebalanceAt {
-		p.rebalanceAt = never
+		p.rebalanceAt = p.probations.findNextEnd()
 		// Each move of a home stops its grants until the slowest member has reported (O8).
 		if moveCount := p.layout.rebalance(now); p.conditions.postponesWork {
 			p.rebalanceAt = now + p.config.RebalanceDelay
-		} else if moveCount+rebalanceHomes(draft, max(1, p.config.MaxHomeMoves)) > 0 {
+		} else if moveCount+rebalanceHomes(draft, p.probations, max(1, p.config.MaxHomeMoves)) > 0 {
 			p.rebalanceAt = now + p.config.RebalanceInterval
 		}
 	}

@@ -133,6 +133,7 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 	membership.DemotionDelay, membership.DemotionBackoff, membership.Health.SlowSync = lease/2, lease, lease/4
 	membership.Health.SaturationDelay, membership.Health.SaturationHold = lease/4, 2*lease
 	membership.Health.LatenessDelay, membership.Health.LatenessHold, membership.Health.OverdueSync = lease/4, lease, lease/4
+	membership.Health.MaxTransientDuration = 2 * lease
 
 	placement := &membership.Placement
 	placement.ReplacementDelay, placement.RebalanceDelay, placement.BatchInterval = lease, lease/2, lease/10

@@ -80,7 +80,9 @@ func TestSlowMemberLosesRolesAndKeepsHandles(t *testing.T) {
 
 					end()
 					s.runTakeovers(others, 10*time.Second)
-					require.True(t, s.hasHomes(slow) && s.hasReplicas(slow))
+					require.True(t, s.hasReplicas(slow))
+					s.runTakeovers(others, 10*time.Second) // the probation of D8
+					require.True(t, s.hasHomes(slow))
 					require.Zero(t, s.invariants.expulsionCount)
 					require.EqualValues(t, 1, s.counters["demotions"])
 				})

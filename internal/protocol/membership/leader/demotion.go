@@ -206,7 +206,8 @@ func (l *Leader) followDemotions(previous *clustermap.Map, change *messages.MapC
 	}
 	for _, member := range change.Delta.Members {
 		if before := cmp.Or(previous.FindMember(member.Incarnation), new(clustermap.Member)); before.Demotion != member.Demotion {
-			l.member.Logger.Warn("demotion changed", "name", member.Name, "reasons", member.Demotion.String())
+			attributes := []any{"name", member.Name, "reasons", member.Demotion.String()}
+			l.member.Logger.Warn("demotion changed", append(attributes, l.leases.detector.ListEvidence(member.Incarnation)...)...)
 		}
 	}
 }
