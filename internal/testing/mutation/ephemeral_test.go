@@ -54,7 +54,7 @@ var ephemeralMutations = []mutation{
 	{
 		"M26 stable members are compared with ephemeral ones", "simulator.TestBusyStableMembersAreNotSlowBesideIdleEphemeralOnes",
 		slices.Concat(
-			replaceText("protocol/health", "summarizeRoundTrips(d.stableMembers,", "summarizeRoundTrips(d.members,"),
+			replaceText("protocol/health", "summarizeRoundTrips(d.stableMembers)", "summarizeRoundTrips(d.members)"),
 			replaceText("protocol/health", "comparedRoundTrip := d.stableMembers,", "comparedRoundTrip := d.members,"),
 		),
 	},

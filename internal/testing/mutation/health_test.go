@@ -220,7 +220,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"D2 slow reads demote nobody", "membership.TestSlowReadsDemoteOnlyAnOutlier",
-		forceFalse("protocol/health", "state.report.ReadDelay > factor*usualReadDelay"),
+		forceFalse("protocol/health", "state.report.ReadDelay > factor*d.usualReadDelay"),
 	},
 	{
 		"R16 a scan returns the copy without a value", "replication.TestScanTakesNoValuesFromDemotedVoter",
