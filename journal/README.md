@@ -54,6 +54,7 @@ Decisions are in `design/`, series of measurements in `measurements/`, and bugs 
 - [Reads that depend on no clock are optional](design/confirmed-reads.md): O7
 - [One exchange confirms all reads](design/read-barrier.md): O24 to O26
 - [The CPU of a lightly loaded cluster](design/light-load.md)
+- [A large heap gets huge pages](design/huge-pages.md)
 - [The first read of an absent key writes nothing](design/misses.md): O17
 - [A committed acquire is final](design/final-acquires.md)
 - [An acquire that has waited yields to newer ones](design/late-acquires.md)

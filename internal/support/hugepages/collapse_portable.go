@@ -1,0 +1,12 @@
+//go:build !linux || roamkv_portable
+
+package hugepages
+
+import (
+	"errors"
+	"time"
+)
+
+func isOnRequest() bool { return false }
+
+func collapseHeap(func(time.Duration) bool) error { return errors.ErrUnsupported }
