@@ -43,6 +43,9 @@ func (w *worker) parkOperation(op *operation) bool {
 
 // submitParked ends the parking of the operations of s.
 func (w *worker) submitParked(s *session) {
+	if s.parked.Load() == nil {
+		return
+	}
 	if parked := s.parked.Swap(nil); parked != nil {
 		for _, op := range parked.close() {
 			w.callers.submit(&op)

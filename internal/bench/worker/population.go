@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/roamkv/roamkv/internal/bench/workload"
+	"github.com/roamkv/roamkv/internal/support/prefetch"
 )
 
 // population is the set of devices connected to one node. It draws a device in
@@ -22,6 +23,8 @@ type population struct {
 type group struct {
 	maxProbability float64
 	members        []*session
+	// acceptances has the share of the arrivals that each of members accepts. A rejected arrival thus reads no session.
+	acceptances []float32
 }
 
 func getGroupIndex(rank uint32) int { return bits.Len32(rank+1) - 1 }
@@ -42,7 +45,7 @@ func (p *population) add(added *session, rank uint32) {
 	groupIndex := getGroupIndex(rank)
 	group := &p.groups[groupIndex]
 	added.groupIndex, added.memberIndex = uint8(groupIndex), int32(len(group.members))
-	added.acceptance = float32(p.zipf.GetProbability(rank) / group.maxProbability)
+	group.acceptances = append(group.acceptances, float32(p.zipf.GetProbability(rank)/group.maxProbability))
 	group.members = append(group.members, added)
 	p.sessions[added.key] = added
 }
@@ -59,7 +62,8 @@ func (p *population) remove(key uint32) *session {
 	last := group.members[lastIndex]
 	last.memberIndex, group.members[removed.memberIndex] = removed.memberIndex, last
 	group.members[lastIndex] = nil
-	group.members = group.members[:lastIndex]
+	group.acceptances[removed.memberIndex] = group.acceptances[lastIndex]
+	group.members, group.acceptances = group.members[:lastIndex], group.acceptances[:lastIndex]
 	return removed
 }
 
@@ -69,7 +73,7 @@ func (p *population) deactivateAll() {
 		for _, member := range p.groups[index].members {
 			member.memberIndex = -1
 		}
-		p.groups[index].members = nil
+		p.groups[index].members, p.groups[index].acceptances = nil, nil
 	}
 }
 
@@ -92,8 +96,9 @@ func (p *population) drawSession(random *rand.Rand, point float64) *session {
 		if point -= group.getWeight(); point >= 0 {
 			continue
 		}
-		if drawn := group.members[random.IntN(len(group.members))]; random.Float32() < drawn.acceptance {
-			return drawn
+		if drawn := random.IntN(len(group.members)); random.Float32() < group.acceptances[drawn] {
+			prefetch.Object(group.members[drawn])
+			return group.members[drawn]
 		}
 		break
 	}

@@ -16,6 +16,8 @@ import (
 type session struct {
 	// handle is nil until the record is acquired, and again once it is fenced.
 	handle atomic.Pointer[target.Handle]
+	// firstHandle is what handle points to after the first acquire, which saves a cache miss in each operation.
+	firstHandle target.Handle
 	// acquireMutex lets one operation acquire while the others wait.
 	acquireMutex sync.Mutex
 	inFlight     sync.WaitGroup
@@ -34,7 +36,6 @@ type session struct {
 	isDisconnected atomic.Bool
 
 	// These fields belong to the population.
-	acceptance  float32
 	memberIndex int32
 	groupIndex  uint8
 
@@ -89,8 +90,13 @@ func (w *worker) acquireHandle(ctx context.Context, op *operation) (*target.Hand
 	if op.class == history.ClassRead || op.class == history.ClassWrite {
 		s.borrowedTrace.Store(new(*op.trace))
 	}
-	s.handle.Store(&handle)
-	return &handle, nil
+	stored := &s.firstHandle
+	if s.firstHandle != nil {
+		stored = new(target.Handle) // Other operations may still use the first.
+	}
+	*stored = handle
+	s.handle.Store(stored)
+	return stored, nil
 }
 
 // releaseSession gives up the handle of a device that has gone offline. That is not an operation

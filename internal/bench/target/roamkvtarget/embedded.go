@@ -16,11 +16,12 @@ import (
 type embeddedClient struct {
 	*observer
 	*statusPoller
-	public *roamkv.Node
+	public        *roamkv.Node
+	hasLeaseReads bool
 }
 
 func newEmbeddedClient(plan *target.Plan, public *roamkv.Node, poller *statusPoller) *embeddedClient {
-	return &embeddedClient{observer: newObserver(plan, node.From(public)), statusPoller: poller, public: public}
+	return &embeddedClient{observer: newObserver(plan, node.From(public)), statusPoller: poller, public: public, hasLeaseReads: plan.Workload.LeaseReads}
 }
 
 func (c *embeddedClient) WaitUntilReady(ctx context.Context) error {
@@ -53,7 +54,7 @@ func (c *embeddedClient) Acquire(ctx context.Context, key string, generation uin
 	if err != nil {
 		return nil, err
 	}
-	return &embeddedHandle{handle, c.internal}, nil
+	return c.wrapHandle(handle), nil
 }
 
 // combiningClient implements target.Combiner. It is a separate type so that
@@ -67,21 +68,35 @@ func (c combiningClient) AcquireAndWrite(ctx context.Context, key string, genera
 	}
 	handle, previous, err := c.public.AcquireAndApply(ctx, key, changes, roamkv.WithGeneration(generation))
 	if result.Previous, err = decodeFields(previous, err); err == nil {
-		result.Handle = &embeddedHandle{handle, c.internal}
+		result.Handle = c.wrapHandle(handle)
 	}
 	return result, err
 }
 
-type embeddedHandle struct {
-	handle   *roamkv.Handle
+func (c *embeddedClient) wrapHandle(handle *roamkv.Handle) target.Handle {
+	if c.hasLeaseReads {
+		return &leasedHandle{embeddedHandle{handle}, c.internal}
+	}
+	return embeddedHandle{handle}
+}
+
+// embeddedHandle is one pointer, so an interface holds it without an allocation, as an application holds its handle.
+type embeddedHandle struct{ handle *roamkv.Handle }
+
+func (h embeddedHandle) Token() uint64 { return h.handle.Token() }
+
+// TryRead always fails, because a confirmed read waits for other nodes.
+func (embeddedHandle) TryRead() (target.Contents, bool) { return target.Contents{}, false }
+
+// leasedHandle is for a node with lease_reads.
+type leasedHandle struct {
+	embeddedHandle
 	internal *node.Node
 }
 
-func (h *embeddedHandle) Token() uint64 { return h.handle.Token() }
-
 // TryRead is the path that Handle.Get takes first, plus a lookup of the key.
 // Get itself may block, which would delay the load generator.
-func (h *embeddedHandle) TryRead() (target.Contents, bool) {
+func (h *leasedHandle) TryRead() (target.Contents, bool) {
 	record, ok := h.internal.ReadFenced(h.handle.Key(), h.handle.Token())
 	if !ok {
 		return target.Contents{}, false
@@ -90,19 +105,19 @@ func (h *embeddedHandle) TryRead() (target.Contents, bool) {
 	return contents, err == nil
 }
 
-func (h *embeddedHandle) Read(ctx context.Context) (target.Contents, error) {
+func (h embeddedHandle) Read(ctx context.Context) (target.Contents, error) {
 	return decodeFields(h.handle.Get(ctx))
 }
 
-func (h *embeddedHandle) Update(ctx context.Context, payload string) error {
+func (h embeddedHandle) Update(ctx context.Context, payload string) error {
 	return h.handle.SetField(ctx, payloadField, payload)
 }
 
-func (h *embeddedHandle) Increment(ctx context.Context) (int64, error) {
+func (h embeddedHandle) Increment(ctx context.Context) (int64, error) {
 	return h.handle.Increment(ctx, countField, 1)
 }
 
-func (h *embeddedHandle) IncrementOnce(ctx context.Context, requestID string) (int64, error) {
+func (h embeddedHandle) IncrementOnce(ctx context.Context, requestID string) (int64, error) {
 	id, err := roamkv.ParseRequestID(requestID)
 	if err != nil {
 		return 0, err
@@ -110,15 +125,15 @@ func (h *embeddedHandle) IncrementOnce(ctx context.Context, requestID string) (i
 	return h.handle.Increment(ctx, countField, 1, roamkv.WithRequestID(id))
 }
 
-func (h *embeddedHandle) Lock(ctx context.Context, holder string, timeToLive time.Duration) (string, error) {
+func (h embeddedHandle) Lock(ctx context.Context, holder string, timeToLive time.Duration) (string, error) {
 	return getLockToken(h.handle.Lock(ctx, lockName, holder, timeToLive))
 }
 
-func (h *embeddedHandle) Unlock(ctx context.Context, lockToken string) (bool, error) {
+func (h embeddedHandle) Unlock(ctx context.Context, lockToken string) (bool, error) {
 	return h.handle.Unlock(ctx, lockName, lockToken)
 }
 
-func (h *embeddedHandle) Delete(ctx context.Context) error {
+func (h embeddedHandle) Delete(ctx context.Context) error {
 	if _, err := h.handle.Delete(ctx); err != nil {
 		return err
 	}
@@ -127,7 +142,7 @@ func (h *embeddedHandle) Delete(ctx context.Context) error {
 	return nil
 }
 
-func (h *embeddedHandle) Release(ctx context.Context) error { return h.handle.Release(ctx) }
+func (h embeddedHandle) Release(ctx context.Context) error { return h.handle.Release(ctx) }
 
 type embeddedKey struct {
 	public *roamkv.Node
