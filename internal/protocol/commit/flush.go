@@ -8,6 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
+	"github.com/roamkv/roamkv/internal/support/prefetch"
 )
 
 // This file makes entries obsolete (L4, L5).
@@ -38,6 +39,7 @@ func (s *flushSchedule) expediteAll() {
 func (r *Router) Flush(key string) (isDirty bool) {
 	record := r.records[key]
 	if record != nil {
+		record.isAwaited = true
 		r.flushRecord(record, sendingUrgently)
 	}
 	return record != nil
@@ -69,6 +71,7 @@ func (r *Router) flushDueGroups(now time.Duration) {
 		}
 		mayStartOldGroup = mayStartOldGroup && !isOld
 		for ; len(group.records) > 0 && budget > 0; group.records = group.records[1:] {
+			prefetchRecords(group.records)
 			group.records[0].isScheduled = false
 			budget -= r.flushRecord(group.records[0], sendingLazily)
 		}
@@ -79,6 +82,20 @@ func (r *Router) flushDueGroups(now time.Duration) {
 		r.shared.flushTimes.recordFlush(group)
 		return true
 	})
+}
+
+// prefetchRecords precedes the flush of the first of records. A second after their writes, none is in the cache.
+func prefetchRecords(records []*dirtyRecord) {
+	const valueDistance, recordDistance, maxValueBytes = 2, 4, 2 << 10
+	if len(records) > recordDistance {
+		prefetch.Object(records[recordDistance])
+	}
+	if len(records) > valueDistance {
+		record := records[valueDistance]
+		for _, text := range [...]string{record.Key, record.sent.Value, record.GetLogged().Value, record.GetLogged().Metadata} {
+			prefetch.String(text, maxValueBytes)
+		}
+	}
 }
 
 // flushRecord sends the last logged version to the voters, unless a later one has left:
@@ -106,7 +123,10 @@ func (r *Router) sendToVoters(record *dirtyRecord, copied *versioned.Copy, state
 func (r *Router) OnCommitted(key string, version versioned.Version) {
 	r.shared.overlaps.recordCommit(key)
 	if record := r.records[key]; record != nil {
-		r.releaseEntries(record, version)
+		// The owner would only take cache misses to find that it knows of this commit.
+		if r.releaseEntries(record, version); record.HasCommitted(version) && !record.isAwaited {
+			return
+		}
 	}
 	r.Listener.OnCommitted(key, version)
 }

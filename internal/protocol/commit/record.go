@@ -23,6 +23,8 @@ type dirtyRecord struct {
 	state sendState
 	// isScheduled is set while the record is in a flushGroup.
 	isScheduled bool
+	// isAwaited is set once Flush has promised a call of OnCommitted.
+	isAwaited bool
 }
 
 // addDirtyRecord precedes the first entry of key. The voters have been given sent.

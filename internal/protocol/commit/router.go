@@ -41,7 +41,7 @@ type Stats struct {
 
 // Router commits the writes of one shard of an owner, in its log if it can and otherwise on the
 // voters. It stands between the owner and its replication.Client, and so is the Listener
-// of the latter. Its own listener gets OnCommitted for flushes too.
+// of the latter. Its own listener gets OnCommitted for the flushes that it awaits too.
 type Router struct {
 	config     Config
 	logConfig  ownerlog.Config

@@ -32,6 +32,7 @@ type routerNode struct {
 	sent         []wire.Message
 	confirmedIDs []uint64
 	loadedKeys   []string
+	commitCount  int
 }
 
 // newRouterNode returns member 1 of three, which are the voters of every key and the holders of its log.
@@ -55,7 +56,7 @@ func (*routerNode) IsCongested(clustermap.Incarnation) bool                { ret
 func (*routerNode) HasConsumed(clustermap.Incarnation, time.Duration) bool { return true }
 func (n *routerNode) OnConfirmed(_ string, id uint64)                      { n.confirmedIDs = append(n.confirmedIDs, id) }
 
-func (*routerNode) OnCommitted(string, versioned.Version) {}
+func (n *routerNode) OnCommitted(string, versioned.Version) { n.commitCount++ }
 
 func (n *routerNode) OnLoaded(key string, _ uint64, _ versioned.Copy, _ bool) {
 	n.loadedKeys = append(n.loadedKeys, key)

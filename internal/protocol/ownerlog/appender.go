@@ -343,6 +343,7 @@ func (a *Appender) commitBatch(committed *sentBatch) {
 		if write.isRepeat {
 			write.record.releaseBefore(committed)
 		}
+		write.record.committed = write.version
 		a.listener.OnLogged(write.record.Key, write.version)
 	}
 	for _, confirmed := range committed.confirmations {

@@ -19,6 +19,8 @@ type Record struct {
 	// logged is the copy in the last entry.
 	logged     versioned.Copy
 	repeatedAt time.Duration
+	// committed is the version in the last entry whose batch has committed.
+	committed versioned.Version
 }
 
 type liveEntry struct {
@@ -32,6 +34,9 @@ func (r *Record) HasEntries() bool { return len(r.entries) > 0 }
 
 // GetLogged returns the copy in the last entry of r, which the caller must not modify.
 func (r *Record) GetLogged() *versioned.Copy { return &r.logged }
+
+// HasCommitted reports whether AppendListener.OnLogged has had version, and no other since.
+func (r *Record) HasCommitted(version versioned.Version) bool { return r.committed == version }
 
 // ReleaseThrough makes the entries up to the version flushed obsolete, because the voters have committed it.
 func (r *Record) ReleaseThrough(flushed versioned.Version) {

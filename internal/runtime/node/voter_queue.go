@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// From minQueuedFramesPerTick the voter takes about a fifth of a processor.
-	// Below that, waking a goroutine for it costs more than it gains.
-	minQueuedFramesPerTick = 400
+	// From minQueuedFramesPerTick, batches with prefetch gain more than it costs to wake a goroutine for the voter.
+	minQueuedFramesPerTick = 150
 	minQueueProcessorCount = 4
 	// bytesPerFrameCost of a large frame take about as long as a small frame.
 	bytesPerFrameCost = 4 << 10
