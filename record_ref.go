@@ -32,10 +32,6 @@ func (r recordRef) read(ctx context.Context, option Option, turn clientapi.Turn)
 
 // readLocal returns the record if this node may answer from its memory, under its lease or after a round of the read barrier.
 func (r recordRef) readLocal(ctx context.Context, distrustsLease bool) (encoded record.Record, isRead bool) {
-	var token uint64
-	if r.handle != nil {
-		token = r.handle.Token()
-	}
 	switch {
 	case distrustsLease:
 	case r.handle != nil:
@@ -46,7 +42,14 @@ func (r recordRef) readLocal(ctx context.Context, distrustsLease bool) (encoded 
 	if isRead {
 		return encoded, true
 	}
-	return r.node.internal.ReadAfterRound(ctx, r.key, token)
+	return r.node.internal.ReadAfterRound(ctx, r.findReference())
+}
+
+func (r recordRef) findReference() owner.Reference {
+	if r.handle != nil {
+		return r.handle.GetReference()
+	}
+	return r.node.internal.FindReference(r.key, 0)
 }
 
 // maxOperationsPerCall covers a lock check, a revision check and one change.
@@ -100,7 +103,7 @@ func (r recordRef) executeStep(ctx context.Context, option Option, turn clientap
 	execute.RequestID, execute.Turn = option.requestID, turn
 	execute.HasNoPredecessor = true
 	if r.handle != nil {
-		execute.Token = r.handle.Token()
+		execute.Token, execute.Hint = r.handle.Token(), r.handle.GetReference()
 	}
 	for required := option.locks; required != nil; required = required.next {
 		execute.Operations = append(execute.Operations, record.RequireLock(required.lock.Name, required.lock.Token))

@@ -69,29 +69,33 @@ func (h barrierHost) SendExchange(to clustermap.Incarnation, message *readbarrie
 // TakeReadTicket returns the ticket of the reads that have begun before the call. It takes no lock.
 func (c *Core) TakeReadTicket() readbarrier.Ticket { return c.barrier.layer.TakeTicket() }
 
-// findCoveredShard returns the shard of key, or nil unless quorums can confirm its reads.
-func (c *Core) findCoveredShard(quorums *readbarrier.Quorums, key string) (*owner.Shard, clustermap.PartitionID) {
-	partition, isCovered := quorums.FindPartition(key)
-	if shard := c.findShardOfPartition(partition).published.Load(); isCovered && shard != nil && shard.GetSelf() == quorums.GetOwner() {
-		return shard, partition
+// FindReference is owner.Shard.FindReference. It takes no lock.
+func (c *Core) FindReference(key string, token uint64) owner.Reference {
+	if shard := c.findShardOfKey(key).published.Load(); shard != nil {
+		return shard.FindReference(key, token)
 	}
-	return nil, 0
+	return owner.Reference{}
 }
 
-// ReadConfirmed is ReadFenced or, if token is 0, ReadLocal, with a ticket in place of the lease.
-// If it returns false, use JoinReadRound.
-func (c *Core) ReadConfirmed(key string, token uint64, ticket readbarrier.Ticket) (record.Record, bool) {
+// findCoveredPartition returns the partition of target, unless quorums cannot confirm its reads.
+func findCoveredPartition(quorums *readbarrier.Quorums, target owner.Reference) (_ clustermap.PartitionID, isCovered bool) {
+	incarnation, partition := target.GetOwner()
+	return partition, incarnation == quorums.GetOwner() && quorums.CoversPartition(partition)
+}
+
+// ReadConfirmed is ReadFenced or ReadLocal, with a ticket in place of the lease. If it returns false, use JoinReadRound.
+func (c *Core) ReadConfirmed(target owner.Reference, ticket readbarrier.Ticket) (record.Record, bool) {
 	quorums := c.barrier.layer.GetQuorums()
-	if shard, partition := c.findCoveredShard(quorums, key); shard != nil && quorums.IsConfirmed(partition, ticket) {
-		return shard.ReadCommitted(key, token)
+	if partition, isCovered := findCoveredPartition(quorums, target); isCovered && quorums.IsConfirmed(partition, ticket) {
+		return target.ReadCommitted()
 	}
 	return "", false
 }
 
 // JoinReadRound returns the round after which to try ReadConfirmed, or nil if the read must use Submit.
-func (c *Core) JoinReadRound(key string, token uint64, ticket readbarrier.Ticket) readbarrier.Round {
-	shard, partition := c.findCoveredShard(c.barrier.layer.GetQuorums(), key)
-	if shard == nil || !shard.CanReadCommitted(key, token) {
+func (c *Core) JoinReadRound(target owner.Reference, ticket readbarrier.Ticket) readbarrier.Round {
+	partition, isCovered := findCoveredPartition(c.barrier.layer.GetQuorums(), target)
+	if !isCovered || !target.CanReadCommitted() {
 		return nil
 	}
 	c.barrier.mutex.Lock()
@@ -114,7 +118,7 @@ func (c *Core) PrepareReadRounds(keys []string, ticket readbarrier.Ticket) {
 		return
 	}
 	for _, key := range keys {
-		c.JoinReadRound(key, 0, ticket)
+		c.JoinReadRound(c.FindReference(key, 0), ticket)
 	}
 }
 

@@ -8,27 +8,47 @@ import (
 
 // This file reads records for a caller that proves the ownership itself, with the read barrier (O24). It takes no lock.
 
-// GetSelf returns the shard's incarnation.
-func (shard *Shard) GetSelf() clustermap.Incarnation { return shard.self }
+// Reference leads to an owned record without a lookup of its key. It reads nothing once
+// that record has left the node, even if it returns. The zero Reference has no record.
+type Reference struct {
+	entry *entry
+	// token is that of the handle which the record must have, or 0.
+	token uint64
+}
 
-// ReadCommitted is ReadFenced or, if token is 0, ReadLocal, without the check of the lease.
-func (shard *Shard) ReadCommitted(key string, token uint64) (record.Record, bool) {
-	e := shard.entries.find(key)
-	value, isRead := e.loadCommitted(token)
+// FindReference returns the record of key. Unless token is 0, its reads need the handle with that token.
+func (shard *Shard) FindReference(key string, token uint64) Reference {
+	return Reference{shard.entries.findConcurrently(key), token}
+}
+
+// GetReference returns the record of h, if that is current.
+func (h *Handle) GetReference() Reference { return Reference{h.entry.Load(), h.token} }
+
+// GetOwner returns the incarnation that owns the record, or 0 if there is no record, and its partition.
+func (r Reference) GetOwner() (clustermap.Incarnation, clustermap.PartitionID) {
+	if r.entry == nil {
+		return 0, 0
+	}
+	return r.entry.shard.self, r.entry.partition
+}
+
+// ReadCommitted is Shard.ReadFenced or, without a token, Shard.ReadLocal, without the check of the lease.
+func (r Reference) ReadCommitted() (record.Record, bool) {
+	value, isRead := r.loadCommitted()
 	if isRead {
-		e.countUse()
+		r.entry.countUse()
 	}
 	return value, isRead
 }
 
 // CanReadCommitted reports whether ReadCommitted would succeed now, and counts no use.
-func (shard *Shard) CanReadCommitted(key string, token uint64) bool {
-	_, isRead := shard.entries.find(key).loadCommitted(token)
+func (r Reference) CanReadCommitted() bool {
+	_, isRead := r.loadCommitted()
 	return isRead
 }
 
-// loadCommitted accepts a nil entry.
-func (e *entry) loadCommitted(token uint64) (record.Record, bool) {
+func (r Reference) loadCommitted() (record.Record, bool) {
+	e, token := r.entry, r.token
 	if e == nil {
 		return "", false
 	}

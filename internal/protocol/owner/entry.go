@@ -30,6 +30,7 @@ type entry struct {
 	hasEvents bool
 	// inheritance avoids that too (H22).
 	inheritance session.Inheritance
+	isRemoved   bool
 	key         string
 	sequence    uint64
 	pipeline    *pipeline
@@ -125,7 +126,7 @@ func (e *entry) hasHandle(token uint64) bool {
 // ReadLocal returns the committed record if this node can answer from memory.
 // Otherwise the caller must submit the read. It takes no lock.
 func (shard *Shard) ReadLocal(key string) (record.Record, bool) {
-	e := shard.entries.find(key)
+	e := shard.findLeasedEntry(key)
 	if e == nil {
 		return "", false
 	}
@@ -134,11 +135,19 @@ func (shard *Shard) ReadLocal(key string) (record.Record, bool) {
 
 // ReadFenced is ReadLocal through the handle that has token.
 func (shard *Shard) ReadFenced(key string, token uint64) (record.Record, bool) {
-	e := shard.entries.find(key)
+	e := shard.findLeasedEntry(key)
 	if e == nil {
 		return "", false
 	}
 	return shard.readHeldEntry(e, token)
+}
+
+// findLeasedEntry returns nil, without a lookup, if no lease may serve a read.
+func (shard *Shard) findLeasedEntry(key string) *entry {
+	if shard.config.ConfirmReads {
+		return nil
+	}
+	return shard.entries.findConcurrently(key)
 }
 
 func (shard *Shard) readHeldEntry(e *entry, token uint64) (record.Record, bool) {

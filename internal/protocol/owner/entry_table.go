@@ -24,6 +24,8 @@ type entryTable struct {
 	// Only the writer may use the other fields.
 	segmentCounts [1 << segmentBits]int32
 	count         int
+	// recent is in the table, or nil. A request looks for its entry several times.
+	recent *entry
 	// byPartition has the entries in a reproducible order. It ends at the highest partition that has had one.
 	byPartition []collections.IndexedSet[*entry]
 }
@@ -44,7 +46,22 @@ func hashEntryKey(key string) uint32 { return uint32(maphash.String(entryHashSee
 
 func getSegmentIndex(hash uint32) uint32 { return hash >> (32 - segmentBits) }
 
+// find is for the writer.
 func (t *entryTable) find(key string) *entry {
+	if t.recent == nil || t.recent.key != key {
+		t.recent = t.findConcurrently(key)
+	}
+	return t.recent
+}
+
+// setRecent makes the next find of e cheap. It ignores an entry that is not in the table.
+func (t *entryTable) setRecent(e *entry) {
+	if e != nil && &e.shard.entries == t && !e.isRemoved {
+		t.recent = e
+	}
+}
+
+func (t *entryTable) findConcurrently(key string) *entry {
 	hash := hashEntryKey(key)
 	if s := t.segments[getSegmentIndex(hash)].Load(); s != nil {
 		_, e := s.findSlot(hash, key)
@@ -70,6 +87,7 @@ func (t *entryTable) add(e *entry) {
 	segment.Load().fillSlot(hash, e)
 	*count++
 	t.count++
+	t.recent = e
 	for len(t.byPartition) <= int(e.partition) {
 		t.byPartition = append(t.byPartition, nil)
 	}
@@ -91,6 +109,7 @@ func (t *entryTable) remove(e *entry) {
 	s.entries[empty].Store(nil)
 	t.segmentCounts[getSegmentIndex(removedHash)]--
 	t.count--
+	t.recent, e.isRemoved = nil, true
 	t.byPartition[e.partition].Remove(e)
 }
 

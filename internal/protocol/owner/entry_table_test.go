@@ -25,7 +25,7 @@ func TestEntryTableMatchesMapAndReadersFindOnlyTheirKey(t *testing.T) {
 	reader.Go(func() {
 		for number := 0; !isDone.Load(); number++ {
 			key := strconv.Itoa(number % keyCount)
-			if e := table.find(key); e != nil && e.key != key {
+			if e := table.findConcurrently(key); e != nil && e.key != key {
 				t.Errorf("a lookup of %q found %q", key, e.key)
 			}
 		}
@@ -74,4 +74,22 @@ func TestCursorReachesEveryRemainingEntryWhileOthersComeAndGo(t *testing.T) {
 	}
 
 	require.Empty(t, unvisited)
+}
+
+func TestHintNeverReplacesLookup(t *testing.T) {
+	var shard, otherShard Shard
+	addEntry := func(owner *Shard, key string) *entry {
+		added := &entry{shard: owner, key: key}
+		owner.entries.add(added)
+		return added
+	}
+	removed := addEntry(&shard, "key")
+	shard.entries.remove(removed)
+	current, ofOtherKey := addEntry(&shard, "key"), addEntry(&shard, "other")
+	for _, hint := range []*entry{nil, removed, addEntry(&otherShard, "key"), ofOtherKey, current} {
+		shard.entries.setRecent(hint)
+		require.Same(t, current, shard.entries.find("key"))
+	}
+	shard.entries.remove(current)
+	require.Nil(t, shard.entries.find("key"))
 }

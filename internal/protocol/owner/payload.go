@@ -30,7 +30,9 @@ type Execute struct {
 	Step
 	// Token, if not 0, is that of the local handle through which the step runs.
 	Token uint64
-	Turn  clientapi.Turn
+	// Hint, if it is the request's record, saves the lookup of the key. It has no other effect.
+	Hint Reference
+	Turn clientapi.Turn
 	// HasNoPredecessor declares that the client has no earlier request in progress. A read may
 	// then overtake the requests that a turn of this node holds back.
 	HasNoPredecessor bool

@@ -69,6 +69,9 @@ func (shard *Shard) Submit(request *Request) {
 		request.Done(request)
 		return
 	}
+	if execute := request.AsExecute(); execute != nil {
+		shard.entries.setRecent(execute.Hint.entry)
+	}
 	request.beginStage(clientapi.StageAdmission, shard.now.Monotonic)
 	shard.intake.submit(shard.tasks.add(request))
 	shard.admitWaitingWork()

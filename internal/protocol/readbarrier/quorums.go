@@ -96,7 +96,12 @@ func (q *Quorums) FindPartition(key string) (partition clustermap.PartitionID, i
 		return 0, false
 	}
 	partition = q.clusterMap.HashKey(key)
-	return partition, q.byPartition[partition] != nil
+	return partition, q.CoversPartition(partition)
+}
+
+// CoversPartition is the second result of FindPartition.
+func (q *Quorums) CoversPartition(partition clustermap.PartitionID) bool {
+	return q.byPartition != nil && q.byPartition[partition] != nil
 }
 
 // listCandidates returns the quorums of which each suffices for partition, in order of preference. Either may be nil.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/readbarrier"
 )
 
@@ -21,15 +22,24 @@ const MaxReadRoundTime = readbarrier.MaxRoundTime + tickInterval
 // TakeReadTicket takes no lock.
 func (n *Node) TakeReadTicket() ReadTicket { return n.core.TakeReadTicket() }
 
+// FindReference returns the record of key if this node owns it. It takes no lock.
+func (n *Node) FindReference(key string, token uint64) owner.Reference {
+	return n.core.FindReference(key, token)
+}
+
 // ReadConfirmed returns the record if this node owns it, has the handle with token unless that is 0,
 // and has confirmed ticket. It takes no lock. If it returns false, use JoinReadRound.
 func (n *Node) ReadConfirmed(key string, token uint64, ticket ReadTicket) (record.Record, bool) {
-	return n.core.ReadConfirmed(key, token, ticket)
+	return n.core.ReadConfirmed(n.FindReference(key, token), ticket)
 }
 
 // JoinReadRound starts to confirm ticket for key, and for otherKeys. It returns nil if the read must be submitted.
 func (n *Node) JoinReadRound(key string, token uint64, ticket ReadTicket, otherKeys []string) ReadRound {
-	round := n.core.JoinReadRound(key, token, ticket)
+	return n.joinReadRound(n.FindReference(key, token), ticket, otherKeys)
+}
+
+func (n *Node) joinReadRound(target owner.Reference, ticket ReadTicket, otherKeys []string) ReadRound {
+	round := n.core.JoinReadRound(target, ticket)
 	if round == nil {
 		return nil
 	}
@@ -45,9 +55,9 @@ func (n *Node) JoinReadRound(key string, token uint64, ticket ReadTicket, otherK
 }
 
 // ReadAfterRound is ReadConfirmed for one read, which waits for its round. If it returns false, use Execute.
-func (n *Node) ReadAfterRound(ctx context.Context, key string, token uint64) (record.Record, bool) {
+func (n *Node) ReadAfterRound(ctx context.Context, target owner.Reference) (record.Record, bool) {
 	for ticket := n.TakeReadTicket(); ; {
-		round := n.JoinReadRound(key, token, ticket, nil)
+		round := n.joinReadRound(target, ticket, nil)
 		if round == nil {
 			return "", false
 		}
@@ -56,7 +66,7 @@ func (n *Node) ReadAfterRound(ctx context.Context, key string, token uint64) (re
 		case <-n.sharedContexts.choose(ctx.Done()):
 			return "", false
 		}
-		if current, isRead := n.ReadConfirmed(key, token, ticket); isRead {
+		if current, isRead := n.core.ReadConfirmed(target, ticket); isRead {
 			return current, true
 		}
 	}

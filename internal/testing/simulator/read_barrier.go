@@ -6,12 +6,14 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/readbarrier"
 )
 
 // barrierRead is an attempt that waits for the read barrier without a request, as one of the real node does (O24).
 type barrierRead struct {
 	*attempt
+	target  owner.Reference
 	ticket  readbarrier.Ticket
 	timeout time.Duration
 	// round is nil while a step of the read is scheduled.
@@ -24,14 +26,14 @@ func (a *attempt) startBarrierRead(timeout time.Duration) (hasJoined bool) {
 	if o.action != actionRead || o.turn != clientapi.NoTurn || o.hasID || !o.isUnordered || p.paused.depth > 0 {
 		return false
 	}
-	read := &barrierRead{attempt: a, ticket: p.core.TakeReadTicket(), timeout: timeout}
+	read := &barrierRead{attempt: a, target: p.core.FindReference(o.key, o.token), ticket: p.core.TakeReadTicket(), timeout: timeout}
 	p.barrierReads = append(p.barrierReads, read)
 	p.runStep(func() { hasJoined = read.joinRound() })
 	return hasJoined
 }
 
 func (r *barrierRead) joinRound() (hasJoined bool) {
-	if r.round = r.process.core.JoinReadRound(r.operation.key, r.operation.token, r.ticket); r.round == nil {
+	if r.round = r.process.core.JoinReadRound(r.target, r.ticket); r.round == nil {
 		r.stopWaiting()
 	}
 	return r.round != nil
@@ -64,7 +66,7 @@ func (p *process) wakeBarrierReads() {
 
 func (r *barrierRead) resumeRead() {
 	p, o := r.process, r.operation
-	if current, isRead := p.core.ReadConfirmed(o.key, o.token, r.ticket); isRead {
+	if current, isRead := p.core.ReadConfirmed(r.target, r.ticket); isRead {
 		p.cluster.counters["reads after a round"]++
 		r.stopWaiting()
 		checkReadExpiry(p, o, current)

@@ -21,8 +21,8 @@ func (s *script) awaitTicket(n *node, key string, ticket readbarrier.Ticket, dur
 	p := n.process
 	for deadline := s.now + duration; s.now < deadline && !isConfirmed; s.runFor(time.Millisecond) {
 		p.runStep(func() {
-			p.core.JoinReadRound(key, 0, ticket)
-			_, isConfirmed = p.core.ReadConfirmed(key, 0, ticket)
+			p.core.JoinReadRound(p.core.FindReference(key, 0), ticket)
+			_, isConfirmed = p.core.ReadConfirmed(p.core.FindReference(key, 0), ticket)
 		})
 	}
 	return isConfirmed
@@ -46,7 +46,7 @@ func (s *script) requireNoStaleReadAfterStoppedClocks(owner, successor *node, ke
 	s.requireConfirmation(owner, key)
 	// The echoes of this round wait in the owner's sockets during the pause.
 	earlierTicket := p.core.TakeReadTicket()
-	p.runStep(func() { require.NotNil(s.t, p.core.JoinReadRound(key, token, earlierTicket)) })
+	p.runStep(func() { require.NotNil(s.t, p.core.JoinReadRound(p.core.FindReference(key, token), earlierTicket)) })
 	pausedAt := owner.clock.Now()
 	owner.clock.suspend()
 	resumeProcess := p.beginStall(&p.paused)
@@ -60,15 +60,15 @@ func (s *script) requireNoStaleReadAfterStoppedClocks(owner, successor *node, ke
 	owner.clock.setSkew(skew - (owner.clock.Now().Wall - pausedAt.Wall))
 	require.True(s.t, p.core.HasLease())
 	ticket := p.core.TakeReadTicket()
-	require.NotNil(s.t, p.core.JoinReadRound(key, token, ticket))
-	_, isRead := p.core.ReadConfirmed(key, token, ticket)
+	require.NotNil(s.t, p.core.JoinReadRound(p.core.FindReference(key, token), ticket))
+	_, isRead := p.core.ReadConfirmed(p.core.FindReference(key, token), ticket)
 	require.False(s.t, isRead)
 
 	// The invariant that an expelled node has no lease holds only with running clocks.
 	owner.clock.setSkew(skew)
 	resumeProcess()
 	s.runFor(tickInterval)
-	_, isRead = p.core.ReadConfirmed(key, token, earlierTicket)
+	_, isRead = p.core.ReadConfirmed(p.core.FindReference(key, token), earlierTicket)
 	require.True(s.t, isRead, "a read that began before the pause may return the earlier value")
 	require.False(s.t, s.awaitTicket(owner, key, ticket, time.Second), "the echoes from before the pause confirmed a later read")
 }
