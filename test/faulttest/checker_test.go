@@ -1,6 +1,11 @@
 package faulttest
 
 import (
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,13 +21,13 @@ type step struct {
 	reply   call.Reply
 }
 
-func checkSteps(steps []step) porcupine.CheckResult {
+func (s search) checkSteps(steps []step) porcupine.CheckResult {
 	var operations []*operation
-	for index, s := range steps {
+	for index, step := range steps {
 		calledAt := time.Unix(0, 0).Add(time.Duration(index) * 100 * time.Millisecond)
-		operations = append(operations, &operation{Request: s.request, Reply: s.reply, CalledAt: calledAt, ReturnedAt: calledAt.Add(time.Millisecond)})
+		operations = append(operations, &operation{Request: step.request, Reply: step.reply, CalledAt: calledAt, ReturnedAt: calledAt.Add(time.Millisecond)})
 	}
-	result, _ := checkOperations(operations)
+	result, _ := s.checkOperations(operations, waitTimeout)
 	return result
 }
 
@@ -83,7 +88,69 @@ func TestCheckerRejectsViolations(t *testing.T) {
 		"takeover loses its generation":   {takeOver(2, unknown), get(11), acquire(1, 1)},
 	}
 	for name, steps := range histories {
-		require.Equal(t, porcupine.Ok, checkSteps(steps[:len(steps)-1]), name)
-		require.Equal(t, porcupine.Illegal, checkSteps(steps), name)
+		for _, s := range []search{eagerSearch, deferredSearch} {
+			require.Equal(t, porcupine.Ok, s.checkSteps(steps[:len(steps)-1]), name)
+			require.Equal(t, porcupine.Illegal, s.checkSteps(steps), name)
+		}
 	}
+}
+
+// readHistory is the inverse of formatOperations.
+func readHistory(t *testing.T, path string) (operations []*operation) {
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for line := range strings.Lines(string(text)) {
+		fields, o := strings.SplitN(line[2:], " ", 4), new(operation)
+		for index, field := range []*time.Time{&o.CalledAt, &o.ReturnedAt} {
+			*field, err = time.Parse(timeFormat, fields[index])
+			require.NoError(t, err)
+		}
+		decoder := json.NewDecoder(strings.NewReader(fields[3]))
+		require.NoError(t, errors.Join(decoder.Decode(&o.Request), decoder.Decode(&o.Reply)))
+		operations = append(operations, o)
+	}
+	return operations
+}
+
+// Only an increment after ten unknown outcomes shows the order of the four writes before them.
+func TestCheckerDecidesHistoryWithManyUnknownOutcomes(t *testing.T) {
+	operations := readHistory(t, "testdata/unknown_outcomes.history")
+	result, _ := checkOperations(operations)
+	require.Equal(t, porcupine.Ok, result)
+
+	operations[len(operations)-4].Reply.Value-- // The last increment repeats the result of the previous one.
+	result, _ = checkOperations(operations)
+	require.Equal(t, porcupine.Illegal, result)
+}
+
+func TestSearchesAgreeOnRandomHistories(t *testing.T) {
+	const historyCount, operationCount = 3000, 7
+	actions := []call.Action{call.Get, call.Set, call.Increment, call.Increment, call.CompareAndSwap, call.Delete, call.Expire}
+	random, resultCounts := rand.New(rand.NewPCG(1, 1)), map[porcupine.CheckResult]int{}
+	drawDuration := func(limit int) time.Duration { return time.Duration(1+random.IntN(limit)) * 50 * time.Millisecond }
+	for range historyCount {
+		var operations []*operation
+		for range operationCount {
+			o := &operation{Request: call.Request{Action: actions[random.IntN(len(actions))]}, CalledAt: time.Unix(0, 0).Add(drawDuration(10))}
+			o.ReturnedAt, o.Reply.Outcome = o.CalledAt.Add(drawDuration(3)), []call.Outcome{call.Succeeded, call.Unknown}[random.IntN(2)]
+			switch o.Request.Action {
+			case call.Get, call.Increment:
+				o.Reply.Value = random.Int64N(4)
+			case call.Set:
+				o.Request.Value = 1 + random.Int64N(2)
+			case call.CompareAndSwap:
+				o.Request.Expected, o.Request.Value, o.Reply.IsApplied = 1, 3, random.IntN(2) == 0
+			case call.Expire:
+				o.Request.TimeToLive, o.Reply.IsApplied = drawDuration(3), true
+			default:
+				o.Reply.IsApplied = random.IntN(2) == 0
+			}
+			operations = append(operations, o)
+		}
+		expected, _ := eagerSearch.checkOperations(operations, waitTimeout)
+		result, ordered := deferredSearch.checkOperations(operations, waitTimeout)
+		require.Equal(t, expected, result, "%s", formatOperations(operations, ordered))
+		resultCounts[result]++
+	}
+	require.Greater(t, min(resultCounts[porcupine.Ok], resultCounts[porcupine.Illegal]), historyCount/10)
 }

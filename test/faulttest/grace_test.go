@@ -75,7 +75,7 @@ func (w willLedger) openSessions(n *node, name string, options ...any) (keys []s
 func (w willLedger) continueSessions(n *node, keys []string) {
 	var commands [][]any
 	for _, key := range keys {
-		commands = append(commands, buildAcquire(key, "IFTOKEN", w[key][1]))
+		commands = append(commands, buildAcquire(key, "IFTOKEN", w[key][1], "ATTEMPT", newID(), new(attemptNumber(1))))
 	}
 	w.runAcquires(n, commands)
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -108,29 +107,6 @@ func (h *history) check(t *testing.T, outputDirectory string) {
 		}
 	}
 	t.Logf("checked %d keys in %v; outcomes: %v", len(h.operations), time.Since(startedAt), outcomeCounts)
-}
-
-// checkOperations also returns the longest prefix that it could order, if the check fails.
-func checkOperations(operations []*operation) (result porcupine.CheckResult, ordered map[*operation]bool) {
-	var checked []porcupine.Operation
-	origin := operations[0].CalledAt
-	for _, o := range operations {
-		converted := porcupine.Operation{Input: o, Call: int64(o.CalledAt.Sub(origin)), Return: int64(o.ReturnedAt.Sub(origin))}
-		if o.isIndeterminate() {
-			converted.Return = math.MaxInt64
-		}
-		if o.isRelevant() {
-			checked = append(checked, converted)
-		}
-	}
-	result, details := porcupine.CheckOperationsVerbose(recordModel, checked, waitTimeout)
-	ordered = map[*operation]bool{}
-	if prefixes := slices.Concat(details.PartialLinearizations()...); result != porcupine.Ok && len(prefixes) > 0 {
-		for _, index := range slices.MaxFunc(prefixes, func(a, b []int) int { return len(a) - len(b) }) {
-			ordered[checked[index].Input.(*operation)] = true
-		}
-	}
-	return result, ordered
 }
 
 // formatOperations marks with "!" the operations that could not be ordered.

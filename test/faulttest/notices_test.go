@@ -27,6 +27,24 @@ func (c *cluster) listRedisNodes() []*node {
 	return nodes
 }
 
+// attemptNumber is the argument n of ATTEMPT. runCommands raises it only after an unknown outcome,
+// so the node reports it as repeated if a refused attempt has committed.
+type attemptNumber int64
+
+func (a *attemptNumber) MarshalBinary() ([]byte, error) { return fmt.Append(nil, *a), nil }
+
+// prepareRetry requires that the failure of command is retryable.
+func prepareRetry(t *testing.T, command *redis.Cmd) {
+	outcome := classifyRedisError(command.Err())
+	require.True(t, call.Reply{Outcome: outcome}.IsRetryable(), command)
+	require.NotContains(t, command.Err().Error(), "has run already", "a refused attempt has committed: %v", command)
+	for _, argument := range command.Args() {
+		if number, isAttempt := argument.(*attemptNumber); isAttempt && outcome == call.Unknown {
+			*number++
+		}
+	}
+}
+
 // runCommands pipelines commands, repeats those that fail retryably, and returns their replies.
 func (n *node) runCommands(commands ...[]any) []any {
 	t, replies := n.cluster.t, make([]any, len(commands))
@@ -40,7 +58,7 @@ func (n *node) runCommands(commands ...[]any) []any {
 		_, err := pipeline.Exec(t.Context())
 		for index, command := range sent {
 			if replies[index] = command.Val(); command.Err() != nil {
-				require.True(t, call.Reply{Outcome: classifyRedisError(command.Err())}.IsRetryable(), command)
+				prepareRetry(t, command)
 			}
 		}
 		return err == nil
