@@ -80,6 +80,7 @@ func (s *Replica) Code(c *wire.Codec) {
 		wire.Uint(c, &s.EmptyIncarnation)
 		wire.Bool(c, &s.IsDiscontinued)
 		wire.Uint(c, &s.SyncMark)
+		wire.Uint(c, &s.ReportedEpoch)
 	}
 }
 

@@ -27,6 +27,8 @@ type Replica struct {
 	// SyncMark is one that the holder of a log has stored, so a disk with a lower one is old (L8).
 	// In a partition it is an epoch, until the set has been copied and CopiedConfigNumber replaces it (R8).
 	SyncMark uint64
+	// ReportedEpoch is one that the process has reported as durable while the partition could not be repaired, or 0 (R8).
+	ReportedEpoch uint64
 }
 
 // ReplicaSet lists nodes that have each stored every write that committed while the set was open.

@@ -83,10 +83,27 @@ func (p *Partition) FinishCopy() *Partition {
 	next.ClosedSets, next.IsNew, next.IsCopying = nil, false, false
 	next.Voters = slices.Clone(p.Voters)
 	for index := range next.Voters {
-		next.Voters[index].SyncMark = 0
+		if next.Voters[index].SyncMark = 0; p.IsRepairing() {
+			next.Voters[index].ReportedEpoch = 0
+		}
 	}
 	next.CopiedConfigNumber, next.ConfigNumber = p.ConfigNumber, p.ConfigNumber+1
 	return &next
+}
+
+// RecordDiskEpochs gives each replica of p the epoch that its process has reported as durable (R8).
+// It keeps the number, so no copy starts again.
+func (m *Map) RecordDiskEpochs(p *Partition, epochs map[Incarnation]uint64) *Partition {
+	next := p.reviseReplicas(func(replica Replica, _ []Replica) Replica {
+		if member := m.FindNode(&replica); p.HasSets && member != nil && member.GetProcess() == replica.Process {
+			replica.ReportedEpoch = max(replica.ReportedEpoch, epochs[member.Incarnation])
+		}
+		return replica
+	})
+	if next != p {
+		next.ConfigNumber = p.ConfigNumber
+	}
+	return next
 }
 
 // MarkEmptyDisk follows a report of incarnation, under p.ConfigNumber, that HasUnreportedEmptyDisk is true.

@@ -78,10 +78,13 @@ func (l *layout) findMove(draft *clustermap.Map, id int) (members []clustermap.R
 
 // startRepairs begins the periodic repair (R9) of one batch of partitions. The
 // stride spreads a batch over all groups, and so over all nodes.
-func startRepairs(draft *clustermap.Map, step int) {
+// A partition that cannot be repaired records diskEpochs instead, which show the age of its disks too (R8).
+func startRepairs(draft *clustermap.Map, step int, diskEpochs map[clustermap.Incarnation]uint64) {
 	for id := step; id < len(draft.Partitions); id += repairStepCount {
 		if partition := draft.Partitions[id]; isAtRest(draft, partition) {
 			draft.Partitions[id] = beginCopy(draft, partition, partition.Voters)
+		} else {
+			draft.Partitions[id] = draft.RecordDiskEpochs(partition, diskEpochs)
 		}
 	}
 }

@@ -121,6 +121,8 @@ type Planner struct {
 	budget     mapBudget
 	overload   overloadTimer
 	probations probations
+	// diskEpochs has the latest epoch that each member has reported as durable (R8).
+	diskEpochs map[clustermap.Incarnation]uint64
 
 	rebalanceAt, repairAt time.Duration
 	repairStep            int
@@ -143,7 +145,10 @@ type conditions struct {
 
 // NewPlanner returns a planner for one leader term.
 func NewPlanner(config Config) *Planner {
-	return &Planner{budget: mapBudget{-never}, overload: overloadTimer{-never, -never}, config: config, reports: syncReports{}, probations: probations{}, logs: newLogPlanner(config), rebalanceAt: never, repairAt: never}
+	return &Planner{
+		budget: mapBudget{-never}, overload: overloadTimer{-never, -never}, config: config, reports: syncReports{}, logs: newLogPlanner(config),
+		probations: probations{}, diskEpochs: map[clustermap.Incarnation]uint64{}, rebalanceAt: never, repairAt: never,
+	}
 }
 
 // RecordSync records that from has copied partition under number (R5) or, if
@@ -166,6 +171,11 @@ func (p *Planner) RecordSync(current *clustermap.Map, from clustermap.Incarnatio
 // RecordLogReport takes the report in a member's renewal.
 func (p *Planner) RecordLogReport(from clustermap.Incarnation, report *clustermap.LogReport) {
 	p.logs.recordReport(from, report)
+}
+
+// RecordDiskEpoch takes the durable epoch in a member's renewal.
+func (p *Planner) RecordDiskEpoch(from clustermap.Incarnation, epoch uint64) {
+	p.diskEpochs[from] = epoch
 }
 
 // SetMinLogMemberCount replaces that field of the planner's Config.
@@ -331,7 +341,8 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	}
 	p.layout.startMoves(draft, p.conditions, now)
 	if now >= p.repairAt {
-		startRepairs(draft, p.repairStep)
+		maps.DeleteFunc(p.diskEpochs, func(from clustermap.Incarnation, _ uint64) bool { return !draft.IsMember(from) })
+		startRepairs(draft, p.repairStep, p.diskEpochs)
 		if p.repairStep < len(draft.Partitions) {
 			draft.Settings.RepairStep = uint32((p.repairStep + 1) % min(repairStepCount, len(draft.Partitions)))
 		}

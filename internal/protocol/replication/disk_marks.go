@@ -8,7 +8,7 @@ import (
 // The store's sync marks say how old its data is (R6, R8):
 //
 //	partition's mark    number                    the node has copied the partition under number
-//	                    number | erasedFlag       it has erased its stale data under number, and has not copied since
+//	                    number | erasedFlag       it has erased its stale data under number or found its disk old, and has not copied since
 //	one further mark    process                   the first process that ran on this disk
 //	DiskEpochIndex      epoch                     a recent map that the node has installed
 
@@ -27,7 +27,8 @@ type diskEpoch struct {
 // GetDiskEpoch returns an epoch that the disk has durably stored, or 0 (R8).
 func (v *Voter) GetDiskEpoch() uint64 { return v.diskEpoch.synced }
 
-// loadDiskMarks takes a disk for a new one if a set expects a later epoch of it.
+// loadDiskMarks takes a disk for a new one if a set expects a later epoch of it. Only a reported
+// epoch is certain to have been durable, so only that also overrides the partition's mark.
 func (v *Voter) loadDiskMarks() {
 	if v.config.voterShard.Index > 0 {
 		return
@@ -35,10 +36,16 @@ func (v *Voter) loadDiskMarks() {
 	v.firstProcess = clustermap.Incarnation(v.store.GetSyncMark(v.getFirstProcessIndex()))
 	v.diskEpoch = diskEpoch{stored: v.store.GetSyncMark(DiskEpochIndex), position: v.store.Position()}
 	member := v.clusterMap.FindMember(v.self)
-	for _, configuration := range v.clusterMap.Partitions {
+	for partition, configuration := range v.clusterMap.Partitions {
 		for replica := range configuration.ListReplicas() {
-			if replica.Name == member.Name && replica.Process != member.GetProcess() && replica.SyncMark > v.diskEpoch.stored {
+			if replica.Name != member.Name || replica.Process == member.GetProcess() {
+				continue
+			}
+			if max(replica.SyncMark, replica.ReportedEpoch) > v.diskEpoch.stored {
 				v.firstProcess = 0
+			}
+			if replica.ReportedEpoch > v.diskEpoch.stored && v.getMarks(clustermap.PartitionID(partition)).SyncMark != 0 {
+				v.store.SetSyncMark(uint32(partition), v.store.GetSyncMark(uint32(partition))|erasedFlag)
 			}
 		}
 	}

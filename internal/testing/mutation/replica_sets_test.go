@@ -44,7 +44,15 @@ var replicaSetMutations = []mutation{
 	},
 	{
 		"R8 the old disk of a new member counts as current", "replication.TestOldDiskOfMemberThatHasNotCopiedIsNotCurrent",
-		forceFalse("protocol/replication", "replica.SyncMark > v.diskEpoch.stored"),
+		forceFalse("protocol/replication", "max(replica.SyncMark, replica.ReportedEpoch) > v.diskEpoch.stored"),
+	},
+	{
+		"R8 a partition without repairs records no epochs", "simulator.TestDiskFromDeferredCopyIsDetectedAsOld",
+		skipStatement("protocol/placement", "draft.Partitions[id] = draft.RecordDiskEpochs(partition, diskEpochs)"),
+	},
+	{
+		"R8 a sync mark outweighs a missing reported epoch", "simulator.TestDiskFromDeferredCopyIsDetectedAsOld",
+		skipStatement("protocol/replication", "v.store.SetSyncMark(uint32(partition), v.store.GetSyncMark(uint32(partition))|erasedFlag)"),
 	},
 	{
 		"R8 a set expects an epoch that may not be durable", "replication.TestSetIsReadableAfterPowerLossThatDropsLatestDiskEpochs",

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,4 +45,36 @@ func TestOldDisksInTurnBesideAbsentVoterLoseNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// K1180: no repair renews the sync marks of a partition whose copy is deferred.
+func TestDiskFromDeferredCopyIsDetectedAsOld(t *testing.T) {
+	chosen := newStaticSettings(9)
+	placement := &chosen.config.Membership.Placement
+	placement.ReplacementDelay, placement.RepairInterval = time.Hour, 10*chosen.leaseDuration
+	runWithPlainVoters(t, chosen, func(s *script, key string, voters []*node) {
+		absent, outdated, recent, client := voters[0], voters[1], voters[2], s.findLeader()
+		s.cutPower(absent)
+		s.awaitExpulsion(absent)
+		s.runFor(s.settings.leaseDuration)
+		outdatedDisk := outdated.disk.clone(0)
+		s.runFor(3 * placement.RepairInterval)
+		recentDisk := recent.disk.clone(0)
+		s.execute(client.process, &operation{key: key, action: actionIncrement})
+		require.NotEmpty(t, s.getPartition(key).ClosedSets)
+		substitute := slices.DeleteFunc(s.listVoters(key), func(n *node) bool { return n == outdated || n == recent })[0]
+
+		clear(s.invariants.commits) // The check of the voters' disks assumes at most one bad one.
+		s.cutPower(outdated, recent, substitute, client)
+		outdated.disk, recent.disk = outdatedDisk, recentDisk
+		for _, n := range []*node{outdated, recent, client} {
+			s.startNode(n)
+		}
+		s.runFor(20 * s.settings.leaseDuration)
+		require.False(t, s.invariants.newest.CanRead(s.getPartition(key)))
+		s.startNode(substitute)
+		s.startNode(absent)
+		s.awaitHealth()
+		require.EqualValues(t, 1, s.readValue(client, key))
+	})
 }

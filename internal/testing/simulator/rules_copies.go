@@ -50,7 +50,7 @@ func (r *copyRules) checkStep(s *step) {
 				r.failRule("R6", "erased partition %d, although it has missed no purge", mutation.partition)
 			}
 		case configuration.HasSets && mutation.key == "":
-			if mutation.syncMark != 0 && mutation.syncMark != mutation.previousSyncMark {
+			if mutation.syncMark != 0 && !mutation.keepsSyncMark() {
 				r.checkSetSources(configuration, &mutation)
 			}
 		case mutation.syncMark > mutation.previousSyncMark:

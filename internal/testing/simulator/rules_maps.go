@@ -45,7 +45,7 @@ func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
 	}
 	for id, partition := range current.Partitions {
 		first := storeIfAbsent(v.configurations, configurationID{clustermap.PartitionID(id), partition.ConfigNumber}, partition)
-		if !slices.Equal(first.Voters, partition.Voters) || !slices.Equal(first.Next, partition.Next) {
+		if !slices.EqualFunc(first.Voters, partition.Voters, isSameReplica) || !slices.Equal(first.Next, partition.Next) {
 			p.failRule("R5", "has %+v, although that number was given to %+v", *partition, *first)
 		}
 		if home := current.FindMember(partition.Home); home != nil && hasPreferredHome && !isPreferredHome(home) {
@@ -55,6 +55,12 @@ func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
 	if previous := v.newest; previous != nil && previous.Epoch < current.Epoch {
 		v.checkMapChange(p, previous, current)
 	}
+}
+
+// isSameReplica ignores the one field that may change under a configuration number (R8).
+func isSameReplica(a, b clustermap.Replica) bool {
+	a.ReportedEpoch = b.ReportedEpoch
+	return a == b
 }
 
 func isPreferredHome(member *clustermap.Member) bool {

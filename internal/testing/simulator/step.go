@@ -82,8 +82,11 @@ type storeMutation struct {
 // erasedFlag is set in the sync mark that follows the erasure of stale data (R6).
 const erasedFlag = 1 << 62
 
-func (m *storeMutation) isErasure() bool {
-	return m.syncMark&erasedFlag != 0 && m.syncMark != m.previousSyncMark
+func (m *storeMutation) isErasure() bool { return m.syncMark&erasedFlag != 0 && !m.keepsSyncMark() }
+
+// keepsSyncMark is also true if the mutation only flags the mark of an old disk (R8).
+func (m *storeMutation) keepsSyncMark() bool {
+	return m.syncMark == m.previousSyncMark || m.syncMark == m.previousSyncMark|erasedFlag
 }
 
 func (s *step) erasesPartition(partition clustermap.PartitionID) bool {

@@ -150,6 +150,7 @@ func (l *Leader) handleLeaseRequest(fromAddress string, request *messages.LeaseR
 	l.member.InheritAvailability(request)
 	entry.awaitsFirstRenewal = false
 	l.planner.RecordLogReport(request.Incarnation, &request.Logs)
+	l.planner.RecordDiskEpoch(request.Incarnation, request.DiskEpoch)
 	for _, report := range request.Reports {
 		if int(report.Partition) < len(current.Partitions) {
 			l.planner.RecordSync(current, request.Incarnation, report.Partition, report.ConfigNumber, report.Blocked)

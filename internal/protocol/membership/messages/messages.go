@@ -255,6 +255,8 @@ type LeaseRequest struct {
 	Epoch          uint64
 	// IsReceiving is as in WatcherNotice.
 	IsReceiving bool
+	// DiskEpoch is one that the member's disk has durably stored, or 0 (R8).
+	DiskEpoch uint64
 }
 
 // Kind implements wire.Message.
@@ -275,7 +277,9 @@ func (m *LeaseRequest) Code(c *wire.Codec) {
 	m.Time.Code(c)
 	wire.Int(c, &m.AvailableSince)
 	wire.Uint(c, &m.Epoch)
-	wire.Bool(c, &m.IsReceiving)
+	if wire.Bool(c, &m.IsReceiving); c.Version() >= 6 {
+		wire.Uint(c, &m.DiskEpoch)
+	}
 }
 
 // LeaseReply grants a lease of Duration from SentAt, or refuses it with Duration 0.
