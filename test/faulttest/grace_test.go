@@ -182,6 +182,27 @@ func TestFailedAcquiresLeaveSessionsOrCauseTheirWills(t *testing.T) {
 	})
 }
 
+// While the others are paused, a record whose home is the holder or the successor moves, but
+// commits only after its acquire has timed out. The retry then meets the token of that attempt.
+func TestSessionsContinueAfterUnknownOutcomes(t *testing.T) {
+	runScenario(t, clusterOptions{}, func(c *cluster) {
+		w, nodes := willLedger{}, c.listRedisNodes()
+		holder, successor := nodes[0], nodes[1]
+		keys := w.openSessions(holder, "continued")
+		for _, n := range excludeNodes(c.nodes, holder, successor) {
+			n.pause()
+			defer time.AfterFunc(2*faultDuration, n.resume).Stop()
+		}
+
+		w.continueSessions(successor, keys)
+
+		c.repairAll()
+		detachedAt := time.Now()
+		w.runForEach(successor, keys, buildDetach)
+		w.requireWills(holder, detachedAt)
+	})
+}
+
 // The paused node reads the pipeline only after its client has retried elsewhere. The acquires
 // are more than a connection runs at once, so they hide the end of the input.
 func TestAcquiresThatWaitedInPausedNodeFenceNoRetry(t *testing.T) {
