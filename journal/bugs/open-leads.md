@@ -29,7 +29,6 @@ A model reviewed these limits of the manual, and found none of them impossible t
 
 | Limit | Fix |
 |---|---|
-| A go-redis pipeline gets no long pause at a size that its connection has completed before, or where a proxy cuts it (K932) | Always pause |
 | In a flood, a cancellation is noticed only at the result or the deadline (B7) | Poll the contexts, for an estimated 7% of a core for each 25,000 callers |
 | While over 4,096 nodes leave within a grace period, that of a crashed node does not end | Keep a time for each range of incarnations |
 | With an empty one of three coordinators, a recovery waits for every member (M29) | With five or more nodes, store the position on one more |

@@ -60,3 +60,5 @@ The budget cannot help a client that times out while it still writes ([K932](../
 The node starts to read ahead at the first write that a resend would repeat, so reads cost nothing more. It holds plain text, because the ends of commands are invisible below TLS.
 
 **Wrong guess.** Holding was thought to need unbounded memory. It needs a limit, past which the node refuses the commands as they arrive, and keeps only the latest piece.
+
+**Wrong guess.** A size at which a connection had once completed a pipeline was spared the long pause afterwards, which was [K1181](../bugs/k1181-pause-skipped-at-known-size.md).

@@ -113,7 +113,7 @@ func (c *Conn) readBurst() {
 			}
 		case endsBurst:
 			b.isOpen = false
-			c.Library.RecordEndOfBurst(b.Burst, c.link)
+			c.Library.RecordEndOfBurst(b.Burst)
 		case b.refusal != nil:
 			return
 		}

@@ -76,7 +76,24 @@ func TestPipelineThatArrivesAtOnceIsNotDelayed(t *testing.T) {
 			require.Zero(t, measurePipeline(count), count)
 		}
 		require.Equal(t, version8ReadTimeout/12, measurePipeline(minSplitBytes/32))
-		require.Zero(t, measurePipeline(minSplitBytes/32))
+	})
+}
+
+// K1181: the first piece has the size of an earlier pipeline of the connection.
+func TestSlowPipelineIsHeldAfterWholeOneOfItsPieceSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pieceCommandCount, pieceCount = minSplitBytes / 32, 35
+		store := &virtualStore{timeout: defaultNodeTimeout}
+		client := connectInVirtualTime(t, store, "go-redis(,go1.26)")
+		client.SendRaw(encodeProbes(t, pieceCommandCount, 32))
+		client.ReceiveElements(pieceCommandCount)
+		replies := make(chan []any, 1)
+		go func() { replies <- client.ReceiveElements(pieceCount * pieceCommandCount) }() // Virtual time stops while the socket is full.
+
+		sendInPieces(client, encodeProbes(t, pieceCount*pieceCommandCount, 32), minSplitBytes, 100*time.Millisecond)
+
+		<-replies
+		require.EqualValues(t, pieceCommandCount, store.probeCount.Load())
 	})
 }
 

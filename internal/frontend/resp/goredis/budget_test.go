@@ -139,7 +139,7 @@ func TestRefusalTimeCoversEveryCommandOfBurst(t *testing.T) {
 	c := NewGuard().NewClient("", nil, time.Minute)
 	count := c.GetMaxBurstCommands()
 
-	c.RecordEndOfBurst(Burst{Size: count * commandBytes, CommandCount: count, IsBetweenCommands: true}, Link{})
+	c.RecordEndOfBurst(Burst{Size: count * commandBytes, CommandCount: count, IsBetweenCommands: true})
 
 	require.Equal(t, earlyReadTimeout/2, c.getRefusalTime(count*commandBytes))
 	require.Equal(t, earlyReadTimeout/4, c.getRefusalTime(count*commandBytes/2))

@@ -52,7 +52,7 @@ func (c *Client) GetFinalPause(burst Burst, link Link) (pause time.Duration, end
 	case !burst.IsBetweenCommands:
 		// Another client may await the replies to a few commands before it completes the next.
 		return maxPause, burst.Size < maxSmallReadBytes
-	case link.isPieceSize(burst.Size) && burst.Size != c.wholeBurstBytes:
+	case link.isPieceSize(burst.Size):
 		return maxPause, true
 	case burst.CommandCount == 1:
 		return 0, true
@@ -68,13 +68,8 @@ func (l Link) isPieceSize(size int) bool {
 	return size%minSplitBytes == 0 || l.SegmentBytes > 0 && size%l.SegmentBytes == 0 || l.RecordBytes > 0 && size%l.RecordBytes == 0
 }
 
-// RecordEndOfBurst follows the final pause. It saves later pipelines of the same size the longest pause.
-func (c *Client) RecordEndOfBurst(burst Burst, link Link) {
-	c.budget.burst = burst
-	if burst.IsBetweenCommands && link.isPieceSize(burst.Size) {
-		c.wholeBurstBytes = burst.Size
-	}
-}
+// RecordEndOfBurst follows the final pause.
+func (c *Client) RecordEndOfBurst(burst Burst) { c.budget.burst = burst }
 
 // getRefusalTime returns the time to reserve for the commands in the last unreadBytes of the burst.
 func (b *Burst) getRefusalTime(unreadBytes int) time.Duration {

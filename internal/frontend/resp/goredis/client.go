@@ -48,10 +48,8 @@ type Client struct {
 	isVersion9 bool
 	// smallReadCount counts the latest reads that were small, and each but the first of which overlapped calls.
 	smallReadCount int
-	// wholeBurstBytes is the size of the latest burst that has ended although it looked like a piece of a pipeline.
-	wholeBurstBytes int
-	hasCommands     bool
-	name, version   string
+	hasCommands    bool
+	name, version  string
 	// nodeTimeout is the default timeout of a request.
 	nodeTimeout, readTimeout time.Duration
 
