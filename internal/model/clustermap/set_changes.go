@@ -77,13 +77,14 @@ func (p *Partition) IsRepairing() bool { return p.IsCopying && !p.IsNew && len(p
 // FinishCopy removes the closed sets. Every member of the open set must have reported its copy under p.ConfigNumber.
 func (p *Partition) FinishCopy() *Partition {
 	next := *p
-	if p.IsRepairing() {
+	isRepair := p.IsRepairing()
+	if isRepair {
 		next.PurgedConfigNumber = p.ConfigNumber
 	}
 	next.ClosedSets, next.IsNew, next.IsCopying = nil, false, false
 	next.Voters = slices.Clone(p.Voters)
 	for index := range next.Voters {
-		if next.Voters[index].SyncMark = 0; p.IsRepairing() {
+		if next.Voters[index].SyncMark = 0; isRepair {
 			next.Voters[index].ReportedEpoch = 0
 		}
 	}
