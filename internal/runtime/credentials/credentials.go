@@ -48,13 +48,15 @@ type Credentials struct {
 	current     atomic.Pointer[snapshot]
 }
 
-// snapshot is one consistent, immutable reading of the directory.
+// snapshot is one consistent reading of the directory.
 type snapshot struct {
 	contents    [][]byte
 	clusterID   string
 	certificate tls.Certificate
 	authorities *x509.CertPool
 	summary     Summary
+	// lastVerification spares most handshakes the check of the chain, because nodes usually share one certificate.
+	lastVerification atomic.Pointer[Verification]
 }
 
 // Load reads and validates the credentials in directory.
@@ -157,6 +159,9 @@ func (c *Credentials) NewTLSConfig() *tls.Config {
 // Verification is the result of VerifyPeer for a valid chain.
 type Verification struct {
 	snapshot *snapshot
+	chain    []*x509.Certificate
+	// verifiedAt shows a step back of the clock, perhaps to before the chain's validity.
+	verifiedAt time.Time
 	// expiresAt is the earliest expiry from the peer's certificate to its authority.
 	expiresAt time.Time
 }
@@ -173,7 +178,11 @@ func (c *Credentials) VerifyPeer(chain []*x509.Certificate) (*Verification, erro
 	if len(chain) == 0 {
 		return nil, errors.New("peer sent no certificate")
 	}
-	current := c.current.Load()
+	// Without its monotonic reading, now compares by the wall clock.
+	current, now := c.current.Load(), time.Now().Round(0)
+	if last := current.lastVerification.Load(); last != nil && c.IsCurrent(last) && !now.Before(last.verifiedAt) && slices.EqualFunc(last.chain, chain, (*x509.Certificate).Equal) {
+		return last, nil
+	}
 	clusterID, err := getClusterID(chain[0])
 	if err != nil {
 		return nil, fmt.Errorf("peer is not a roamkv node: %w", err)
@@ -185,7 +194,9 @@ func (c *Credentials) VerifyPeer(chain []*x509.Certificate) (*Verification, erro
 	if err != nil {
 		return nil, fmt.Errorf("peer certificate is not valid under %s: %w", AuthorityCertificateFile, err)
 	}
-	return &Verification{snapshot: current, expiresAt: newSummary(path, nil).ExpiresAt}, nil
+	verification := &Verification{snapshot: current, chain: chain, verifiedAt: now, expiresAt: newSummary(path, nil).ExpiresAt}
+	current.lastVerification.Store(verification)
+	return verification, nil
 }
 
 // ErrNotYetValid says that a certificate's validity begins in the future.

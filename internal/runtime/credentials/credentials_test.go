@@ -151,3 +151,27 @@ func getPeerError(loaded *Credentials, chain []*x509.Certificate) error {
 	_, err := loaded.VerifyPeer(chain)
 	return err
 }
+
+func TestVerificationIsReusedOnlyForSameChainAndCredentials(t *testing.T) {
+	directory, loaded := createAndLoad(t)
+	chain := readNodeChain(t, directory)
+	first, err := loaded.VerifyPeer(chain)
+	require.NoError(t, err)
+	second, err := loaded.VerifyPeer(readNodeChain(t, directory))
+	require.NoError(t, err)
+	require.Same(t, first, second)
+
+	forged := t.TempDir()
+	require.NoError(t, writeAuthority(forged, loaded.ClusterID(), nil))
+	require.NoError(t, writeNodeCertificate(forged, loaded.ClusterID()))
+	require.ErrorContains(t, getPeerError(loaded, readNodeChain(t, forged)), "unknown authority")
+
+	first.expiresAt = first.verifiedAt.Add(-1)
+	second, err = loaded.VerifyPeer(chain)
+	require.NoError(t, err)
+	require.NotSame(t, first, second)
+
+	copyFiles(t, forged, directory, AuthorityCertificateFile, NodeCertificateFile, NodeKeyFile)
+	requireReloaded(t, loaded)
+	require.ErrorContains(t, getPeerError(loaded, chain), "unknown authority")
+}

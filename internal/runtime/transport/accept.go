@@ -88,6 +88,7 @@ func (t *Transport) acceptPeer(conn net.Conn) error {
 		conn.Close()
 		return err
 	}
+	link.abandonDial()
 	link.attachAndUnlock(established)
 	return nil
 }
@@ -100,8 +101,8 @@ func (t *Transport) exchangeAsAcceptor(c *connection) (hello, error) {
 			for lane, protocol := range laneProtocols {
 				if slices.Contains(info.SupportedProtos, protocol) {
 					c.socket.setLane(wire.Lane(lane))
-					if waitTime := time.Since(c.socket.createdAt); waitTime > maxHandshakeWait {
-						return nil, fmt.Errorf("the handshake could begin only after %v, too late to finish within %v", waitTime, handshakeTimeout)
+					if err := c.socket.checkHandshakeStart(); err != nil {
+						return nil, err
 					}
 					return c.newTLSConfig(protocol), nil
 				}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"syscall"
 	"time"
 
@@ -53,10 +54,10 @@ func (l *link) dialPeer() (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.setHandshaking(true)
+	l.setHandshaking(true, nil)
 	slot := t.dialWindow.acquireSlot(t.ctx, l.lane, connectSlotTimeout)
 	defer slot.close()
-	l.setHandshaking(false)
+	l.setHandshaking(false, nil)
 	if !l.advanceDial(dialConnecting) {
 		return nil, errDuplicate
 	}
@@ -65,11 +66,13 @@ func (l *link) dialPeer() (*connection, error) {
 		return nil, err
 	}
 	slot.extend(handshakeSlotTimeout)
-	l.setHandshaking(true)
-	defer l.setHandshaking(false)
+	l.setHandshaking(true, conn)
+	defer l.setHandshaking(false, nil)
 	established, err := t.runHandshake(conn, l.lane, func(c *connection) error {
 		err := l.exchangeAsDialer(c)
 		switch {
+		case errors.Is(err, os.ErrDeadlineExceeded): // See abandonDial.
+			return errDuplicate
 		case err != nil || c.peerAddress == l.address:
 			return err
 		case isStale:
@@ -90,10 +93,18 @@ func (l *link) dialPeer() (*connection, error) {
 	return established, err
 }
 
-func (l *link) setHandshaking(isHandshaking bool) {
+func (l *link) setHandshaking(isHandshaking bool, dialled net.Conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isHandshaking = isHandshaking
+	l.isHandshaking, l.dialled = isHandshaking, dialled
+}
+
+// abandonDial follows the peer's own connection. The dial may still wait in that peer's
+// queue, where its handshake would double the work of a slow node. It requires the mutex.
+func (l *link) abandonDial() {
+	if l.dialState == dialConnecting && l.dialled != nil {
+		_ = l.dialled.SetReadDeadline(time.Unix(1, 0)) // It fails only if the dial has ended.
+	}
 }
 
 // IsHandshaking reports whether the frames to address on lane wait for a handshake, or for their turn to
@@ -115,6 +126,12 @@ func (l *link) advanceDial(state dialState) bool {
 }
 
 func (l *link) exchangeAsDialer(c *connection) error {
+	if !l.advanceDial(dialConnecting) { // The peer has connected while this dial waited for the scheduler.
+		return errDuplicate
+	}
+	if err := c.socket.checkHandshakeStart(); err != nil {
+		return err
+	}
 	c.tls = tls.Client(c.socket, c.newTLSConfig(laneProtocols[l.lane]))
 	if err := c.tls.Handshake(); err != nil {
 		return err

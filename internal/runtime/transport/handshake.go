@@ -125,6 +125,17 @@ func (t *Transport) runHandshake(conn net.Conn, lane wire.Lane, exchange func(*c
 	return established, established.checkCertificate()
 }
 
+// checkHandshakeStart returns an error if the work of a handshake that has waited for the scheduler would be wasted.
+func (s *socket) checkHandshakeStart() error {
+	if count, err := s.peekInput(); count == 0 && err == nil {
+		return io.EOF
+	}
+	if waitTime := time.Since(s.createdAt); waitTime > maxHandshakeWait {
+		return fmt.Errorf("the handshake could begin only after %v, too late to finish within %v", waitTime, handshakeTimeout)
+	}
+	return nil
+}
+
 func (t *Transport) newTLSConfig(protocols ...string) *tls.Config {
 	config := t.config.Credentials.NewTLSConfig()
 	config.NextProtos = protocols

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -100,12 +101,17 @@ func (t *Transport) runLivenessChecks() {
 }
 
 func (s *socket) hasUnreadInput() bool {
-	var count int
-	err := s.raw.Control(func(descriptor uintptr) {
-		var first [1]byte
-		count, _, _ = syscall.Recvfrom(int(descriptor), first[:], syscall.MSG_PEEK|syscall.MSG_DONTWAIT) // An error gives -1.
-	})
+	count, err := s.peekInput()
 	return err == nil && count > 0
+}
+
+// peekInput returns 1 if a byte can be read, and 0 at the end of the stream. Without input it fails.
+func (s *socket) peekInput() (count int, err error) {
+	controlErr := s.raw.Control(func(descriptor uintptr) {
+		var first [1]byte
+		count, _, err = syscall.Recvfrom(int(descriptor), first[:], syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+	})
+	return count, cmp.Or(controlErr, err)
 }
 
 // silenceLimit counts the checks for which an overload is still assumed.

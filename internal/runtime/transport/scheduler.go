@@ -2,10 +2,23 @@ package transport
 
 import (
 	"runtime"
-	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// handshakeStage orders the handshakes of one lane. If each step waited for a whole
+// backlog, all would time out after most of their work.
+type handshakeStage uint8
+
+const (
+	stageBegun handshakeStage = iota
+	// The dialWindow limits a node's own dials, and nothing limits those of its peers.
+	stageDialled
+	stageAccepted
+	stageCount
 )
 
 // handshakeScheduler is a semaphore that serves lanes in order of priority, so
@@ -14,16 +27,20 @@ import (
 type handshakeScheduler struct {
 	mutex     sync.Mutex
 	freeSlots int
-	waiters   [wire.LaneCount][]chan struct{}
+	waiters   [wire.LaneCount][stageCount][]chan struct{}
+	// resumedAt is when a handshake last returned from a yield.
+	resumedAt atomic.Pointer[time.Time]
 }
+
+// handshakeTimeSlice is for how long waiting handshakes run before they yield. On a busy processor each yield
+// lasts for a time slice of every other goroutine, so one for each step would leave them almost no time.
+const handshakeTimeSlice = 4 * time.Millisecond
 
 func newHandshakeScheduler(slotCount int) *handshakeScheduler {
 	return &handshakeScheduler{freeSlots: slotCount}
 }
 
-// acquireSlot puts a handshake that has begun before the others of its lane. If each
-// step waited for a whole backlog, all would time out after most of their work.
-func (s *handshakeScheduler) acquireSlot(lane wire.Lane, hasBegun bool) {
+func (s *handshakeScheduler) acquireSlot(lane wire.Lane, stage handshakeStage) {
 	s.mutex.Lock()
 	if s.freeSlots > 0 {
 		s.freeSlots--
@@ -31,26 +48,27 @@ func (s *handshakeScheduler) acquireSlot(lane wire.Lane, hasBegun bool) {
 		return
 	}
 	granted := make(chan struct{})
-	if hasBegun {
-		s.waiters[lane] = slices.Insert(s.waiters[lane], 0, granted)
-	} else {
-		s.waiters[lane] = append(s.waiters[lane], granted)
-	}
+	s.waiters[lane][stage] = append(s.waiters[lane][stage], granted)
 	s.mutex.Unlock()
 	<-granted
 	// A woken goroutine runs next, so a chain of handshakes would starve one that
 	// was preempted while it renewed a lease. See journal/design/overload.md.
-	runtime.Gosched()
+	if resumedAt := s.resumedAt.Load(); resumedAt == nil || time.Since(*resumedAt) >= handshakeTimeSlice {
+		runtime.Gosched()
+		s.resumedAt.Store(new(time.Now()))
+	}
 }
 
 func (s *handshakeScheduler) releaseSlot() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for lane, waiters := range s.waiters {
-		if len(waiters) > 0 {
-			close(waiters[0])
-			s.waiters[lane] = waiters[1:]
-			return
+	for lane := range s.waiters {
+		for stage, waiters := range s.waiters[lane] {
+			if len(waiters) > 0 {
+				close(waiters[0])
+				s.waiters[lane][stage] = waiters[1:]
+				return
+			}
 		}
 	}
 	s.freeSlots++

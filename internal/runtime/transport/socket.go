@@ -63,7 +63,7 @@ func (t *Transport) newSocket(conn *net.TCPConn, lane wire.Lane) (*socket, error
 	}
 	s := &socket{Conn: conn, raw: raw, counters: &t.counters, bandwidthLimit: &t.bandwidthLimit, scheduler: t.scheduler, createdAt: time.Now(), lane: lane}
 	s.tryWriteFunc = s.writeUnsent
-	s.scheduler.acquireSlot(lane, false)
+	s.scheduler.acquireSlot(lane, stageDialled) // An accepted socket waits for its turn in setLane.
 	return s, nil
 }
 
@@ -71,7 +71,7 @@ func (t *Transport) newSocket(conn *net.TCPConn, lane wire.Lane) (*socket, error
 func (s *socket) setLane(lane wire.Lane) {
 	s.lane = lane
 	s.scheduler.releaseSlot()
-	s.scheduler.acquireSlot(lane, false)
+	s.scheduler.acquireSlot(lane, stageAccepted)
 }
 
 func (s *socket) endHandshake() {
@@ -84,7 +84,7 @@ func (s *socket) Read(output []byte) (int, error) {
 	if s.scheduler != nil {
 		// A slow or paused peer must not hold a slot.
 		s.scheduler.releaseSlot()
-		defer s.scheduler.acquireSlot(s.lane, true)
+		defer s.scheduler.acquireSlot(s.lane, stageBegun)
 		return s.Conn.Read(output)
 	}
 	if len(s.input) == 0 {

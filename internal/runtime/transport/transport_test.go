@@ -222,17 +222,17 @@ func TestSilentClientsHoldNoHandshakeSlot(t *testing.T) {
 
 func TestSchedulerServesControlLaneFirst(t *testing.T) {
 	scheduler := newHandshakeScheduler(1)
-	scheduler.acquireSlot(wire.BulkLane, false)
+	scheduler.acquireSlot(wire.BulkLane, stageAccepted)
 	order := make(chan wire.Lane)
 	for _, lane := range []wire.Lane{wire.BulkLane, wire.DataLane, wire.ControlLane} {
 		go func() {
-			scheduler.acquireSlot(lane, false)
+			scheduler.acquireSlot(lane, stageAccepted)
 			order <- lane
 		}()
 		waitUntil(t, func() bool {
 			scheduler.mutex.Lock()
 			defer scheduler.mutex.Unlock()
-			return len(scheduler.waiters[lane]) == 1
+			return len(scheduler.waiters[lane][stageAccepted]) == 1
 		})
 	}
 	for expected := range wire.LaneCount {
@@ -244,15 +244,15 @@ func TestSchedulerServesControlLaneFirst(t *testing.T) {
 func TestSchedulerFinishesHandshakesBeforeItBeginsOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := newHandshakeScheduler(0)
-		order := make(chan bool)
-		for _, hasBegun := range []bool{false, true} {
+		order := make(chan handshakeStage)
+		for _, stage := range []handshakeStage{stageAccepted, stageDialled, stageBegun} {
 			go func() {
-				scheduler.acquireSlot(wire.DataLane, hasBegun)
-				order <- hasBegun
+				scheduler.acquireSlot(wire.DataLane, stage)
+				order <- stage
 			}()
 			synctest.Wait()
 		}
-		for _, expected := range []bool{true, false} {
+		for _, expected := range []handshakeStage{stageBegun, stageDialled, stageAccepted} {
 			scheduler.releaseSlot()
 			require.Equal(t, expected, <-order)
 		}
