@@ -226,7 +226,8 @@ func (h *membershipHost) Send(address string, message wire.Message) {
 	if membership.ExpectsAnswer(message) {
 		h.core.monitor.ExpectFrame(address, wire.ControlLane)
 	}
-	h.core.monitor.Send(address, wire.ControlLane, h.writer.encode(wire.Header{Version: h.core.Map().GetFormatVersion()}, message))
+	current := h.core.Map()
+	h.core.monitor.Send(address, membership.ChooseLane(current, message), h.writer.encode(wire.Header{Version: current.GetFormatVersion()}, message))
 }
 
 func (h *membershipHost) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarnation) {

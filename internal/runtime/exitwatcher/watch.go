@@ -1,6 +1,9 @@
 package exitwatcher
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // WatchFile reports the exits of the nodes that use the file at path in turn, until
 // ctx ends.
@@ -27,6 +30,7 @@ func WatchFile(ctx context.Context, path string) error {
 func watchProcess(ctx context.Context, shared *page, isCrashing func() bool) {
 	n, detector := newNotifier(), starvationDetector{}
 	defer n.close()
+	var notifiedAt time.Time
 	for {
 		// The plan is read first, so that it cannot be that of the exited node's successor.
 		current, isValid := shared.readPlan()
@@ -42,8 +46,9 @@ func watchProcess(ctx context.Context, shared *page, isCrashing func() bool) {
 		if ctx.Err() != nil {
 			return
 		}
-		if notice := detector.selectNotice(&current, shared); isValid && notice != nil {
+		if notice := detector.selectNotice(&current, shared); isValid && notice != nil && time.Since(notifiedAt) >= current.NoticeSpacing {
 			n.sendIfConnected(notice)
+			notifiedAt = time.Now()
 		}
 		shared.futex.waitForChange(true, pollInterval)
 	}

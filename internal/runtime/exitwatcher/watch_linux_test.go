@@ -319,6 +319,25 @@ func TestSeparateWatcherReportsStarvation(t *testing.T) {
 	require.NoError(t, link.Close())
 }
 
+func TestNoticesKeepTheirSpacing(t *testing.T) {
+	c, path := startCoordinator(t), filepath.Join(t.TempDir(), "page")
+	ctx, cancel := context.WithCancel(t.Context())
+	stopped := make(chan error)
+	go func() { stopped <- WatchFile(ctx, path) }()
+	link, err := c.openLink(path)
+	require.NoError(t, err)
+	spaced, startedAt := c.buildPlan(1), time.Now()
+	spaced.NoticeSpacing = 8 * pollInterval
+	link.SetPlan(spaced)
+
+	require.Eventually(t, func() bool { return c.starvationNoticeCount.Load() >= 2 }, testTimeout, time.Millisecond)
+	require.GreaterOrEqual(t, time.Since(startedAt), spaced.NoticeSpacing)
+
+	cancel()
+	require.NoError(t, <-stopped)
+	require.NoError(t, link.Close())
+}
+
 func TestProcessOfAnotherNamespaceIsNotSampled(t *testing.T) {
 	var detector starvationDetector
 	for range 2 * starvedPollCount {

@@ -79,7 +79,7 @@ func (p *process) sendHeartbeat() {
 	if rate := p.core.GetHeartbeatRate(); rate == health.NoHeartbeats {
 		return
 	} else if rate == health.FrequentHeartbeats {
-		interval = c.settings.leaseDuration / 5
+		interval = max(c.settings.leaseDuration/5, p.watcher.plan.NoticeSpacing)
 	}
 	if c.settings.immediateNoticeRate > 0 && len(p.watcher.plan.Heartbeat) > 0 && c.now >= p.watcher.heartbeatAt+interval {
 		p.watcher.heartbeatAt = c.now

@@ -3,7 +3,6 @@
 package leader
 
 import (
-	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -201,24 +200,29 @@ func (l *Leader) HandleMapChange(previous *clustermap.Map, change *messages.MapC
 
 // pushUpdate sends update to the members that have the previous map. In a large
 // cluster, one member of each group forwards it to the others. A member that
-// misses it fetches it after its next renewal.
+// misses it fetches it after its next renewal. The group follows from the incarnation,
+// so that a change of other members does not make every forwarder open new connections.
 func (l *Leader) pushUpdate(update *messages.MapUpdate, isUrgent bool) {
 	m, current := l.member, l.getMap()
 	var direct, grouped []string
+	groups := make([][]string, (max(l.coordinator.State.PeakMemberCount, len(current.Members))-1)/m.Config.FanOut+1)
 	for _, member := range current.Members {
 		switch {
 		case member.JoinEpoch == current.Epoch || member.Address == m.Config.Address:
 		case l.isResponsive(&member):
-			grouped = append(grouped, member.Address)
+			group := &groups[uint64(member.Incarnation)%uint64(len(groups))]
+			grouped, *group = append(grouped, member.Address), append(*group, member.Address)
 		default:
 			direct = append(direct, member.Address)
 		}
 	}
 	if len(grouped) <= 2*m.Config.FanOut || isUrgent && len(grouped)*len(update.Changes[0]) <= maxDirectPushBytes {
-		direct, grouped = append(grouped, direct...), nil
+		direct, groups = append(grouped, direct...), nil
 	}
-	for group := range slices.Chunk(grouped, m.Config.FanOut) {
-		m.Host.Send(group[0], &messages.MapUpdate{Epoch: update.Epoch, Changes: update.Changes, ForwardTo: group[1:], Position: update.Position})
+	for _, group := range groups {
+		if len(group) > 0 {
+			m.Host.Send(group[0], &messages.MapUpdate{Epoch: update.Epoch, Changes: update.Changes, ForwardTo: group[1:], Position: update.Position})
+		}
 	}
 	for _, address := range direct {
 		m.Host.Send(address, update)

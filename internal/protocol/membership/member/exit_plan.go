@@ -1,6 +1,8 @@
 package member
 
 import (
+	"time"
+
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
@@ -17,7 +19,13 @@ type ExitPlan struct {
 	StarvationNotice []byte
 	// Heartbeat is the frame that it repeats while the node ticks.
 	Heartbeat []byte
+	// NoticeSpacing is the least time between two of those frames. 0 allows one at each poll.
+	NoticeSpacing time.Duration
 }
+
+// noticesPerLease notices of a large cluster's watcher keep an excuse from lapsing (M16). Each goes to every
+// coordinator, and all watchers send them while the leader is late, so more would delay it or its successor.
+const noticesPerLease = 4
 
 // exitPlanInputs changes whenever the watcher needs a new ExitPlan.
 type exitPlanInputs struct {
@@ -25,11 +33,15 @@ type exitPlanInputs struct {
 	registryIndex uint64
 	formatVersion uint32
 	isReceiving   bool
+	noticeSpacing time.Duration
 }
 
 // TakeExitPlan returns the plan of this member if it has changed since the last call.
 func (m *Member) TakeExitPlan() (plan ExitPlan, hasChanged bool) {
-	inputs := exitPlanInputs{m.BuildExitNotice(), m.discovery.registry.Index, m.maps.current.GetFormatVersion(), m.state.isReceiving && m.IsGrantOverdue()}
+	inputs := exitPlanInputs{m.BuildExitNotice(), m.discovery.registry.Index, m.maps.current.GetFormatVersion(), m.state.isReceiving && m.IsGrantOverdue(), 0}
+	if m.maps.current.GetSizeFactor() > 1 {
+		inputs.noticeSpacing = m.state.leaseDuration / noticesPerLease
+	}
 	if m.IsCoordinating() {
 		inputs.notice.LeaderTerm = m.coordinator.GetLeaderTerm()
 	}
@@ -37,7 +49,7 @@ func (m *Member) TakeExitPlan() (plan ExitPlan, hasChanged bool) {
 		return plan, false
 	}
 	m.exitPlanInputs = inputs
-	plan = ExitPlan{Incarnation: m.maps.self, MemberCount: len(m.maps.current.Members)}
+	plan = ExitPlan{Incarnation: m.maps.self, MemberCount: len(m.maps.current.Members), NoticeSpacing: inputs.noticeSpacing}
 	plan.StarvationNotice = wire.AppendFrame(nil, wire.Header{Version: inputs.formatVersion}, &messages.WatcherNotice{Incarnation: m.maps.self})
 	heartbeat := &messages.WatcherNotice{Incarnation: m.maps.self, IsHeartbeat: true, IsReceiving: inputs.isReceiving}
 	plan.Heartbeat = wire.AppendFrame(nil, wire.Header{Version: inputs.formatVersion}, heartbeat)

@@ -42,10 +42,15 @@ func (cache *mapCache) hasEpoch(epoch uint64) bool {
 	return cache.current != nil && cache.current.Epoch >= epoch
 }
 
-// FetchMap requests the map of epoch from the peer at fromAddress, which has it (M1).
+// FetchMap requests the map of epoch from the peer at fromAddress, which has it (M1). In a large cluster it first
+// waits for the leader's push, which takes long enough to be overtaken, because the request would need a handshake.
 func (m *Member) FetchMap(fromAddress string, epoch uint64) {
 	m.Now = m.Host.Now()
-	m.scheduleMapFetch(fromAddress, epoch, 0)
+	var delay time.Duration
+	if m.maps.current.GetSizeFactor() > 1 {
+		delay = m.Config.RetryInterval()
+	}
+	m.scheduleMapFetch(fromAddress, epoch, delay)
 }
 
 // scheduleMapFetch requests the map of epoch after delay, unless it arrives first.

@@ -73,7 +73,8 @@ type Member struct {
 	// exitPlanInputs belong to the last result of TakeExitPlan.
 	exitPlanInputs exitPlanInputs
 
-	expulsions expulsionLog
+	expulsions     expulsionLog
+	absenceBackoff absenceBackoff
 	// reportedAbsences is the argument of ReportAbsences.
 	reportedAbsences map[string]time.Time
 	// removedUpTo has the last incarnation at the latest ReportRemoval of each name.
