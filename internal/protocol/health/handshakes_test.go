@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -42,4 +43,62 @@ func checkSlowHandshake(t *testing.T, startDelay time.Duration) {
 	require.Equal(t, -1, n.getRelay(slowFlow), "most handshakes end sooner")
 	n.run(2*time.Second, slowFlow)
 	n.requireReplies(slowFlow)
+}
+
+// startHandshake makes the first frame from node 0 to node 1 begin a handshake that does not end.
+// It returns the number of frames that node 0 has since sent through relays or on the control lane.
+func startHandshake(n *testNetwork) (detourCount *int) {
+	detourCount, isHandshaking := new(int), false
+	n.nodes[0].config.IsHandshaking = func(address string, _ wire.Lane) bool { return address == "1" && isHandshaking }
+	n.getDelay = func(sent packet) time.Duration {
+		if sent.from == 0 && (IsEnvelope(sent.frame) || sent.lane == wire.ControlLane) {
+			*detourCount++
+		}
+		if sent.from == 0 && sent.to == 1 {
+			isHandshaking = true
+			return time.Hour
+		}
+		return 0
+	}
+	return detourCount
+}
+
+// The test of a link opens its connection, so the handshake is unknown when the round begins.
+func TestQueueOfHandshakesGetsTimeForSizeOfCluster(t *testing.T) {
+	const nodeCount, sizeFactor = 130, 2
+	n := newTestNetwork(t, nodeCount)
+	for _, other := range n.nodes[1:] {
+		other.isPaused = true
+	}
+	node, detourCount := n.nodes[0], startHandshake(n)
+	node.directory.Load().observed = nil
+	node.FindPeer("2").RecordFrame()
+	n.run(tickInterval)
+	node.dataRouter.beginSearch(node.FindPeer("1"), causeOtherLinks, n.now)
+
+	n.run(sizeFactor * maxBackoffFactor * testLease / testsPerLease)
+	require.Zero(t, *detourCount)
+	n.run(2 * tickInterval)
+	require.Equal(t, 1, *detourCount, "one test through node 2, and no control connection")
+}
+
+func TestSearchesOfControlLaneReuseTheirRelays(t *testing.T) {
+	n := startTestNetwork(t, 30)
+	leader, contacted := n.nodes[1], map[int]bool{}
+	n.getDelay = func(sent packet) time.Duration {
+		if sent.from == 9 && sent.lane == wire.ControlLane {
+			contacted[sent.to] = true
+		}
+		return 0
+	}
+	var firstCount int
+	for range 5 {
+		leader.isPaused = true
+		n.run(testLease, flow{9, 1, wire.ControlLane})
+		leader.isPaused = false
+		n.run(DefaultConfig().ConnectionTimeout + time.Second) // For so long, the late replies delay a search.
+		firstCount = cmp.Or(firstCount, len(contacted))
+	}
+	require.Greater(t, firstCount, 2)
+	require.Len(t, contacted, firstCount)
 }

@@ -120,13 +120,13 @@ func (m *Monitor) testLinkOutsideCluster(peer *Peer, wasExpelled bool, now time.
 	}
 }
 
-// testAllLinks runs at most once for each ConnectionTimeout. Links usually fail together,
+// testAllLinks runs at most once for each ConnectionTimeout and size factor. Links usually fail together,
 // and each pair would otherwise find its own through a stalled request.
 func (m *Monitor) testAllLinks(now time.Duration) {
 	if now < m.links.nextFullTestAt {
 		return
 	}
-	m.links.nextFullTestAt = now + m.config.ConnectionTimeout
+	m.links.nextFullTestAt = now + m.getLinkTimeout(true)
 	for _, peer := range m.directory.Load().members {
 		if peer != m.self && peer.dataPath.relay.Load() == nil {
 			m.dataRouter.beginSearch(peer, causeOtherLinks, now)
@@ -176,9 +176,13 @@ func (m *Monitor) isUnreachable(peer *Peer) bool {
 	if !peer.dataPath.isSearching() {
 		return false
 	}
+	return min(peer.dataPath.search.waited, m.readClock()-peer.answeredAt.load()) >= m.getLinkTimeout(m.mayBeWaiting(peer))
+}
+
+// mayBeWaiting reports whether a handshake or a queue can explain the search of the data path to peer.
+func (m *Monitor) mayBeWaiting(peer *Peer) bool {
 	s := &peer.dataPath.search
-	mayBeWaiting := !peer.hasDirectLinkWorked.Load() && !peer.wasHeard.Load() || peer.controlPath.repliedAt.load() > s.startedAt || m.mayBeQueued(s.startedAt)
-	return min(s.waited, m.readClock()-peer.answeredAt.load()) >= m.getLinkTimeout(mayBeWaiting)
+	return s.hasAwaitedHandshake || !peer.hasDirectLinkWorked.Load() && !peer.wasHeard.Load() || peer.controlPath.repliedAt.load() > s.startedAt || m.mayBeQueued(s.startedAt)
 }
 
 // mayBeQueued reports whether a queue can explain a silence that began at since. The end of an overload does not turn it into a break.
@@ -243,17 +247,16 @@ func (c *linkCounts) requiresResignation() bool {
 
 func (c *linkCounts) permitsJoin() bool { return 2*c.addSelf(c.working) > c.addSelf(c.total) }
 
-// connectToPeers pings one more of the older members, each once. The rebuild after a
-// crash (O8) would otherwise begin with a handshake between most pairs of a quiet cluster.
+// connectToPeers pings more of the older members, each once, and at the same rate in a cluster of any size. The
+// rebuild after a crash (O8) would otherwise begin with a handshake between most pairs of a quiet cluster.
 func (m *Monitor) connectToPeers() {
 	current := m.directory.Load()
-	for _, peer := range current.members {
-		if peer.getMember().Incarnation >= current.self {
-			return
-		}
-		if !peer.wasHeard.Load() && !peer.wasContacted.Swap(true) {
+	olderCount := max(slices.Index(current.members, m.self), 0)
+	// Each node begins with its predecessor, or all would dial the oldest member at once.
+	for index, remainingCount := olderCount-1, current.sizeFactor; index >= 0 && remainingCount > 0 && current.self != 0; index-- {
+		if peer := current.members[index]; !peer.wasHeard.Load() && !peer.wasContacted.Swap(true) {
 			peer.sendPing(peer.dataPath.relay.Load(), &Ping{Lane: wire.DataLane})
-			return
+			remainingCount--
 		}
 	}
 }

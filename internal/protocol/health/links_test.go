@@ -85,7 +85,7 @@ func TestEachIncarnationConnectsToOlderMembersOnce(t *testing.T) {
 			return 0
 		}
 		n.run(2 * time.Second)
-		require.Equal(t, []int{0, 1, 2}, receivers)
+		require.Equal(t, []int{2, 1, 0}, receivers)
 	}
 }
 

@@ -87,6 +87,8 @@ type search struct {
 	candidate      *Peer
 	candidateAt    time.Duration
 	candidateRound int
+	// hasAwaitedHandshake stays set between two dials, and while a reply follows the handshake.
+	hasAwaitedHandshake bool
 }
 
 func (p *path) endSilence() {
@@ -172,7 +174,7 @@ func (r *router) tickPath(peer *Peer, current *path, now time.Duration) {
 	isUnused := isControl && now-current.usedAt > r.monitor.config.PeerTimeout || !isControl && !isMember
 	if isUnused || !current.isSearching() {
 		current.search = search{}
-	} else if now >= current.search.nextRoundAt {
+	} else if now >= current.search.nextRoundAt && !r.extendFirstRound(peer) {
 		r.runRound(peer, now)
 	}
 	switch relay := current.relay.Load(); {
@@ -214,6 +216,18 @@ func (r *router) beginRound(peer *Peer, now time.Duration) {
 	s.nextRoundAt = now + s.timeout
 }
 
+// extendFirstRound reports whether the direct link gets more time, because it waits for a handshake. The test
+// itself may have caused that one. A queue of handshakes grows with the cluster, and tests of relays would lengthen it.
+func (r *router) extendFirstRound(peer *Peer) bool {
+	s := &peer.getPath(r.lane).search
+	timeout := maxBackoffFactor * r.monitor.testTimeout.load() * time.Duration(r.monitor.directory.Load().sizeFactor)
+	if s.roundCount != 1 || s.timeout >= timeout || !r.awaitsHandshake(peer) {
+		return false
+	}
+	s.nextRoundAt, s.timeout = s.nextRoundAt+timeout-s.timeout, timeout
+	return true
+}
+
 func (m *Monitor) expectsQueue(peer *Peer) bool {
 	return m.isOverloaded.Load() || peer.isDemotedAsSlow() || m.self.isDemotedAsSlow()
 }
@@ -229,8 +243,8 @@ func (r *router) runRound(peer *Peer, now time.Duration) {
 
 	// Further connections of the control lane need handshakes, which would add to an overload.
 	isControl, mayConnect := r.lane == wire.ControlLane, !m.isOverloaded.Load()
-	if !isControl && mayConnect && s.waited >= m.config.PeerTimeout/3 {
-		peer.sendPing(nil, &Ping{Lane: wire.ControlLane})
+	if !isControl && mayConnect && s.waited >= m.getLinkTimeout(false)/3 && !m.mayBeWaiting(peer) {
+		peer.sendPing(nil, &Ping{Lane: wire.ControlLane}) // Its reply would show that the data connection only waits.
 	}
 	switch s.roundCount {
 	case 1:
@@ -238,7 +252,12 @@ func (r *router) runRound(peer *Peer, now time.Duration) {
 		peer.sendPing(s.candidate, proposal)
 	default:
 		s.candidate = nil
-		for index, relay := range r.selectRelays(peer, uint64(now)) {
+		// Each search of the control lane tries the same relays in turn, because each further one needs a handshake.
+		seed := uint64(now)
+		if isControl {
+			seed = uint64(s.roundCount)
+		}
+		for index, relay := range r.selectRelays(peer, seed) {
 			if index == 0 || !isControl || mayConnect || current.relay.Load() != nil {
 				peer.sendPing(relay, test)
 			}
@@ -380,16 +399,18 @@ func (r *router) isLosingPackets(peer *Peer) bool {
 	return isLosingPackets != nil && isLosingPackets(peer.address, r.lane)
 }
 
-// awaitsHandshake reports whether the data lane to peer waits for a handshake. Tests of further
-// links would add handshakes to that queue, and each of those would cause more tests.
+// awaitsHandshake reports whether the data lane to peer has waited for a handshake during its search. Tests
+// of further links would add handshakes to that queue, and each of those would cause more tests.
 func (r *router) awaitsHandshake(peer *Peer) bool {
-	isHandshaking := r.monitor.config.IsHandshaking
-	return r.lane != wire.ControlLane && isHandshaking != nil && isHandshaking(peer.address, r.lane)
+	s, isHandshaking := &peer.getPath(r.lane).search, r.monitor.config.IsHandshaking
+	s.hasAwaitedHandshake = s.hasAwaitedHandshake || r.lane != wire.ControlLane && isHandshaking != nil && isHandshaking(peer.address, r.lane)
+	return s.hasAwaitedHandshake
 }
 
 // setRelay ends the search. A nil relay selects the direct link.
 func (r *router) setRelay(peer, relay *Peer, now time.Duration) {
 	m, current := r.monitor, peer.getPath(r.lane)
+	isBroken := relay != nil && !r.awaitsHandshake(peer)
 	current.search = search{}
 	current.endSilence()
 	switch previous := current.relay.Swap(relay); {
@@ -402,7 +423,7 @@ func (r *router) setRelay(peer, relay *Peer, now time.Duration) {
 		if current.replyCount = 0; r.lane != wire.ControlLane {
 			peer.lastMarkerAt.store(0) // The outstanding marker is lost, so its repetition need not wait.
 			peer.markerRepeatCount.Store(0)
-			if !r.awaitsHandshake(peer) {
+			if isBroken {
 				m.testAllLinks(now)
 			}
 		}

@@ -82,7 +82,7 @@ func (r *Reporter) SendDueReports(now time.Duration) {
 		pending.timer.Schedule(now, r.config.Backoff)
 		return true
 	})
-	if isSlow || r.countHomes() > maxHedgedHomes {
+	if lookup.ReportsOnBulkLane(r.clusterMap, r.self) || r.countHomes() > maxHedgedHomes {
 		return
 	}
 	r.sendPages(lookup.Report{IsHedge: true}, func(pending *pendingReport) bool {

@@ -17,3 +17,14 @@ func TestOnlySlowMembersReportsBypassDataLane(t *testing.T) {
 	require.Equal(t, wire.DataLane, ChooseLane(clusterMap, healthy, slow, new(Report)))
 	require.Equal(t, wire.DataLane, ChooseLane(clusterMap, slow, healthy, new(Handover)))
 }
+
+func TestSlowMemberOfLargeClusterOpensNoConnectionToReport(t *testing.T) {
+	const slow, healthy = 1, 2
+	clusterMap := new(clustermap.Map)
+	for incarnation := range clustermap.Incarnation(240) {
+		clusterMap.Members = append(clusterMap.Members, clustermap.Member{Incarnation: incarnation + 1})
+	}
+	clusterMap.FindMember(slow).Demotion = clustermap.Slow
+	require.Equal(t, wire.DataLane, ChooseLane(clusterMap, slow, healthy, new(Report)))
+	require.Equal(t, wire.DataLane, ChooseLane(clusterMap, healthy, slow, new(ReportAck)))
+}

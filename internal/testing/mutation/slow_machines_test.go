@@ -76,7 +76,7 @@ var slowMachineMutations = []mutation{
 	},
 	{
 		"M15 a relay around a handshake tests all links", "health.TestSlowHandshakeCausesNoFurtherHandshakes",
-		forceTrue("protocol/health", "!r.awaitsHandshake(peer)"),
+		replaceText("protocol/health", "relay != nil && !r.awaitsHandshake(peer)", "relay != nil"),
 	},
 	{
 		"M15 a handshake is bypassed through further handshakes", "health.TestSlowHandshakeCausesNoFurtherHandshakes",
@@ -84,10 +84,38 @@ var slowMachineMutations = []mutation{
 	},
 	{
 		"M15 a handshake gets no more time", "health.TestSlowHandshakeCausesNoFurtherHandshakes",
-		replaceText("protocol/health", " || r.awaitsHandshake(peer) {", " {"),
+		replaceText("protocol/health", "r.lane != wire.ControlLane && isHandshaking != nil", "false && isHandshaking != nil"),
 	},
 	{
 		"D2 a member is compared with its own report", "health.TestMemberIsNotComparedWithItsOwnReport",
 		replaceText("protocol/health", "delays = delays[1:]", "delays = delays[0:]"),
+	},
+	{
+		"H15 all members ask the oldest", "membership.TestAbsencesSpreadAlongTree",
+		replaceText("protocol/membership/member", "(index - 1) / m.Config.FanOut", "0"),
+	},
+	{
+		"H15 a member passes on absences that it lacks", "membership.TestMemberPassesOnOnlyCompleteAbsences",
+		forceTrue("protocol/membership/member", "m.findAbsenceSource() == nil"),
+	},
+	{
+		"H15 a request follows every grant", "membership.TestUnansweredAbsenceRequestsBecomeRare",
+		forceFalse("protocol/membership/member", "backoff.remainingSkips > 0"),
+	},
+	{
+		"M1 a group follows from the order of the members", "membership.TestForwardersKeepTheirGroupsWhenMemberLeaves",
+		replaceText("protocol/membership/leader", "uint64(member.Incarnation)%uint64(len(groups))", "len(grouped)/m.Config.FanOut"),
+	},
+	{
+		"M15 a handshake that a test began gets no more time", "health.TestQueueOfHandshakesGetsTimeForSizeOfCluster",
+		forceTrue("protocol/health", "s.roundCount != 1"),
+	},
+	{
+		"M15 a handshake causes one on the control lane", "health.TestQueueOfHandshakesGetsTimeForSizeOfCluster",
+		forceTrue("protocol/health", "!m.mayBeWaiting(peer)"),
+	},
+	{
+		"M15 each search of the control lane connects to new relays", "health.TestSearchesOfControlLaneReuseTheirRelays",
+		skipStatement("protocol/health", "seed = uint64(s.roundCount)"),
 	},
 }
