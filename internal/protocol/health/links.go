@@ -176,7 +176,8 @@ func (m *Monitor) isUnreachable(peer *Peer) bool {
 	if !peer.dataPath.isSearching() {
 		return false
 	}
-	return min(peer.dataPath.search.waited, m.readClock()-peer.answeredAt.load()) >= m.getLinkTimeout(m.mayBeWaiting(peer))
+	s := &peer.dataPath.search
+	return min(s.waited, m.readClock()-peer.answeredAt.load()) >= m.getLinkTimeout(m.mayBeWaiting(peer))
 }
 
 // mayBeWaiting reports whether a handshake or a queue can explain the search of the data path to peer.
