@@ -94,9 +94,13 @@ func (c *Core) ReadConfirmed(target owner.Reference, ticket readbarrier.Ticket) 
 
 // JoinReadRound returns the round after which to try ReadConfirmed, or nil if the read must use Submit.
 func (c *Core) JoinReadRound(target owner.Reference, ticket readbarrier.Ticket) readbarrier.Round {
-	partition, isCovered := findCoveredPartition(c.barrier.layer.GetQuorums(), target)
+	quorums := c.barrier.layer.GetQuorums()
+	partition, isCovered := findCoveredPartition(quorums, target)
 	if !isCovered || !target.CanReadCommitted() {
 		return nil
+	}
+	if round := quorums.FindOpenRound(partition, ticket); round != nil {
+		return round
 	}
 	c.barrier.mutex.Lock()
 	defer c.barrier.mutex.Unlock()

@@ -258,3 +258,17 @@ func TestQueueKeepsConfirmationsOfBlockedPartition(t *testing.T) {
 	require.Equal(t, []Confirmation{blocked, later}, queue.TakeConfirmed(nil, f.GetQuorums()))
 	require.True(t, queue.IsEmpty())
 }
+
+func TestOpenRoundIsThatOfItsTicketUntilItEnds(t *testing.T) {
+	f := newFixture(newMap(makeSet(owner, 2, 3), makeSet(4, 5, 6)))
+	quorums, ticket := f.GetQuorums(), f.TakeTicket()
+	require.Nil(t, quorums.FindOpenRound(0, ticket))
+	round := f.joinAndSend(0, ticket)
+	require.Equal(t, round, quorums.FindOpenRound(0, ticket))
+	require.Nil(t, quorums.FindOpenRound(0, f.TakeTicket()))
+	require.Nil(t, quorums.FindOpenRound(1, ticket))
+
+	f.tick(MaxRoundTime)
+	require.True(t, hasEnded(round))
+	require.Nil(t, quorums.FindOpenRound(0, ticket))
+}

@@ -26,6 +26,8 @@ type quorum struct {
 	confirmed atomic.Uint64
 	// rounds is in order of ticket.
 	rounds []round
+	// newest is the last of rounds, or nil.
+	newest atomic.Pointer[round]
 }
 
 type round struct {
@@ -118,6 +120,20 @@ func (q *Quorums) IsConfirmed(partition clustermap.PartitionID, ticket Ticket) b
 	return candidates[0].hasConfirmed(ticket) || candidates[1].hasConfirmed(ticket)
 }
 
+// FindOpenRound returns what Barrier.JoinRound has returned for ticket and the witnesses of partition, while
+// that is their newest round. Otherwise it returns nil. Most reads thus need no lock to join one.
+func (q *Quorums) FindOpenRound(partition clustermap.PartitionID, ticket Ticket) Round {
+	for _, candidate := range q.listCandidates(partition) {
+		if candidate == nil {
+			continue
+		}
+		if newest := candidate.newest.Load(); newest != nil && newest.ticket == ticket {
+			return newest.done
+		}
+	}
+	return nil
+}
+
 func (q *quorum) hasConfirmed(ticket Ticket) bool {
 	return q != nil && Ticket(q.confirmed.Load()) >= ticket
 }
@@ -154,6 +170,7 @@ func (q *quorum) joinRound(ticket Ticket, stats *Stats) Round {
 	index := q.countRoundsBelow(ticket)
 	if index == len(q.rounds) || q.rounds[index].ticket != ticket {
 		q.rounds = slices.Insert(q.rounds, index, round{ticket, make(chan struct{})})
+		q.newest.Store(new(q.rounds[len(q.rounds)-1]))
 		stats.Rounds++
 	}
 	return q.rounds[index].done
@@ -162,6 +179,9 @@ func (q *quorum) joinRound(ticket Ticket, stats *Stats) Round {
 func (q *quorum) endRounds() { q.endFirstRounds(len(q.rounds)) }
 
 func (q *quorum) endFirstRounds(count int) {
+	if count > 0 && count == len(q.rounds) {
+		q.newest.Store(nil)
+	}
 	for _, ended := range q.rounds[:count] {
 		close(ended.done)
 	}
