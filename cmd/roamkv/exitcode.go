@@ -45,7 +45,7 @@ func getExitCode(err error) int {
 		switch reply.Code {
 		case admin.CodeInvalid:
 			return exitUsage
-		case admin.CodeNotFound, admin.CodeRefused:
+		case admin.CodeNotFound, admin.CodeRefused, admin.CodeGap:
 			return exitNegative
 		case admin.CodeUnavailable:
 			return exitUnavailable

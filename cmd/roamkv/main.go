@@ -69,6 +69,7 @@ func newRootCommand() *cobra.Command {
 		newSetCommand(),
 		newDeleteCommand(),
 		newScanCommand(),
+		newChangesCommand(),
 		newLocateCommand(),
 		newReleaseCommand(),
 		newHotKeysCommand(),

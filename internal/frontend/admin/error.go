@@ -20,6 +20,7 @@ const (
 	CodeForbidden      Code = "forbidden"
 	CodeNotFound       Code = "not_found"
 	CodeRefused        Code = "refused"
+	CodeGap            Code = "gap"
 	CodeUnavailable    Code = "unavailable"
 	CodeOutcomeUnknown Code = "outcome_unknown"
 	CodeInternal       Code = "internal"
@@ -31,6 +32,7 @@ var statusCodes = map[Code]int{
 	CodeForbidden:      http.StatusForbidden,
 	CodeNotFound:       http.StatusNotFound,
 	CodeRefused:        http.StatusConflict,
+	CodeGap:            http.StatusGone,
 	CodeUnavailable:    http.StatusServiceUnavailable,
 	CodeOutcomeUnknown: http.StatusGatewayTimeout,
 	CodeInternal:       http.StatusInternalServerError,

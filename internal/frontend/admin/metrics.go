@@ -45,6 +45,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		sink.addLimits(stats.ListLimits())
 		sink.addReplication(stats)
 		sink.addOwnerLog(stats)
+		sink.addFeed(stats)
 		sink.addTransport(stats)
 	}
 	if getStats := c.server.config.GetClientStats; getStats != nil {

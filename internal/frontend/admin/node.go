@@ -33,6 +33,7 @@ type recordStore interface {
 	bulk.Source
 	bulk.Target
 	BeginPartitionScan(ctx context.Context, partition clustermap.PartitionID) error
+	ReadChanges(ctx context.Context, query node.ChangeQuery) (node.ChangePage, error)
 	Execute(ctx context.Context, request *node.Request) error
 	Locate(ctx context.Context, key string) (node.Location, error)
 	WaitUntilReady(ctx context.Context) error

@@ -36,6 +36,7 @@ var permittedRequests = map[string][2]string{
 	"GET /v1/keys":              {"read", "/v1/keys"},
 	"GET /v1/bulk/terms":        {"read", "/v1/bulk/terms"},
 	"GET /v1/bulk/records":      {"read", "/v1/bulk/records"},
+	"GET /v1/bulk/changes":      {"read", "/v1/bulk/changes"},
 	"GET /v1/removal-risk":      {"read", "/v1/removal-risk?node=absent"},
 	"PUT /v1/record":            {"write", "/v1/record?key=KEY"},
 	"DELETE /v1/record":         {"write", "/v1/record?key=KEY"},

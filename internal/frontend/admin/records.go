@@ -147,13 +147,7 @@ func (s *Server) getRecord(request *http.Request) (*largeReply, error) {
 	if !stored.Exists() {
 		return nil, newError(CodeNotFound, "key %q has no record", key)
 	}
-	result := Record{Key: Text(key)}
-	if expiresAt := stored.ExpiresAt(); expiresAt != 0 {
-		result.ExpiresAt = time.UnixMilli(expiresAt).UTC()
-	}
-	if result.ExpiresAt.After(maxExpiry) {
-		result.ExpiresAt = maxExpiry
-	}
+	result := Record{Key: Text(key), ExpiresAt: convertExpiry(stored)}
 	switch {
 	case query.Has("field"):
 		value, found := stored.Field(query.Get("field"))
@@ -167,6 +161,14 @@ func (s *Server) getRecord(request *http.Request) (*largeReply, error) {
 		return &largeReply{codingFactor * (len(key) + len(stored)), func() any { return addHashContents(result, stored) }}, nil
 	}
 	return &largeReply{codingFactor * (len(key) + len(*result.Value)), func() any { return result }}, nil
+}
+
+// convertExpiry returns the zero time if stored does not expire.
+func convertExpiry(stored record.Record) time.Time {
+	if expiresAt := stored.ExpiresAt(); expiresAt != 0 {
+		return time.UnixMilli(min(expiresAt, maxExpiry.UnixMilli())).UTC()
+	}
+	return time.Time{}
 }
 
 func addHashContents(result Record, hash record.Record) Record {

@@ -144,6 +144,7 @@ func (s *Server) visitEndpoints(handle func(pattern string, role access.Role, ha
 	handle("GET /v1/keys", access.RoleReadOnly, withParameters(s.withInputMemory(s.reserveBulkInput, getMaxKeyPageBytes, s.listKeys), "prefix", "field...", "value...", "held", "cursor"))
 	handle("GET /v1/bulk/terms", access.RoleReadOnly, endpoint(s.getTerms))
 	handle("GET /v1/bulk/records", access.RoleReadOnly, withParameters(s.withInputMemory(s.reserveBulkInput, s.getMaxPageBytes, s.readPage), "cluster_id", "cursor"))
+	handle("GET /v1/bulk/changes", access.RoleReadOnly, withoutDeadlines(withParameters(s.readChanges, "cursor", "prefix", "part", "parts", "count", "wait")))
 	handle("POST /v1/bulk/records", access.RoleReadWrite, withParameters(s.withBody(s.reserveBulkInput, bulk.MaxBatchBytes, s.writeBatch), "backup_id"))
 	handle("POST /v1/bulk/changes", access.RoleReadWrite, withParameters(s.withBody(s.reserveBulkInput, bulk.MaxBatchBytes, s.writeChanges), "backup_id", "mode", "epoch", "created_at"))
 	handle("POST /v1/bulk/end-restore", access.RoleAdmin, withParameters(s.endRestore, "backup_id"))

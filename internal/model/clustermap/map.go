@@ -69,6 +69,8 @@ type Settings struct {
 	RepairStep uint32
 	// DataLoss has what declarations may have lost, until an operator acknowledges it (M22).
 	DataLoss DataLoss
+	// FeedResetEpoch is that of the last map that invalidated all cursors of the change feed, or 0 (F7).
+	FeedResetEpoch uint64
 }
 
 // Member is one incarnation of a node.
@@ -126,6 +128,8 @@ type Partition struct {
 	// PurgeCutoff is the latest deadline, in Unix milliseconds, of a tombstone that may
 	// have been purged (O19). It never falls, and is 0 before format 4.
 	PurgeCutoff int64
+	// ChangeFloor is the latest write time of a tombstone that may have been purged (F6). It is 0 before format 6.
+	ChangeFloor int64
 }
 
 // Map is an immutable snapshot. Successive maps share the *Partition values
@@ -156,6 +160,9 @@ func (m *Map) GetFormatVersion() uint32 {
 	}
 	return max(m.Settings.FormatVersion, wire.MinVersion)
 }
+
+// HasWriteTimes reports whether voters store the time of each write, which the change feed needs (F1).
+func (m *Map) HasWriteTimes() bool { return m.GetFormatVersion() >= 6 }
 
 // HashKey returns the partition of key.
 func (m *Map) HashKey(key string) PartitionID { return HashKey(key, len(m.Partitions)) }

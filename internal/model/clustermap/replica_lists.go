@@ -84,5 +84,6 @@ func (t *replicaLists) codeConfiguration(c *wire.Codec, p *Partition) {
 		wire.Bool(c, &p.IsCopying)
 		wire.Bool(c, &p.IsNew)
 		wire.Uint(c, &p.PurgedConfigNumber)
+		wire.Int(c, &p.ChangeFloor)
 	}
 }

@@ -100,6 +100,9 @@ func (t *Timeline) GetRevision() uint64 { return t.revision }
 // GetConfirmedTime returns the time up to which the absences are known to have lasted.
 func (t *Timeline) GetConfirmedTime() int64 { return t.confirmedAt }
 
+// GetEpoch returns that of the latest map. No later map existed at GetConfirmedTime.
+func (t *Timeline) GetEpoch() uint64 { return t.clusterMap.Epoch }
+
 // GetConnectedSince returns since when this process has received grants without a gap.
 func (t *Timeline) GetConnectedSince() int64 { return t.connectedSince }
 

@@ -2,7 +2,6 @@ package record
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"iter"
 
 	"github.com/roamkv/roamkv/internal/model/versioned"
@@ -28,12 +27,7 @@ type LockState struct {
 
 // Token returns the fencing token of the lock: 32 hexadecimal digits that sort
 // after the token of every earlier holder.
-func (l LockState) Token() string {
-	var version [versionBytes]byte
-	binary.BigEndian.PutUint64(version[:], l.Version.Sequence)
-	binary.BigEndian.PutUint64(version[8:], l.Version.Counter)
-	return hex.EncodeToString(version[:])
-}
+func (l LockState) Token() string { return l.Version.FormatHex() }
 
 // Locks iterates over the locks of the record.
 func (r Record) Locks() iter.Seq[LockState] {

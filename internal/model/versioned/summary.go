@@ -9,16 +9,18 @@ import (
 // Summary describes a set of copies, and follows its changes in constant time.
 type Summary struct {
 	// KeyCount includes the tombstones.
-	KeyCount, TombstoneCount int
+	KeyCount, TombstoneCount int32
 	// Digest is the sum of HashVersion over the copies, with a seed of 0.
 	Digest uint64
+	// NewestTime is at least the Time of every copy. A subtraction does not lower it.
+	NewestTime int64
 }
 
 // CountCopy adds a copy to the set with a sign of 1, and subtracts it with -1. keyHash is the XXH3 of its key.
 func (s *Summary) CountCopy(keyHash uint64, header *Header, sign int) {
-	s.KeyCount += sign
+	s.KeyCount, s.NewestTime = s.KeyCount+int32(sign), max(s.NewestTime, header.Time)
 	if header.Tombstone {
-		s.TombstoneCount += sign
+		s.TombstoneCount += int32(sign)
 	}
 	s.Digest += uint64(sign) * HashVersion(keyHash, header.Version, 0)
 }

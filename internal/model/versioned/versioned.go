@@ -4,6 +4,8 @@ package versioned
 
 import (
 	"cmp"
+	"encoding/binary"
+	"encoding/hex"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
@@ -21,6 +23,14 @@ func (v Version) Compare(other Version) int {
 	return cmp.Or(cmp.Compare(v.Sequence, other.Sequence), cmp.Compare(v.Counter, other.Counter))
 }
 
+// FormatHex returns 32 hexadecimal digits, which sort as text in the order of the versions.
+func (v Version) FormatHex() string {
+	var encoded [16]byte
+	binary.BigEndian.PutUint64(encoded[:], v.Sequence)
+	binary.BigEndian.PutUint64(encoded[8:], v.Counter)
+	return hex.EncodeToString(encoded[:])
+}
+
 // Code implements wire.Codable.
 func (v *Version) Code(c *wire.Codec) {
 	wire.Uint(c, &v.Sequence)
@@ -36,6 +46,9 @@ type Header struct {
 	// Holder is not 0 while an owner must still write the record, even if no client
 	// uses it (H12). It is a result of EncodeHolderProcess or EncodeHolderDeadline.
 	Holder uint64
+	// Time is the cluster time of the write in Unix milliseconds (F1), or 0 if that is unknown. Only the copies
+	// that voters store have it. Code omits it, because owner logs store that encoding without a format.
+	Time int64
 	// Tombstone is set if the record does not exist.
 	Tombstone bool
 }

@@ -130,6 +130,9 @@ func (c *Core) deliverToShards(received delivery) {
 		c.counters.rejectedFrames.Add(1)
 		return
 	}
+	if c.deliverFeedMessage(received.header, received.message) {
+		return
+	}
 	switch message := received.message.(type) {
 	case *ownerlog.TailReport:
 		c.deliverToEachShard(received.header, func(plane *ownerPlane) { plane.handleTailReport(message) })

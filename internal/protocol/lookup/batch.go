@@ -28,6 +28,8 @@ type Call struct {
 	Detached      Detachment
 	// MaxResultBytes, if not 0, limits the values of the results (B17). Format 5 lacks it.
 	MaxResultBytes int
+	// IsDescribe asks for the record's state for the change feed, which replaces the Outcome (F4). Format 5 lacks it.
+	IsDescribe bool
 }
 
 // Code implements wire.Codable.
@@ -46,6 +48,7 @@ func (m *Call) Code(c *wire.Codec) {
 	m.Acknowledged.Code(c)
 	if m.Detached.Code(c); c.Version() >= 6 {
 		wire.Int(c, &m.MaxResultBytes)
+		wire.Bool(c, &m.IsDescribe)
 	}
 }
 

@@ -42,6 +42,9 @@ func (shard *Shard) executeTask(p *pipeline, t *task) error {
 		return shard.executeAcquire(p, t)
 	case *detachToken:
 		return convertStatus(shard.sessions.detachToken(p, payload.detachment), request, &shard.config)
+	case *Describe:
+		payload.Result = shard.describeState(p)
+		return nil
 	case *Acknowledge:
 		t.inDoubt = true
 		shard.sessions.acknowledgeEvent(p, payload.ID)
@@ -70,6 +73,9 @@ func (shard *Shard) executeTask(p *pipeline, t *task) error {
 
 // executeCall runs a forwarded request, and returns its encoded outcome.
 func (shard *Shard) executeCall(p *pipeline, c *lookup.Call) string {
+	if c.IsDescribe {
+		return shard.encodeString(new(shard.describeState(p)))
+	}
 	p.entry.countUse()
 	if c.Detached.Token != 0 {
 		return shard.encodeString(&lookup.Outcome{Status: shard.sessions.detachToken(p, c.Detached)})

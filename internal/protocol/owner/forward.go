@@ -67,6 +67,8 @@ func makeCall(request *Request) lookup.Call {
 		return lookup.Call{ReleasedToken: payload.Token, IsAbandoned: payload.IsAbandoned}
 	case *Acknowledge:
 		return lookup.Call{Acknowledged: payload.ID}
+	case *Describe:
+		return lookup.Call{IsDescribe: true}
 	case *detachToken:
 		return lookup.Call{Detached: payload.detachment}
 	}

@@ -13,6 +13,9 @@ var discardedOutcome = string(wire.Append(nil, new(lookup.Outcome)))
 
 // decodeOutcome fills request.Results, and returns the request's error.
 func decodeOutcome(encoded string, request *Request, config *Config) error {
+	if describe, isDescribe := request.Payload.(*Describe); isDescribe {
+		return describe.decodeResult(encoded)
+	}
 	var decoded lookup.Outcome
 	if err := wire.Decode([]byte(encoded), &decoded); err != nil {
 		return fmt.Errorf("%w: decode the outcome: %w", clientapi.ErrOutcomeUnknown, err)

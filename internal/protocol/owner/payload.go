@@ -8,7 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
-// Payload is a pointer to an Execute, Acquire, Release, Detach, Acknowledge or Locate.
+// Payload is a pointer to an Execute, Acquire, Release, Detach, Acknowledge, Locate or Describe.
 type Payload interface{ isPayload() }
 
 // Step is operations that run atomically on one record.

@@ -202,7 +202,9 @@ func (shard *Shard) InstallMap(next *clustermap.Map) {
 		return
 	}
 	previous := shard.clusterMap
-	shard.clusterMap = next
+	if shard.clusterMap = next; next.Settings.FeedResetEpoch != previous.Settings.FeedResetEpoch {
+		shard.closedTime = 0 // Cluster time may step back (F7).
+	}
 	if len(previous.Members) > 0 && countDepartures(previous, next) > 0 {
 		shard.handles.sweep.expeditePaced()
 		shard.handles.sweep.expediteAfterDepartures(shard.host.GetTimeline())

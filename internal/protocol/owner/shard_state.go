@@ -17,6 +17,9 @@ type shardState struct {
 	// now is the time at which the current call into the shard began.
 	now clock.Instant
 
+	// closedTime is the latest argument of CloseTime, in Unix milliseconds.
+	closedTime int64
+
 	stats Stats
 	// lastSerial numbers lookups, forwarded batches and confirmations.
 	lastSerial uint64

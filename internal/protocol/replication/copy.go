@@ -304,6 +304,7 @@ func (v *Voter) handleFetchReply(from clustermap.Incarnation, reply *FetchReply)
 			v.putCopy(task.partition, entry.Key, entry.Copy)
 			v.trackExpiry(task.partition, entry.Copy.Header)
 			v.trackStoredCopy(task.partition, entry.Key)
+			v.partitions[task.partition].recentChanges.add(entry.Key, entry.Copy.Time)
 			v.unsettled.recordSequence(task.partition, entry.Key, entry.Copy.Version.Sequence, !found)
 		}
 		v.stats.FetchedCopies++

@@ -17,7 +17,7 @@ const maxRepairSummaryAttempts = 4
 // countSummaryAttempts returns 0 if the keys would fit in one bucket anyway.
 func (v *Voter) countSummaryAttempts(task *copyTask) int {
 	switch {
-	case v.partitions[task.partition].isStale || v.store.GetSummary(uint32(task.partition)).KeyCount <= v.config.KeysPerDigest:
+	case v.partitions[task.partition].isStale || int(v.store.GetSummary(uint32(task.partition)).KeyCount) <= v.config.KeysPerDigest:
 		return 0
 	case task.configuration.IsRepairing():
 		return maxRepairSummaryAttempts

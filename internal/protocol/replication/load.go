@@ -14,16 +14,23 @@ func (c *Client) Load(key string, sequence uint64, kept *versioned.Copy) {
 }
 
 // chooseSoleSource returns a voter other than excluded whose answer would suffice for load, or 0 if it should ask
-// all sources. It prefers the most responsive, and then this node. Otherwise the sequence spreads the reads.
-func (c *Client) chooseSoleSource(load *request, excluded clustermap.Incarnation) (chosen clustermap.Incarnation) {
+// all sources.
+func (c *Client) chooseSoleSource(load *request, excluded clustermap.Incarnation) clustermap.Incarnation {
 	configuration := c.getConfiguration(load)
 	if c.config.HedgeTimeout == 0 || !isServing(configuration) {
 		return 0
 	}
+	return c.findBestSoleSource(configuration, load.sequence, func(voter clustermap.Incarnation) bool {
+		return voter == excluded || voter == c.self && !c.hasOtherHome(load)
+	})
+}
+
+// findBestSoleSource prefers the most responsive voter, and then this node. Otherwise start spreads the reads.
+func (c *Client) findBestSoleSource(configuration *clustermap.Partition, start uint64, isExcluded func(clustermap.Incarnation) bool) (chosen clustermap.Incarnation) {
 	voters, chosenDelay := configuration.Voters, demotedVoter
 	for offset := range uint64(len(voters)) {
-		member := c.clusterMap.FindMember(voters[(load.sequence+offset)%uint64(len(voters))].Incarnation)
-		if member == nil || member.Incarnation == excluded || member.Incarnation == c.self && !c.hasOtherHome(load) || !configuration.IsSoleSource(member) {
+		member := c.clusterMap.FindMember(voters[(start+offset)%uint64(len(voters))].Incarnation)
+		if member == nil || isExcluded(member.Incarnation) || !configuration.IsSoleSource(member) {
 			continue
 		}
 		if delay := c.classifyVoter(member); chosen == 0 || delay < chosenDelay || delay == chosenDelay && member.Incarnation == c.self {

@@ -93,6 +93,7 @@ func (v *Voter) storeWrite(from clustermap.Incarnation, partition clustermap.Par
 	}
 	v.trackExpiry(partition, message.Copy.Header)
 	v.trackStoredCopy(partition, message.Key)
+	v.partitions[partition].recentChanges.add(message.Key, message.Copy.Time)
 	return true
 }
 

@@ -41,16 +41,17 @@ type listProgress struct {
 
 // listTombstones fixes the list that goes with the sync mark number, and returns
 // its cost. It omits tombstones whose Deadline has not passed or exceeds the cutoff (O19),
-// and those with a Holder (H13).
+// those with a Holder (H13), and those that the change feed still needs (F6).
 func (v *Voter) listTombstones(partition clustermap.PartitionID, number uint64) (cost int) {
 	if v.store.GetSummary(uint32(partition)).TombstoneCount == 0 {
 		return partitionCost
 	}
 	maxDeadline := min(v.host.Now().UnixMilli(), v.clusterMap.Partitions[partition].PurgeCutoff)
+	changeFloor := v.clusterMap.Partitions[partition].ChangeFloor
 	var tombstones []KeyVersion
 	v.store.Range(uint32(partition), func(key string, header versioned.Header) bool {
 		cost++
-		if header.Tombstone && header.Holder == 0 && header.Deadline <= maxDeadline {
+		if header.Tombstone && header.Holder == 0 && header.Deadline <= maxDeadline && header.Time <= changeFloor {
 			tombstones = append(tombstones, KeyVersion{Key: key, Version: header.Version})
 		}
 		return true

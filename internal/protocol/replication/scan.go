@@ -27,6 +27,9 @@ type ScanOptions struct {
 	WithValues bool
 	// Filter applies to the Entries and the Retained of a page, but not to its Doubtful.
 	Filter ScanFilter
+	// Changes, if not zero, selects the keys that were written in that window (F3). Entries then has their values,
+	// their metadata and their tombstones. It needs WithValues and a zero Filter.
+	Changes TimeWindow
 }
 
 // ScanPage is one page of a partition's records.
@@ -43,11 +46,14 @@ type ScanPage struct {
 	// NextKey is the afterKey of the next page, unless Done is set.
 	NextKey string
 	Done    bool
+
+	// keepsTombstones is set for ScanOptions.Changes.
+	keepsTombstones bool
 }
 
 // AddCommitted adds entry to Entries or Retained, unless nothing of its record remains.
 func (p *ScanPage) AddCommitted(entry Entry) {
-	if !entry.Copy.Tombstone {
+	if !entry.Copy.Tombstone || p.keepsTombstones {
 		p.Entries = append(p.Entries, entry)
 	} else if entry.Copy.Deadline != 0 {
 		p.Retained = append(p.Retained, entry)
@@ -63,6 +69,8 @@ type scan struct {
 	replies []*ScanReply
 	// headerSource is a demoted source that is asked for no values, or 0.
 	headerSource clustermap.Incarnation
+	// valueSource, if not 0, is the only source that is asked for values. It has every committed write.
+	valueSource clustermap.Incarnation
 	// isFilteredByVoters is false if the Client applies options.Filter itself (R16).
 	isFilteredByVoters bool
 }
@@ -75,6 +83,10 @@ func (r *request) makeScanRequest(target clustermap.Incarnation) *ScanRequest {
 	message := &ScanRequest{
 		Exchange: Exchange{Partition: r.partition, ConfigNumber: r.number, ID: r.id},
 		AfterKey: r.key, Prefix: r.scan.options.Prefix, WithValues: r.scan.needsValues() && target != r.scan.headerSource,
+		Changes: r.scan.options.Changes,
+	}
+	if r.scan.valueSource != 0 {
+		message.WithValues = target == r.scan.valueSource
 	}
 	if r.scan.isFilteredByVoters {
 		message.Filter = r.scan.options.Filter
@@ -107,7 +119,7 @@ func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, options
 func (c *Client) selectHeaderSource(scanning *request) clustermap.Incarnation {
 	sources := listSources(c.clusterMap, c.getConfiguration(scanning))
 	for _, source := range sources {
-		if scanning.scan.needsValues() && len(sources) > 1 && source.Demotion.DelaysQuorums() {
+		if scanning.scan.valueSource == 0 && scanning.scan.needsValues() && len(sources) > 1 && source.Demotion.DelaysQuorums() {
 			return source.Incarnation
 		}
 	}
@@ -152,11 +164,19 @@ func (c *Client) awaitsSettlingSource(scanning *request) bool {
 	return false
 }
 
-// listSettlingSets returns, as masks of sources, the sets whose members have all answered as continuous, but for
-// discontinued ones. Every load reads one of those members, and so finds a copy that all of them hold (R16).
-func (c *Client) listSettlingSets(scanning *request) (masks []replicaMask) {
-	headerIndex := findSource(scanning.sources, scanning.scan.headerSource)
-	for _, set := range c.getConfiguration(scanning).ListSets() {
+// settlingSet is a set whose members have all answered as continuous, but for discontinued ones.
+// Every load reads one of those members, and so finds a copy that all of them hold (R16).
+type settlingSet struct {
+	// members is a mask of the sources.
+	members replicaMask
+	isOpen  bool
+}
+
+func (c *Client) listSettlingSets(scanning *request) (sets []settlingSet) {
+	configuration, headerIndex := c.getConfiguration(scanning), findSource(scanning.sources, scanning.scan.headerSource)
+	// A later set may have a later commit outside the window, which no reply would then show (F3).
+	needsOpenSet := !scanning.scan.options.Changes.IsZero() && scanning.scan.valueSource == 0
+	for setIndex, set := range configuration.ListSets() {
 		mask, isComplete, hasValues := replicaMask(0), true, false
 		for _, replica := range set.Members {
 			index := slices.IndexFunc(scanning.sources, func(source clustermap.Source) bool { return replica.IsContinuous(source.Member) })
@@ -166,11 +186,11 @@ func (c *Client) listSettlingSets(scanning *request) (masks []replicaMask) {
 				isComplete = false
 			}
 		}
-		if isComplete && hasValues {
-			masks = append(masks, mask)
+		if isOpen := setIndex == len(configuration.ClosedSets); isComplete && hasValues && (isOpen || !needsOpenSet) {
+			sets = append(sets, settlingSet{mask, isOpen})
 		}
 	}
-	return masks
+	return sets
 }
 
 func (c *Client) finishScanWithPage(finished *request) {
@@ -180,7 +200,11 @@ func (c *Client) finishScanWithPage(finished *request) {
 		replies[index], replies[last] = replies[last], replies[index]
 		sources[index], sources[last] = sources[last], sources[index]
 	}
-	page := mergeScanReplies(replies, c.listSettlingSets(finished))
+	if first := findSource(sources, finished.scan.valueSource); first > 0 {
+		replies[first], replies[0] = replies[0], replies[first]
+		sources[first], sources[0] = sources[0], sources[first]
+	}
+	page := mergeScanReplies(replies, c.listSettlingSets(finished), !finished.scan.options.Changes.IsZero())
 	c.applyLocalFilter(finished.scan, &page)
 	c.finishScan(finished, page, nil)
 }
@@ -192,15 +216,16 @@ func (c *Client) finishScan(finished *request, page ScanPage, err error) {
 }
 
 // scannedEntry is an entry of one reply. settledOn has the bit of that reply, unless it names the entry as unsettled.
+// lateOn has that bit if it names the entry as late.
 type scannedEntry struct {
 	*Entry
-	settledOn replicaMask
+	settledOn, lateOn replicaMask
 }
 
 // mergeScanReplies ends the page where the first truncated reply ends, because the quorum has not answered for
 // the keys above that. A key is doubtful unless its highest copy is settled on all replies of one of settlingSets (R16).
-func mergeScanReplies(replies []*ScanReply, settlingSets []replicaMask) ScanPage {
-	page := ScanPage{Done: true}
+func mergeScanReplies(replies []*ScanReply, settlingSets []settlingSet, keepsTombstones bool) ScanPage {
+	page := ScanPage{Done: true, keepsTombstones: keepsTombstones}
 	var entries []scannedEntry
 	for replyIndex, reply := range replies {
 		isUnsettled := map[string]bool{}
@@ -211,6 +236,9 @@ func mergeScanReplies(replies []*ScanReply, settlingSets []replicaMask) ScanPage
 			entry := scannedEntry{Entry: &reply.Entries[index]}
 			if !isUnsettled[entry.Key] {
 				entry.settledOn = 1 << replyIndex
+			}
+			if _, isLate := slices.BinarySearch(reply.LateKeys, entry.Key); isLate {
+				entry.lateOn = 1 << replyIndex
 			}
 			entries = append(entries, entry)
 		}
@@ -223,13 +251,15 @@ func mergeScanReplies(replies []*ScanReply, settlingSets []replicaMask) ScanPage
 	})
 	page.Entries = make([]Entry, 0, len(entries)/len(replies))
 	for rest := entries; len(rest) > 0 && (page.Done || rest[0].Key <= page.NextKey); {
-		highest, settledOn := rest[0].Entry, replicaMask(0)
+		highest, settledOn, lateOn := rest[0].Entry, replicaMask(0), replicaMask(0)
 		for ; len(rest) > 0 && rest[0].Key == highest.Key; rest = rest[1:] {
 			if rest[0].Copy.Version == highest.Copy.Version {
-				settledOn |= rest[0].settledOn
+				settledOn, lateOn = settledOn|rest[0].settledOn, lateOn|rest[0].lateOn
 			}
 		}
-		if slices.ContainsFunc(settlingSets, func(set replicaMask) bool { return settledOn&set == set }) {
+		if slices.ContainsFunc(settlingSets, func(set settlingSet) bool {
+			return settledOn&set.members == set.members && (set.isOpen || lateOn&set.members == 0)
+		}) {
 			page.AddCommitted(*highest)
 		} else {
 			page.Doubtful = append(page.Doubtful, *highest)
@@ -253,7 +283,7 @@ func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 		return
 	}
 	maxKeys := max(v.config.MaxPageKeys, minScanKeys)
-	keys := v.findLowestKeys(message.Partition, message.Prefix, message.AfterKey, maxKeys+1)
+	keys := v.findLowestKeys(message, maxKeys+1)
 	v.scans.budget.spend(partitionCost + len(keys)*scannedKeyCost)
 	selection := &scanSelection{voter: v, request: message}
 	v.startPage(&pageBuilder{
@@ -268,21 +298,21 @@ func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 			if reply.Truncated {
 				reply.LastKey = entries[len(entries)-1].Key
 			}
-			reply.UnsettledKeys = v.listUnsettledKeys(message.Partition, entries, selection.readsValues())
+			reply.UnsettledKeys, reply.LateKeys = v.listUnsettledKeys(message.Partition, entries, selection.readsValues())
 			reply.Entries = selection.selectEntries(entries, reply.UnsettledKeys)
 			v.host.Send(from, wire.BulkLane, reply)
 		},
 	})
 }
 
-// findLowestKeys returns, in order, the limit lowest keys with prefix above afterKey.
+// findLowestKeys returns, in order, the limit lowest keys that request asks for.
 // It prunes as it goes, so that it never sorts a whole large partition.
-func (v *Voter) findLowestKeys(partition clustermap.PartitionID, prefix, afterKey string, limit int) []string {
+func (v *Voter) findLowestKeys(request *ScanRequest, limit int) []string {
 	var keys []string
-	pruned := false
-	v.store.Range(uint32(partition), func(key string, _ versioned.Header) bool {
+	prefix, afterKey, pruned := request.Prefix, request.AfterKey, false
+	v.visitCandidates(request, func(key string, header versioned.Header) bool {
 		v.scans.budget.spend(1)
-		if strings.HasPrefix(key, prefix) && (afterKey == "" || key > afterKey) && (!pruned || key < keys[limit-1]) {
+		if request.Changes.contains(header.Time) && strings.HasPrefix(key, prefix) && (afterKey == "" || key > afterKey) && (!pruned || key < keys[limit-1]) {
 			keys = append(keys, key)
 		}
 		if len(keys) == 2*limit {

@@ -118,14 +118,16 @@ func (s *scanSelection) readsValues() bool {
 }
 
 func (s *scanSelection) needsValue(held versioned.Header) bool {
-	return s.readsValues() && (!held.Tombstone || held.Deadline != 0) && s.request.Filter.matchesHeader(&held, s.voter.clusterMap)
+	return s.readsValues() && (!held.Tombstone || held.Deadline != 0 || !s.request.Changes.IsZero()) && s.request.Filter.matchesHeader(&held, s.voter.clusterMap)
 }
 
 // trimCopy removes what the reply will not have, so that it does not count towards the size of the page.
 func (s *scanSelection) trimCopy(copied *versioned.Copy) {
 	isMatch := s.request.Filter.matchesCopy(copied, s.voter.clusterMap)
 	s.isMatch = append(s.isMatch, isMatch)
-	copied.Metadata, copied.Log = "", versioned.Log{}
+	if copied.Log = (versioned.Log{}); s.request.Changes.IsZero() {
+		copied.Metadata = ""
+	}
 	if copied.Value != "" && (!isMatch || !s.request.WithValues) {
 		// No round trip paces the reads of these values (B8).
 		s.voter.scans.budget.spend(mutationCost + len(copied.Value)/bytesPerUnit)

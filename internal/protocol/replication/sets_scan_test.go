@@ -70,8 +70,10 @@ func TestRejoinedMemberReportsUnsyncedCopyOfItsEarlierIncarnation(t *testing.T) 
 	c.expel("c")
 	c.rejoin("c")
 	rejoined := c.getNode("c")
-	require.Equal(t, []string{"key"}, rejoined.voter.listUnsettledKeys(0, entries, false))
+	unsettledKeys, _ := rejoined.voter.listUnsettledKeys(0, entries, false)
+	require.Equal(t, []string{"key"}, unsettledKeys)
 
 	rejoined.voter.OnSynced(rejoined.store.Position())
-	require.Empty(t, rejoined.voter.listUnsettledKeys(0, entries, false))
+	unsettledKeys, lateKeys := rejoined.voter.listUnsettledKeys(0, entries, false)
+	require.Empty(t, append(unsettledKeys, lateKeys...))
 }

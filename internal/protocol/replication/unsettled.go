@@ -124,9 +124,9 @@ func (v *Voter) evictMiss(miss partitionKey) {
 	}
 }
 
-// listUnsettledKeys returns the keys of the unsettled copies among entries of partition. A page
+// listUnsettledKeys returns the keys of the unsettled and of the late copies among entries of partition. A page
 // with values waits for reads, during which a write-back may have replaced an entry.
-func (v *Voter) listUnsettledKeys(partition clustermap.PartitionID, entries []Entry, withValues bool) (keys []string) {
+func (v *Voter) listUnsettledKeys(partition clustermap.PartitionID, entries []Entry, withValues bool) (keys, lateKeys []string) {
 	u := &v.unsettled
 	unsynced, reconfigured, loads := map[string]bool{}, u.reconfigured[partition], u.loads[partition]
 	for _, write := range u.unsynced {
@@ -137,11 +137,14 @@ func (v *Voter) listUnsettledKeys(partition clustermap.PartitionID, entries []En
 	for index := range entries {
 		key, sequence := entries[index].Key, entries[index].Copy.Version.Sequence
 		isUnsynced := unsynced[key] || u.inheritedPosition > 0
-		if isUnsynced || reconfigured.mayContain(key) || loads != nil && loads.sequences[key] > sequence || withValues && v.storesLaterSequence(partition, key, sequence) {
+		isLate := reconfigured.mayContain(key)
+		if isUnsynced || isLate && !v.clusterMap.Partitions[partition].HasSets || loads != nil && loads.sequences[key] > sequence || withValues && v.storesLaterSequence(partition, key, sequence) {
 			keys = append(keys, key)
+		} else if isLate {
+			lateKeys = append(lateKeys, key)
 		}
 	}
-	return keys
+	return keys, lateKeys
 }
 
 func (v *Voter) storesLaterSequence(partition clustermap.PartitionID, key string, sequence uint64) bool {

@@ -22,10 +22,14 @@ import (
 )
 
 // Scanner scans through one node. It is safe for concurrent use.
-type Scanner struct{ host Host }
+type Scanner struct {
+	host Host
+	// changeSlots has an element for each page of changes that is being read.
+	changeSlots chan struct{}
+}
 
 // New returns the scanner of host.
-func New(host Host) *Scanner { return &Scanner{host} }
+func New(host Host) *Scanner { return &Scanner{host, make(chan struct{}, maxChangePages)} }
 
 // Host is the node through which a Scanner reads.
 type Host struct {

@@ -169,7 +169,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R16 a scan trusts the copy of one voter", "simulator.TestScanOmitsWriteThatNeverCommits replication.TestScanDoubtsCopyThatOneMemberLacks",
-		replaceText("protocol/replication", "settledOn&set == set", "settledOn&set != 0"),
+		replaceText("protocol/replication", "settledOn&set.members == set.members", "settledOn&set.members != 0"),
 	},
 	{
 		"R16 a scan trusts a copy that was replaced during its read", "simulator.TestRaceWriteBackArrivesWhilePageIsRead",

@@ -85,6 +85,10 @@ func (s observedStore) checkValue(partition uint32, key string) {
 func (v *invariants) recordVersion(key string, held versioned.Copy) {
 	stored := &recordVersion{Copy: held}
 	first := storeIfAbsent(v.versions, replication.KeyVersion{Key: key, Version: held.Version}, stored)
+	if first.Time == 0 || held.Time == 0 { // Format 5 omits it.
+		first.Time = max(first.Time, held.Time)
+		held.Time = first.Time
+	}
 	if first.Copy != held {
 		v.cluster.fail("R1: a version of %q names two copies, %+v and %+v", key, first.Copy, held)
 	}

@@ -108,7 +108,8 @@ func (r *voterRules) checkUnsettledKeys(s *step, reply *replication.ScanReply) {
 		configuration := s.after.getPartition(entry.Key)
 		isBeingCopied := len(configuration.Next) > 0 ||
 			slices.ContainsFunc(configuration.ClosedSets, func(set clustermap.ReplicaSet) bool { return clustermap.HasReplica(set.Members, s.after.self) })
-		isReconfigured := isBeingCopied && r.writtenUnder[stored] == configuration.ConfigNumber
+		isReconfigured := isBeingCopied && r.writtenUnder[stored] == configuration.ConfigNumber &&
+			(!configuration.HasSets || !slices.Contains(reply.LateKeys, entry.Key))
 		if r.isUnsynced(stored) && !r.cluster.settings.memoryDurability || isReconfigured || r.loadSequences[entry.Key] > stored.Version.Sequence {
 			r.failRule("R16", "reported %+v as settled", stored)
 		}

@@ -130,6 +130,7 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 	membership := &config.Membership
 	membership.LeaseDuration, membership.RoundInterval, membership.ElectionTimeout = lease, lease/8, lease/2
 	membership.RemovalTimeout, membership.ContactTimeout = 5*lease, 6*lease
+	membership.ChangeRetention = lease / 8
 	membership.DemotionDelay, membership.DemotionBackoff, membership.Health.SlowSync = lease/2, lease, lease/4
 	membership.Health.SaturationDelay, membership.Health.SaturationHold = lease/4, 2*lease
 	membership.Health.LatenessDelay, membership.Health.LatenessHold, membership.Health.OverdueSync = lease/4, lease, lease/4
@@ -173,6 +174,8 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	membership.LargeClusterSize = drawOne(random, math.MaxInt, membership.LargeClusterSize)
 	membership.CheckpointInterval = drawOne(random, membership.CheckpointInterval, 10*lease, lease)
 	membership.SuspensionDelay = drawOne(random, membership.SuspensionDelay, 2*lease)
+
+	membership.ChangeRetention = drawOne(random, lease/8, lease, 20*lease)
 
 	placement := &membership.Placement
 	placement.ReplacementDelay = drawOne(random, lease/8, lease, 3*lease)

@@ -20,7 +20,8 @@
 //	log       several holders of an owner log fail just after a write, or during its recovery
 //	ephemeral many such nodes start, drain or crash at once; one takes the name of a stable node
 //	shards    another number of them at each start
-//	client    a burst of requests or scans, with windows of one slot and short deadlines
+//	client    a burst of requests or scans, with windows of one slot and short deadlines; a reader of the
+//	          change feed that changes nodes and repeats pages
 //
 // The simulator does not run node, storage or transport, and it interleaves only
 // whole calls into a core. Request ids expire only in a third of the runs.
@@ -95,6 +96,10 @@ func runFaultRounds(c *cluster, addsEphemeralNodes bool) {
 	}
 	clients := newWorkload(c)
 	injector := newInjector(clients)
+	var reader *feedReader
+	if c.drawChance(feedRate) {
+		reader = startFeedReader(clients)
+	}
 	for round := range c.settings.roundCount {
 		c.tracef("round %d begins", round)
 		// The fault model allows one bad disk until the cluster has repaired it.
@@ -111,6 +116,9 @@ func runFaultRounds(c *cluster, addsEphemeralNodes bool) {
 		c.runFor(c.drawSkewedDuration(2 * c.settings.leaseDuration))
 		clients.stop()
 		c.awaitHealth()
+	}
+	if reader != nil {
+		reader.finishRounds()
 	}
 	clients.verify()
 }

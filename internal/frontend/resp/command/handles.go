@@ -18,6 +18,7 @@ var handleCommands = []*command{
 	{name: acquireName, arity: -2, flags: isWrite | hasKey, run: (*client).runAcquire},
 	{name: "roam.release", arity: -3, flags: isWrite | hasKey, run: (*client).runRelease},
 	{name: "roam.locate", arity: 2, flags: hasKey, run: (*client).runLocate},
+	{name: "roam.changes", arity: -3, run: (*client).runReadChanges},
 	{name: "roam.departures", arity: 3, run: (*client).runWaitForDepartures},
 	{name: "roam.events", arity: -2, flags: isWrite, run: (*client).runWaitForEvents},
 	{name: "roam.lease", arity: 2, flags: isWrite, run: (*client).runCreateLease},

@@ -27,6 +27,7 @@ type recordStore interface {
 	Prefetch(keys []string)
 	BeginScan(ctx context.Context) (err error)
 	Scan(ctx context.Context, partition clustermap.PartitionID, afterKey string, options node.ScanOptions) (node.ScanPage, error)
+	ReadChanges(ctx context.Context, query node.ChangeQuery) (node.ChangePage, error)
 	CountKeys(ctx context.Context, scope clientapi.KeyScope) (int, error)
 }
 

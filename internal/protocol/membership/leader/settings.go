@@ -22,6 +22,8 @@ type settingsPlan struct {
 	// observedEpoch is the latest Settings.ConfiguredEpoch, first seen at observedAt.
 	observedEpoch uint64
 	observedAt    time.Duration
+	// requiredResetEpoch is the Settings.FeedResetEpoch for which a step back of cluster time waits, or 0 (F7).
+	requiredResetEpoch uint64
 }
 
 func (l *Leader) handleSettingsRequest(request *messages.SettingsRequest) {
@@ -66,6 +68,7 @@ func (l *Leader) addSettingsChange(planned *clustermap.Delta, absentNodes []clus
 	l.updatePeakMemberCount(&next, planned)
 	l.applyRequest(&next)
 	l.updateDataLoss(&next)
+	l.updateFeed(&next, delta)
 	l.raiseFormatVersion(&next, delta.Members)
 	if next == current.Settings {
 		return planned

@@ -45,7 +45,7 @@ func (l *Leader) newTimeSource() *clustertime.Source {
 }
 
 func (l *Leader) proposeTime() {
-	if commit := l.time.PlanCommit(); commit != nil {
+	if commit := l.time.PlanCommit(); commit != nil && !l.awaitsFeedReset(commit) {
 		l.Propose(&messages.Command{Kind: messages.TimeCommand, Commit: *commit})
 	}
 }

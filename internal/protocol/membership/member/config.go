@@ -69,6 +69,8 @@ type Config struct {
 	ContactTimeout time.Duration
 	// RemovalTimeout limits RemoveNode, besides a declaration's wait for ContactTimeout.
 	RemovalTimeout time.Duration
+	// ChangeRetention is for how long tombstones stay for the change feed, and so how long its cursors last (F6).
+	ChangeRetention time.Duration
 	// EpochIntervalPerMember, times the member count, is the least time between
 	// two map changes. Expulsions are exempt.
 	EpochIntervalPerMember time.Duration
@@ -121,6 +123,7 @@ func DefaultConfig() Config {
 		DemotionBackoff:        4 * time.Second,
 		ContactTimeout:         5 * time.Second,
 		RemovalTimeout:         10 * time.Second,
+		ChangeRetention:        time.Hour,
 		EpochIntervalPerMember: 200 * time.Microsecond,
 		LargeClusterSize:       messages.DefaultRaftVoterCount + 1,
 		SuspensionDelay:        5 * time.Minute,

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/frontend/bulk"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/support/durablefile"
+)
+
+const (
+	// changeWait is how long one request waits for a change, and so how often an idle reader saves its cursor.
+	changeWait       = 5 * time.Second
+	changeRetryDelay = 250 * time.Millisecond
+)
+
+// changePrinter prints the change feed as JSON lines.
+type changePrinter struct {
+	command    *cobra.Command
+	request    bulk.ChangeRequest
+	cursorFile string
+	part       string
+	isOnce     bool
+}
+
+// changeLine has the cursor from which a reader that has processed this line continues.
+type changeLine struct {
+	admin.Change
+	Cursor string `json:"cursor"`
+}
+
+func newChangesCommand() *cobra.Command {
+	command := &cobra.Command{Use: "changes", Short: "Print each change of a record as a line of JSON, until interrupted", Args: cobra.NoArgs}
+	p, flags := &changePrinter{command: command, request: bulk.ChangeRequest{Count: node.MaxChangeCount, Wait: changeWait}}, command.Flags()
+	flags.StringVar(&p.request.Cursor, "cursor", "0", "continue from the `cursor` of an earlier line; 0 means now")
+	flags.StringVar(&p.cursorFile, "cursor-file", "", "continue from the cursor in this `file` if it exists, and keep the latest one there")
+	flags.StringVar(&p.request.Prefix, "prefix", "", "print only the keys that start with this `text`")
+	flags.StringVar(&p.part, "part", "", "print only one part of the keys, as `index/count`, from 0/count")
+	flags.BoolVar(&p.isOnce, "once", false, "exit after the changes up to now")
+	command.PreRunE = func(*cobra.Command, []string) error { return p.parseFlags() }
+	addClientFlags(command, defaultClientTimeout, func(_ context.Context, client *admin.Client, _ []string) error { return p.printChanges(client) })
+	return command
+}
+
+func (p *changePrinter) parseFlags() error {
+	if p.request.Cursor == "" {
+		return errors.New("--cursor is empty; pass 0 to start now")
+	}
+	if p.part != "" {
+		index, count, _ := strings.Cut(p.part, "/")
+		var indexErr, countErr error
+		p.request.Part, indexErr = strconv.Atoi(index)
+		if p.request.PartCount, countErr = strconv.Atoi(count); indexErr != nil || countErr != nil || p.request.PartCount < 1 {
+			return fmt.Errorf("--part is %q, expected index/count, such as 0/4", p.part)
+		}
+	}
+	if p.cursorFile == "" {
+		return nil
+	}
+	content, err := os.ReadFile(p.cursorFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if p.request.Cursor = strings.TrimSpace(string(content)); err == nil && p.request.Cursor == "" {
+		return fmt.Errorf("--cursor-file %q is empty; delete it to start now", p.cursorFile)
+	}
+	return err
+}
+
+// printChanges outlasts an outage once it has reached the node.
+func (p *changePrinter) printChanges(client *admin.Client) error {
+	ctx := p.command.Context()
+	timeout, err := p.command.Flags().GetDuration("timeout")
+	if err != nil {
+		return err
+	}
+	if p.isOnce {
+		p.request.Wait = 0
+	}
+	// The cursor may be in the middle of an old round, so only the second end of a round is surely after the start.
+	for roundCount, hasConnected, isFailing := 0, false, false; !p.isOnce || roundCount < 2; {
+		callCtx, cancel := context.WithTimeout(ctx, timeout+p.request.Wait)
+		page, err := client.ReadChanges(callCtx, p.request)
+		cancel()
+		reply, _ := errors.AsType[*admin.Error](err)
+		switch {
+		case err == nil:
+			if err := p.printPage(page); err != nil {
+				return err
+			}
+			if hasConnected, isFailing = true, false; page.IsCaughtUp {
+				roundCount++
+			}
+		case ctx.Err() != nil && !p.isOnce:
+			return nil
+		case !hasConnected || p.isOnce || reply == nil || reply.Code != admin.CodeUnavailable:
+			return err
+		default:
+			if !isFailing {
+				p.command.PrintErrln("roamkv: retrying:", escapeLines(err.Error()))
+			}
+			isFailing = true
+			time.Sleep(changeRetryDelay)
+		}
+	}
+	return nil
+}
+
+// printPage saves the next cursor only after the page's lines have been written.
+func (p *changePrinter) printPage(page bulk.ChangePage) error {
+	const bufferBytes = 64 << 10
+	output := bufio.NewWriterSize(p.command.OutOrStdout(), bufferBytes)
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	for index := range page.Changes {
+		line := changeLine{admin.ConvertChange(&page.Changes[index]), p.request.Cursor}
+		if index == len(page.Changes)-1 {
+			line.Cursor = page.Next
+		}
+		if err := encoder.Encode(line); err != nil {
+			return err
+		}
+	}
+	if err := output.Flush(); err != nil {
+		return err
+	}
+	if p.request.Cursor = page.Next; p.cursorFile == "" {
+		return nil
+	}
+	return durablefile.Write(p.cursorFile, []byte(page.Next+"\n"))
+}

@@ -1,0 +1,68 @@
+package owner
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/session"
+)
+
+// This file is the owner's part of the change feed (docs/protocol/feed.md).
+
+// getWriteTime returns the Time of a write that starts now (F1).
+func (n *shardState) getWriteTime() int64 { return max(n.now.UnixMilli(), n.closedTime+1) }
+
+// CloseTime gives all later writes a time after closedTime, and reports whether no write up to it is in flight (F2).
+func (shard *Shard) CloseTime(closedTime int64) (isClosed bool) {
+	shard.closedTime = max(shard.closedTime, closedTime)
+	return !slices.ContainsFunc(shard.pipelines, func(p *pipeline) bool { return p.sent != nil && p.sent.Time <= closedTime })
+}
+
+// Describe reads the committed state of a record for the change feed, and does not move it (F4).
+type Describe struct {
+	// Result has no request log, and of the metadata only the token. Its Time is that of the read.
+	Result DescribedCopy
+}
+
+func (*Describe) isPayload() {}
+
+// DescribedCopy is a copy whose encoding includes its Time.
+type DescribedCopy struct{ versioned.Copy }
+
+// Code implements wire.Codable.
+func (d *DescribedCopy) Code(c *wire.Codec) {
+	d.Copy.Code(c)
+	wire.Int(c, &d.Time)
+}
+
+func (shard *Shard) describeState(p *pipeline) DescribedCopy {
+	s := &p.latest
+	// Decoding s itself would make its next write encode the metadata again.
+	stored := &s.decoded
+	if !s.isDecoded {
+		stored = decodeMetadata(s.metadata)
+	}
+	return DescribedCopy{versioned.Copy{
+		Header:   versioned.Header{Version: s.version, Holder: s.holder, Time: shard.getWriteTime(), Tombstone: !s.record.Exists()},
+		Value:    string(s.record),
+		Metadata: shard.encodeString(&recordMetadata{State: session.State{Token: session.Token{Token: stored.Token.Token}}}),
+	}}
+}
+
+func (d *Describe) decodeResult(encoded string) error {
+	if err := wire.DecodeString(encoded, &d.Result); err != nil {
+		// The answer to a replayed batch may have been full (O13).
+		return fmt.Errorf("%w: the owner did not describe the record: %w", clientapi.ErrUnavailable, err)
+	}
+	return nil
+}
+
+// DecodeToken returns the last token in versioned.Copy.Metadata, or 0 if the record was never acquired.
+func DecodeToken(metadata string) (uint64, error) {
+	var decoded recordMetadata
+	err := decoded.parse(metadata)
+	return decoded.Token.Token, err
+}
