@@ -88,6 +88,10 @@ type ClusterOptions struct {
 	// every cluster that has restored it before. They are derived from this host's clock.
 	AwaitedBackup string
 
+	// Standby creates a cluster that only 'roamkv mirror' can write. Operations fail
+	// with [ErrUnavailable] until 'roamkv promote'. It excludes AwaitedBackup.
+	Standby bool
+
 	// Settings has the size limits and the lease. A zero field selects its default.
 	Settings ClusterSettings
 }
@@ -134,6 +138,12 @@ func (o ClusterOptions) resolve() (clustermap.Settings, error) {
 		AwaitedBackup:    o.AwaitedBackup,
 		Configured:       clustermap.Parameters(o.Settings),
 		NodesPerVoter:    uint32(cmp.Or(o.NodesPerVoter, defaultNodesPerVoter)),
+	}
+	switch {
+	case o.AwaitedBackup != "" && (o.Standby || settings.IsStandby()):
+		return clustermap.Settings{}, fmt.Errorf("config: AwaitedBackup is %q, but a standby awaits no backup; set only Standby", o.AwaitedBackup)
+	case o.Standby:
+		settings.AwaitedBackup = clustermap.StandbyBackupID
 	}
 	if err := settings.StartTerms(o.TokenFloor, time.Now()); err != nil {
 		return clustermap.Settings{}, fmt.Errorf("config: AwaitedBackup: %w", err)

@@ -38,7 +38,7 @@ command that restarts it. A node that dies is not restarted.`,
 	command.Flags().IntVar(&config.NodeCount, "nodes", 3, "number of nodes, each in a zone of its own")
 	command.Flags().StringVar(&config.Directory, "data-dir", "", "`directory` to keep the cluster in (default: a temporary one, deleted on exit)")
 	command.Flags().IntVar(&config.BasePort, "base-port", 7400, "first `port`; each node takes three: peers, Redis and HTTP")
-	addRestoreFlags(command, &config.AwaitedBackup, &config.TokenFloor)
+	addRestoreFlags(command, &config.AwaitedBackup, &config.TokenFloor, &config.Standby)
 	return command
 }
 

@@ -34,7 +34,7 @@ has lost its disk, needs only 'roamkv serve'.
 	command.Flags().DurationVar(&options.Settings.LeaseDuration, "lease-duration", clustermap.DefaultParameters.LeaseDuration, leaseDurationUsage)
 	daemon.DefineSize(command.Flags(), &options.Settings.MaxKeyBytes, "max-key-bytes", 0, "limit on a key (default: 1KiB)")
 	daemon.DefineSize(command.Flags(), &options.Settings.MaxRecordBytes, "max-record-bytes", 0, "limit on a record (default: 1MiB)")
-	addRestoreFlags(command, &options.AwaitedBackup, &options.TokenFloor)
+	addRestoreFlags(command, &options.AwaitedBackup, &options.TokenFloor, &options.Standby)
 	_ = command.RegisterFlagCompletionFunc("durability", cobra.FixedCompletions(
 		[]string{string(roamkv.DiskDurability), string(roamkv.MemoryDurability)}, cobra.ShellCompDirectiveNoFileComp))
 	addJSONFlag(command)
@@ -61,7 +61,9 @@ has lost its disk, needs only 'roamkv serve'.
 	return command
 }
 
-func addRestoreFlags(command *cobra.Command, awaitedBackup *string, tokenFloor *uint64) {
+func addRestoreFlags(command *cobra.Command, awaitedBackup *string, tokenFloor *uint64, isStandby *bool) {
 	command.Flags().StringVar(awaitedBackup, "restore", "", "serve no client until the backup with this `id` is restored; 'roamkv restore --check' prints it")
 	command.Flags().Uint64Var(tokenFloor, "token-floor", 0, "make every fencing token higher than this, for a cluster that replaces another")
+	command.Flags().BoolVar(isStandby, "standby", false, "accept only the writes of 'roamkv mirror', and serve no client until 'roamkv promote'")
+	command.MarkFlagsMutuallyExclusive("restore", "standby")
 }

@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(),
 		newRestoreCommand(),
 		newImportCommand(),
+		newPromoteCommand(),
 	)
 	addGroup(groupRecords, "Inspect records:",
 		newGetCommand(),

@@ -87,6 +87,9 @@ func addSummary(rows table, overview *admin.Overview) {
 	rows.addRow("State:", status.State)
 	if status.ClusterID != "" {
 		rows.addRow("Cluster:", fmt.Sprintf("%s, epoch %d, format %d, %s durability", status.ClusterID, status.Epoch, status.FormatVersion, status.Durability))
+		if status.Standby != nil {
+			rows.addRow("Standby:", describeStandby(status.Standby))
+		}
 		rows.addRow("Settings:", formatSettings(status.Settings))
 		rows.addRow("Nodes:", fmt.Sprintf("%d answer, %d down", totals.ReportingNodes, len(status.Absent)))
 		if ephemeralCount := status.CountEphemeralMembers(); ephemeralCount > 0 {

@@ -171,6 +171,9 @@ func (d *daemon) waitUntilReady(ctx context.Context) error {
 		err := d.node.WaitUntilReady(attempt)
 		cancel()
 		switch {
+		case err == nil && node.From(d.node).Map().Settings.IsStandby():
+			d.logger.Info("ready as a standby, which serves no client until 'roamkv promote'")
+			return nil
 		case err == nil && node.From(d.node).Monitor().IsReadyForRestore():
 			d.logger.Warn("serving no client until 'roamkv restore' has finished")
 			return nil

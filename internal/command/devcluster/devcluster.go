@@ -46,9 +46,10 @@ type Config struct {
 	Directory string
 	NodeCount int
 	BasePort  int
-	// TokenFloor and AwaitedBackup are those of [roamkv.ClusterOptions]. Only a new cluster accepts them.
+	// TokenFloor, AwaitedBackup and Standby are those of [roamkv.ClusterOptions]. Only a new cluster accepts them.
 	TokenFloor    uint64
 	AwaitedBackup string
+	Standby       bool
 	// SameUserOnly keeps other local users out, although the nodes have no password.
 	SameUserOnly bool
 	// OnExit is called when a node's process ends, other than by Stop.

@@ -37,8 +37,8 @@ func (c Config) createCluster(nodes []Node) error {
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 		err = c.writeBootstrapNode(nodes)
-	case err == nil && (c.TokenFloor != 0 || c.AwaitedBackup != ""):
-		err = fmt.Errorf("a restore or a token floor applies only to a new cluster, but %s already holds one", c.Directory)
+	case err == nil && (c.TokenFloor != 0 || c.AwaitedBackup != "" || c.Standby):
+		err = fmt.Errorf("--restore, --standby or --token-floor applies only to a new cluster, but %s already holds one", c.Directory)
 	case err == nil:
 		err = c.checkNodeCount(path, string(content))
 	}
@@ -53,7 +53,7 @@ func (c Config) writeBootstrapNode(nodes []Node) error {
 	if err := roamkv.CreateCredentials(c.getCredentialsDir()); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	bootstrapNode, options := nodes[0], roamkv.ClusterOptions{Nodes: c.NodeCount, TokenFloor: c.TokenFloor, AwaitedBackup: c.AwaitedBackup}
+	bootstrapNode, options := nodes[0], roamkv.ClusterOptions{Nodes: c.NodeCount, TokenFloor: c.TokenFloor, AwaitedBackup: c.AwaitedBackup, Standby: c.Standby}
 	for _, node := range nodes[:membership.CountFirstCoordinators(len(nodes))] {
 		options.Coordinators = append(options.Coordinators, node.Name)
 	}

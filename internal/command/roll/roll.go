@@ -230,7 +230,7 @@ func (b *batchRun) checkRestarted(_ context.Context, status admin.Status) error 
 	b.after = status
 	pending := slices.DeleteFunc(slices.Clone(b.Nodes), func(name string) bool {
 		member := status.FindMember(name)
-		return member != nil && member.Report != nil && member.Report.IsReady && isNewProcess(b.before.FindMember(name), member)
+		return member != nil && member.Report != nil && (member.Report.IsReady || member.Report.IsReadyForRestore) && isNewProcess(b.before.FindMember(name), member)
 	})
 	if len(pending) > 0 {
 		return fmt.Errorf("%d of %d nodes are back, but not %s", len(b.Nodes)-len(pending), len(b.Nodes), monitor.FormatNames(pending))
@@ -247,7 +247,7 @@ func isNewProcess(before, after *admin.Member) bool {
 
 func checkHealthy(status admin.Status) error {
 	switch {
-	case status.State == admin.StateHealthy:
+	case status.State == admin.StateHealthy, status.State == admin.StateStandby:
 		return nil
 	case monitor.HasCritical(status.Problems):
 		return fmt.Errorf("the cluster is %s: %s", status.State, status.Problems[0].Cause)

@@ -91,6 +91,8 @@ func (t Terms) CheckBackupID(backupID string) error { return checkBackupID(backu
 func checkBackupID(backupID, awaitedID string) error {
 	const advice = "to restore this backup, create a new cluster with 'roamkv init --restore %s'"
 	switch {
+	case awaitedID == clustermap.StandbyBackupID:
+		return newError(CodeRefused, "this cluster is a standby, and accepts only the writes of 'roamkv mirror' until 'roamkv promote'")
 	case backupID == awaitedID:
 		return nil
 	case backupID == "":
@@ -203,7 +205,12 @@ func (s *Server) checkDestination(request *http.Request, hasAbsoluteTimes bool) 
 	if err != nil {
 		return err
 	}
-	if err := checkBackupID(request.URL.Query().Get("backup_id"), current.Settings.AwaitedBackup); err != nil {
+	if query := request.URL.Query(); query.Get("backup_id") == clustermap.StandbyBackupID {
+		err = checkMirrorWrite(query, &current.Settings)
+	} else {
+		err = checkBackupID(query.Get("backup_id"), current.Settings.AwaitedBackup)
+	}
+	if err != nil {
 		return err
 	}
 	if hasAbsoluteTimes && s.node.GetTimeStatus().IsAhead {

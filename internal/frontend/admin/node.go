@@ -21,6 +21,7 @@ type observedNode interface {
 	Map() *clustermap.Map
 	HasLease() bool
 	Status() monitor.Status
+	GetClusterTime() (time.Time, bool)
 	GetTimeStatus() node.TimeStatus
 	GetDialError(address string) error
 	CheckIsolation() error
@@ -50,6 +51,8 @@ type clusterController interface {
 	AssessDeclaration(name string) node.DeclarationRisk
 	AcknowledgeDataLoss(ctx context.Context) (clustermap.DataLoss, error)
 	EndRestore(ctx context.Context) error
+	ReportMirror(ctx context.Context, report clustermap.MirrorReport) error
+	Promote(ctx context.Context) error
 	PlanTimeStep() (time.Duration, error)
 	StepClusterTime(ctx context.Context, step time.Duration) error
 }

@@ -52,6 +52,10 @@ var permittedRequests = map[string][2]string{
 	"GET /debug/pprof/profile":  {"admin", "/debug/pprof/profile?seconds=1"},
 	"GET /debug/pprof/trace":    {"admin", "/debug/pprof/trace?seconds=0.001"},
 	"POST /v1/bulk/end-restore": {"root", "/v1/bulk/end-restore"},
+	"GET /v1/standby/mirror":    {"root", "/v1/standby/mirror"},
+	"PUT /v1/standby/mirror":    {"root", "/v1/standby/mirror"},
+	"GET /v1/standby/keys":      {"root", "/v1/standby/keys"},
+	"POST /v1/promote":          {"root", "/v1/promote"},
 }
 
 // testUsers are in the order of their rights. Only root has every key, and the first does not exist.

@@ -22,6 +22,8 @@ const (
 	StateHealthy State = "healthy"
 	// StateAwaitingRestore is StateHealthy, except that no client is served until a backup is restored.
 	StateAwaitingRestore State = "awaiting_restore"
+	// StateStandby is StateHealthy, except that no client is served until the promotion.
+	StateStandby State = "standby"
 	// StateDegraded means that every partition is available, but the cluster is not healthy.
 	StateDegraded State = "degraded"
 	// StateUnavailable means that some partitions have no write quorum, an owner log no tail, or the coordinators no majority.
@@ -31,7 +33,9 @@ const (
 )
 
 // IsSettled reports whether the cluster waits for none of its nodes.
-func (s State) IsSettled() bool { return s == StateHealthy || s == StateAwaitingRestore }
+func (s State) IsSettled() bool {
+	return s == StateHealthy || s == StateAwaitingRestore || s == StateStandby
+}
 
 // faultTolerantNodeCount is the fewest members, and the fewest coordinators,
 // that survive a failure.
@@ -59,6 +63,8 @@ type Status struct {
 	FailingPartitions int `json:"failing_partitions"`
 	// DataLoss is present from a declaration that may have lost writes until an operator acknowledges that.
 	DataLoss DataLoss `json:"data_loss,omitzero"`
+	// Standby is present until the promotion of a standby.
+	Standby *Standby `json:"standby,omitempty"`
 	// Clocks is absent while the node has no cluster time.
 	Clocks Clocks `json:"clocks,omitzero"`
 	// Problems lists the critical ones first.
@@ -131,6 +137,7 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 	}
 	if view.Map != nil {
 		status.describeNodes(past, view, local.Coordinators)
+		status.describeStandby(&view.Map.Settings, s.node)
 		status.FailingPartitions = max(view.CountFailingPartitions(), s.monitor.CountBlockedPartitions(view))
 	}
 	status.describeClocks(s.node)
@@ -199,6 +206,8 @@ func chooseState(view *monitor.ClusterView, coordinators []clustermap.Coordinato
 		return StateUnavailable
 	case !view.Health.IsSettled || len(listDegradations(view, coordinators)) > 0 || len(view.SilentSince)+len(view.Health.IndispensableNodes) > 0:
 		return StateDegraded
+	case view.Map.Settings.IsStandby():
+		return StateStandby
 	case view.Map.Settings.AwaitedBackup != "":
 		return StateAwaitingRestore
 	default:

@@ -35,6 +35,7 @@ func (s *Settings) Code(c *wire.Codec) {
 		wire.Uint(c, &s.TermCeiling)
 		s.DataLoss.Code(c)
 		wire.Uint(c, &s.FeedResetEpoch)
+		s.Standby.Code(c)
 	}
 }
 

@@ -78,7 +78,7 @@ func (c Ceiling) RaiseTo(term uint64, now time.Time) Ceiling {
 // and, if it awaits a backup, those of every cluster that shares the ceiling of that backup.
 func (s *Settings) StartTerms(tokenFloor uint64, now time.Time) error {
 	floorTerm, ceiling := tokenFloor>>CounterBits, Ceiling(0)
-	if s.AwaitedBackup != "" {
+	if s.AwaitedBackup != "" && !s.IsStandby() {
 		origin, err := ParseBackupID(s.AwaitedBackup)
 		if err = cmp.Or(err, CheckTokenFloor(origin.TokenFloor)); err != nil {
 			return err

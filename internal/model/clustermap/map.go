@@ -71,6 +71,8 @@ type Settings struct {
 	DataLoss DataLoss
 	// FeedResetEpoch is that of the last map that invalidated all cursors of the change feed, or 0 (F7).
 	FeedResetEpoch uint64
+	// Standby is the progress of a mirror, and the promotion (M30, M31).
+	Standby Standby
 }
 
 // Member is one incarnation of a node.

@@ -131,7 +131,11 @@ func (shard *Shard) isFlushBlocked(e *entry) bool {
 // resumeServing undoes stopServing. No home may still expect the record to leave.
 func (shard *Shard) resumeServing(e *entry) {
 	p := e.pipeline
-	p.transfer, p.isLeaving, p.abandonAt = nil, false, 0
+	if p.transfer = nil; shard.predatesPromotion(e) {
+		shard.retireEntry(e)
+		return
+	}
+	p.isLeaving, p.abandonAt = false, 0
 	e.publishCommitted()
 	shard.runJob(e, job{})
 }

@@ -232,6 +232,9 @@ func (shard *Shard) InstallMap(next *clustermap.Map) {
 	if len(changed) == 0 && !hasRemovals && !hasRemovedLog {
 		return
 	}
+	if next.Settings.Standby.PromotedTerm != previous.Settings.Standby.PromotedTerm {
+		shard.retireStandbyRecords()
+	}
 	shard.cancelOldTransfers()
 	if hasRemovals || hasRemovedLog {
 		shard.home.ForgetRemovedMembers(shard.now.Monotonic)

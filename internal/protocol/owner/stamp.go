@@ -31,6 +31,8 @@ func (r *stepRunner) applyOverwrite(p *pipeline, s step, stamp record.Stamp, cre
 	m, now, lifetime := p.latest.getMetadata(), r.now.UnixMilli(), r.config.getOverwriteLifetime()
 	var refusal record.Result
 	switch order := stamp.Compare(m.Stamp.Stamp); {
+	case r.isFencedMirrorWrite(stamp, s.operations[1:]):
+		refusal.Failure = record.FailureOutdated
 	case order <= 0:
 		refusal = record.Result{Failure: record.FailureSuperseded, Found: order == 0}
 	case createdAt+lifetime <= max(now, int64(m.RequestFloor)), createdAt > now+r.config.BatchWindow.Milliseconds():

@@ -30,6 +30,8 @@ type ScanOptions struct {
 	// Changes, if not zero, selects the keys that were written in that window (F3). Entries then has their values,
 	// their metadata and their tombstones. It needs WithValues and a zero Filter.
 	Changes TimeWindow
+	// IsRestore marks the scan of a restore or a mirror, which a cluster that awaits those does not refuse (M10).
+	IsRestore bool
 }
 
 // ScanPage is one page of a partition's records.

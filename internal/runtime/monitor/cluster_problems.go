@@ -65,7 +65,9 @@ func (r *Reporter) ListClusterProblems(view *ClusterView) (problems []Problem) {
 			Repair: "check the records, or restore a backup into a new cluster; then run 'roamkv acknowledge-loss'",
 		})
 	}
-	if backupID := view.Map.Settings.AwaitedBackup; backupID != "" {
+	if backupID := view.Map.Settings.AwaitedBackup; view.Map.Settings.IsStandby() {
+		problems = append(problems, listStandbyProblems(&view.Map.Settings.Standby, r.source.Core.Now())...)
+	} else if backupID != "" {
 		problems = append(problems, Problem{Cause: "the cluster serves no client until all of backup " + backupID + " is restored", Repair: "run 'roamkv restore FILE'"})
 	}
 	return slices.Concat(problems, listPartitionProblems(view), listDemotions(view.Map), r.listTimeProblems())

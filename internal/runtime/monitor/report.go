@@ -42,8 +42,10 @@ type Report struct {
 	Incarnation clustermap.Incarnation `json:"incarnation"`
 	Epoch       uint64                 `json:"epoch"`
 	IsReady     bool                   `json:"ready"`
-	IsEphemeral bool                   `json:"ephemeral,omitempty"`
-	IsZoneUnset bool                   `json:"zone_unset,omitempty"`
+	// IsReadyForRestore is set in place of IsReady while the cluster serves no client.
+	IsReadyForRestore bool `json:"ready_for_restore,omitempty"`
+	IsEphemeral       bool `json:"ephemeral,omitempty"`
+	IsZoneUnset       bool `json:"zone_unset,omitempty"`
 	// IsDraining is set from the start of the drain delay, and HasDrainRequest from before the checks of 'roamkv drain'.
 	IsDraining      bool `json:"draining,omitempty"`
 	HasDrainRequest bool `json:"drain_requested,omitempty"`
@@ -134,7 +136,7 @@ func (r *Reporter) BuildReport() *Report {
 	traffic, trafficErr := r.MeasureTraffic(ReportedHotKeyCount)
 	report := &Report{
 		Name: r.source.Name, StartedAt: r.startedAt, IsEphemeral: r.source.IsEphemeral,
-		Incarnation: r.source.Core.Self(), IsReady: r.readiness.IsReadyForClients(), IsZoneUnset: r.source.Zone == "",
+		Incarnation: r.source.Core.Self(), IsReady: r.readiness.IsReadyForClients(), IsReadyForRestore: r.readiness.IsReadyForRestore(), IsZoneUnset: r.source.Zone == "",
 		Downtime: r.downtime.Load(), Traffic: traffic, Certificate: r.source.Credentials.GetSummary(), Problems: r.ListOwnProblems(),
 	}
 	// A request outlasts the start of its drain, so this order misses neither.

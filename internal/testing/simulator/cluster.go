@@ -99,7 +99,7 @@ func (c *cluster) createCluster(bootstrapNode *node) {
 	err := membership.CreateCluster(c.buildConfig(bootstrapNode).Membership, clustermap.Settings{
 		ClusterID: clusterID, PartitionCount: chosen.partitionCount, InitialNodeCount: uint32(chosen.initialNodeCount),
 		MemoryDurability: chosen.memoryDurability, FirstHomeTerm: chosen.firstHomeTerm, NodesPerVoter: chosen.nodesPerVoter,
-		CounterBits: chosen.counterBits,
+		CounterBits: chosen.counterBits, AwaitedBackup: chosen.awaitedBackup,
 	}, coordinatorNames, bootstrapNode.disk)
 	if err != nil {
 		c.fail("create the cluster: %v", err)

@@ -55,6 +55,7 @@ var experimentPlans = slices.Concat(
 	planExperiments(separateHoldersFromVoters, holderExperiments),
 	planExperiments(func(*settings, *rand.Rand) {}, limitExperiments),
 	planExperiments(makeAllNodesVoters, declarationExperiments),
+	planExperiments(createStandby, standbyExperiments),
 	planExperiments(useZonesOfEqualSize, twoFailureExperiments),
 )
 

@@ -83,6 +83,9 @@ func (o *operation) checkRefusalIsFinal(c *cluster) {
 
 // repeatRestore asserts that a cluster that serves clients refuses the requests of a restore (M10).
 func (w *workload) repeatRestore(p *process, key string) {
+	if installed := p.core.Map(); w.settings.awaitedBackup != "" && (installed == nil || installed.Settings.IsStandby()) {
+		return
+	}
 	p.submitUnchecked(owner.Request{Key: key, Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Read()}}, IsRestore: true}}, func(err error) {
 		if err == nil {
 			w.fail("M10: %s ran the request of a restore", p.node.name)

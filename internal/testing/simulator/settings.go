@@ -25,6 +25,7 @@ type settings struct {
 	firstHomeTerm    uint64
 	counterBits      uint32
 	nodesPerVoter    uint32
+	awaitedBackup    string
 	// config lacks only each node's identity.
 	config        core.Config
 	leaseDuration time.Duration

@@ -38,6 +38,9 @@ func (c *Coordinator) advanceTermLimit() {
 func (c *Coordinator) ExceedsTermLimit(delta *clustermap.Delta) bool {
 	c.advanceTermLimit()
 	maxTerm := c.getMaxHomeTerm()
+	if delta.Settings != nil {
+		maxTerm = max(maxTerm, delta.Settings.Standby.PromotedTerm) // That term is derived from the ceiling (M31).
+	}
 	return c.State.Map.Settings.HasTermCeiling() &&
 		slices.ContainsFunc(delta.Partitions, func(change clustermap.PartitionChange) bool { return change.Partition.HomeTerm > maxTerm })
 }

@@ -158,6 +158,9 @@ func (l *Leader) proposeMapChange() {
 	}
 	planned := l.planner.Plan(current, input)
 	if planned == nil {
+		planned = l.planStandbyPromotion()
+	}
+	if planned == nil {
 		planned = placement.PlanTermRenewals(current, l.takeEndingTerms())
 	}
 	delta := l.addSettingsChange(planned, input.AbsentNodes)

@@ -16,6 +16,7 @@ import (
 type settingsPlan struct {
 	request           messages.SettingsRequest
 	isRestoreComplete bool
+	standby           standbyPlan
 	// unrecordedLoss awaits Settings.DataLoss, and acknowledgedLossEpoch is the highest of the requests (M22).
 	unrecordedLoss        clustermap.DataLoss
 	acknowledgedLossEpoch uint64
@@ -30,6 +31,10 @@ func (l *Leader) handleSettingsRequest(request *messages.SettingsRequest) {
 	switch {
 	case request.EndsRestore:
 		l.settings.isRestoreComplete = true
+	case request.Mirror != nil:
+		l.settings.standby.report = request.Mirror
+	case request.Promotes:
+		l.settings.standby.isPromotionRequested = true
 	case request.AcknowledgedLossEpoch != 0:
 		l.settings.acknowledgedLossEpoch = max(l.settings.acknowledgedLossEpoch, request.AcknowledgedLossEpoch)
 	default:
@@ -57,7 +62,7 @@ func (l *Leader) addSettingsChange(planned *clustermap.Delta, absentNodes []clus
 		l.member.ReportRemoval(name)
 	}
 	next.AbsentZones = placement.PlanAbsentZones(current, delta, removedNames, absentNodes)
-	if l.settings.isRestoreComplete && next.AwaitedBackup != "" && l.time.GetCurrent().IsSynchronized() {
+	if l.settings.isRestoreComplete && next.AwaitedBackup != "" && !next.IsStandby() && l.time.GetCurrent().IsSynchronized() {
 		next.AwaitedBackup, next.RestoredAt = "", l.time.GetCurrent().UnixMilli()
 	}
 	// After a step back, the former value would postpone every new idle timeout.
@@ -69,6 +74,7 @@ func (l *Leader) addSettingsChange(planned *clustermap.Delta, absentNodes []clus
 	l.applyRequest(&next)
 	l.updateDataLoss(&next)
 	l.updateFeed(&next, delta)
+	l.updateStandby(&next)
 	l.raiseFormatVersion(&next, delta.Members)
 	if next == current.Settings {
 		return planned

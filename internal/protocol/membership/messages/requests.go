@@ -34,6 +34,9 @@ type SettingsRequest struct {
 	EndsRestore bool
 	// AcknowledgedLossEpoch, unless it is 0, removes the Settings.DataLoss that has this epoch (M22).
 	AcknowledgedLossEpoch uint64
+	// Mirror, unless it is nil, is for a standby (M30), and so is Promotes (M31).
+	Mirror   *clustermap.MirrorReport
+	Promotes bool
 }
 
 // Kind implements wire.Message.
@@ -46,6 +49,8 @@ func (m *SettingsRequest) Code(c *wire.Codec) {
 	wire.Bool(c, &m.EndsRestore)
 	if c.Version() >= 6 {
 		wire.Uint(c, &m.AcknowledgedLossEpoch)
+		wire.Optional(c, &m.Mirror)
+		wire.Bool(c, &m.Promotes)
 	}
 }
 
