@@ -149,7 +149,7 @@ func (s *Server) visitEndpoints(handle func(pattern string, role access.Role, ha
 	handle("POST /v1/bulk/changes", access.RoleReadWrite, withParameters(s.withBody(s.reserveBulkInput, bulk.MaxBatchBytes, s.writeChanges), "backup_id", "mode", "epoch", "created_at"))
 	handle("POST /v1/bulk/end-restore", access.RoleAdmin, withParameters(s.endRestore, "backup_id"))
 	handle("GET /v1/standby/mirror", access.RoleAdmin, withParameters(s.getMirrorState))
-	handle("PUT /v1/standby/mirror", access.RoleAdmin, withParameters(s.withBody(s.reserveWriteInput, maxMirrorReportBytes, s.reportMirror)))
+	handle("PUT /v1/standby/mirror", access.RoleAdmin, withParameters(s.withBody(s.reserveBulkInput, maxMirrorReportBytes, s.reportMirror)))
 	handle("GET /v1/standby/keys", access.RoleAdmin, withParameters(s.withInputMemory(s.reserveBulkInput, s.getMaxPageBytes, s.listStandbyKeys), "partition", "cursor"))
 	handle("POST /v1/promote", access.RoleAdmin, withParameters(s.promoteStandby, "accept_incomplete"))
 	handle("POST /v1/settings", access.RoleAdmin, withParameters(s.updateSettings, "lease_duration", "max_key_bytes", "max_record_bytes"))

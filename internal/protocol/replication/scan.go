@@ -149,7 +149,8 @@ func (c *Client) handleScanReply(from clustermap.Incarnation, reply *ScanReply) 
 
 // hasScanQuorum also needs every voter, because any fewer may lack a map in which a later set has committed writes (R2).
 func (c *Client) hasScanQuorum(outstanding *request) bool {
-	return outstanding.replied.isComplete(c.getConfiguration(outstanding)) && c.hasReadQuorum(outstanding)
+	// A partition has no voters before the first placement.
+	return len(outstanding.sources) > 0 && outstanding.replied.isComplete(c.getConfiguration(outstanding)) && c.hasReadQuorum(outstanding)
 }
 
 // awaitsSettlingSource reports whether a continuous member, without which keys may be doubtful, is likely to answer.

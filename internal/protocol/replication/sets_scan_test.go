@@ -2,10 +2,12 @@ package replication
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 func TestScanNeedsEveryMemberOfOpenSet(t *testing.T) {
@@ -76,4 +78,13 @@ func TestRejoinedMemberReportsUnsyncedCopyOfItsEarlierIncarnation(t *testing.T) 
 	rejoined.voter.OnSynced(rejoined.store.Position())
 	unsettledKeys, lateKeys := rejoined.voter.listUnsettledKeys(0, entries, false)
 	require.Empty(t, append(unsettledKeys, lateKeys...))
+}
+
+func TestScanWaitsForFirstPlacement(t *testing.T) {
+	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, FormatVersion: wire.Version}, "abcp")
+	c.installEverywhere()
+	var err error
+	c.getNode("p").client.Scan(0, "", ScanOptions{}, time.Second, func(_ ScanPage, scanErr error) { err = scanErr })
+	c.runFor(2*time.Second, allPackets)
+	require.ErrorIs(t, err, ErrScanTimeout)
 }

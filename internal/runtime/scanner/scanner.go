@@ -137,7 +137,7 @@ type partitionPage struct {
 func (s *Scanner) scanCluster(ctx context.Context, options replication.ScanOptions) iter.Seq2[replication.Entry, error] {
 	return func(yield func(replication.Entry, error) bool) {
 		var pages []*partitionPage
-		var window Window
+		window := Window{size: minWindowSize}
 		partitionCount, err := s.waitForPartitionCount(ctx)
 		if err == nil {
 			err = s.retryScanStep(ctx, s.BeginScan)

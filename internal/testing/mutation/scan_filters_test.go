@@ -19,6 +19,10 @@ var scanFilterMutations = []mutation{
 		forceTrue("protocol/replication#matchesHeader", "m.FindMemberByProcess(clustermap.Incarnation(process)) != nil"),
 	},
 	{
+		"R16 a partition without voters has a quorum", "replication.TestScanWaitsForFirstPlacement",
+		forceTrue("protocol/replication#hasScanQuorum", "len(outstanding.sources) > 0"),
+	},
+	{
 		"R16 an owner's answer is not filtered", "simulator.TestFilterAppliesToDoubtfulKeys",
 		forceTrue("protocol/core#finishRead", "read.isMatch"),
 	},

@@ -31,7 +31,7 @@ var standbyMutations = []mutation{
 		skipStatement("protocol/owner#InstallMap", "shard.retireStandbyRecords()"),
 	},
 	{
-		"M31 a cancelled transfer keeps a record", "simulator.TestPromotionGivesOwnedRecordNewSequence",
+		"M31 a cancelled transfer keeps a record", "simulator.TestRaceTermEndsWhileRecordOfStandbyWaitsToLeave",
 		forceFalse("protocol/owner#resumeServing", "shard.predatesPromotion(e)"),
 	},
 	{

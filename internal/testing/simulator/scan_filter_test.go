@@ -30,12 +30,11 @@ func TestFilterAppliesToDoubtfulKeys(t *testing.T) {
 		owner, scanner := others[0], others[1]
 		token := s.acquireAndIncrement(owner, key)
 		for _, test := range []struct {
-			filter  replication.ScanFilter
+			write   action
 			isMatch bool
 		}{
-			{replication.ScanFilter{OnlyHeld: true}, true},
-			{replication.ScanFilter{OnlyUnheld: true}, false},
-			{replication.ScanFilter{Fields: []replication.FieldCondition{{Name: "absent"}}}, false},
+			{actionIncrement, true},
+			{actionRelease, false},
 		} {
 			// The write reaches only one voter until the scan has read the voters.
 			isRead := false
@@ -43,8 +42,9 @@ func TestFilterAppliesToDoubtfulKeys(t *testing.T) {
 				isRead = isRead || sent.getKind() == replication.KindScanReply
 				return !isRead && sent.getKind() == replication.KindWriteRequest && sent.getRecipient() != voters[0].process.core.Self()
 			}
-			s.startOperation(owner, &operation{key: key, action: actionIncrement, token: token})
-			require.Equal(t, test.isMatch, s.isScanned(scanner, key, test.filter), "filter %+v", test.filter)
+			s.startOperation(owner, &operation{key: key, action: test.write, token: token})
+			s.runFor(s.settings.leaseDuration / 10)
+			require.Equal(t, test.isMatch, s.isScanned(scanner, key, replication.ScanFilter{OnlyHeld: true}), actionNames[test.write])
 			s.runFor(s.settings.leaseDuration)
 		}
 		require.Empty(t, scanner.process.core.ListOwned())

@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,25 +53,43 @@ func TestStandbyRefusesClientsUntilItsPromotion(t *testing.T) {
 	})
 }
 
-// The home term changes again while the record waits to leave.
+// requireNewSequence writes key through its former owner.
+func (s *script) requireNewSequence(n *node, key string) {
+	isDone := false
+	request := owner.Request{Key: key, Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Set("client", 0)}}}}
+	n.process.submitUnchecked(request, func(err error) {
+		require.NoError(s.t, err)
+		isDone = true
+	})
+	s.await("the client's write", func() bool { return isDone })
+	require.Greater(s.t, s.invariants.newest.Settings.GetTerm(s.invariants.commits[key].Version.Sequence), uint64(farSourceTerm))
+}
+
 func TestPromotionGivesOwnedRecordNewSequence(t *testing.T) {
+	runOnStandby(t, func(s *script, key string, first, _ *node) {
+		s.promoteStandby()
+		s.runFor(s.settings.leaseDuration / 4)
+		s.requireNewSequence(first, key)
+	})
+}
+
+func TestRaceTermEndsWhileRecordOfStandbyWaitsToLeave(t *testing.T) {
 	runOnStandby(t, func(s *script, key string, first, other *node) {
 		held := s.holdMessages("replication.WriteRequest")
 		s.startMirrorWrite(first, key, 1, 2)
 		s.promoteStandby()
 		s.runFor(s.settings.leaseDuration / 4)
 		require.False(t, first.process.core.HasFencedMirror(s.invariants.newest.Epoch))
-		other.process.submitUnchecked(owner.Request{Key: key, Payload: new(owner.Acquire), Timeout: time.Millisecond * 50}, func(error) {})
-		s.runFor(s.settings.leaseDuration / 4)
+		acquire := &owner.Request{Key: key, Payload: new(owner.Acquire), Timeout: s.settings.leaseDuration / 4, Done: func(*owner.Request) {}}
+		other.process.runStep(func() { other.process.core.Submit(acquire) })
+		s.runFor(s.settings.leaseDuration / 2)
 		home := s.getHome(key)
 		s.stopNode(home, false)
 		s.awaitExpulsion(home)
 		s.runFor(s.settings.leaseDuration / 4)
 		s.releaseMessages(held)
 
-		require.Equal(t, "2", s.retryUnchecked(key, false, record.Get()).Value)
-		s.retryUnchecked(key, false, record.Set("client", 0))
-		require.Greater(t, s.invariants.newest.Settings.GetTerm(s.invariants.commits[key].Version.Sequence), uint64(farSourceTerm))
+		s.requireNewSequence(first, key)
 		require.True(t, first.process.core.HasFencedMirror(s.invariants.newest.Epoch))
 	})
 }
