@@ -82,6 +82,7 @@ func TestRejoinedMemberReportsUnsyncedCopyOfItsEarlierIncarnation(t *testing.T) 
 
 func TestScanWaitsForFirstPlacement(t *testing.T) {
 	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, FormatVersion: wire.Version}, "abcp")
+	c.changeSets(c.getMap().ConvertToSets)
 	c.installEverywhere()
 	var err error
 	c.getNode("p").client.Scan(0, "", ScanOptions{}, time.Second, func(_ ScanPage, scanErr error) { err = scanErr })
