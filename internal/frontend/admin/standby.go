@@ -17,6 +17,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/standby"
 )
 
 // maxMirrorReportBytes has space for a position whose every byte is escaped.
@@ -55,13 +56,13 @@ func (s *Status) describeStandby(settings *clustermap.Settings, source observedN
 	s.Standby = describeStandby(&settings.Standby.MirrorState, now)
 }
 
-func (m metricSink) addStandby(standby *Standby) {
-	if m.addFlag("standby", standby != nil, "Whether the cluster is a standby, which serves no client."); standby == nil {
+func (m metricSink) addStandby(state *Standby) {
+	if m.addFlag("standby", state != nil, "Whether the cluster is a standby, which serves no client."); state == nil {
 		return
 	}
-	m.addFlag("mirror_complete", !standby.CompleteAt.IsZero(), "Whether a mirror has copied every record of the source.")
-	if standby.LagSeconds != nil {
-		m.addMetric("mirror_lag_seconds", "Age of the oldest write of the source that this standby may lack. It keeps rising without a mirror.", prometheus.GaugeValue, *standby.LagSeconds, nil)
+	m.addFlag("mirror_complete", !state.CompleteAt.IsZero(), "Whether a mirror has copied every record of the source.")
+	if state.LagSeconds != nil {
+		m.addMetric("mirror_lag_seconds", "Age of the oldest write of the source that this standby may lack. It keeps rising without a mirror.", prometheus.GaugeValue, *state.LagSeconds, nil)
 	}
 }
 
@@ -142,7 +143,7 @@ func (s *Server) reportMirror(request *http.Request, encoded []byte) (any, error
 }
 
 func convertStandbyRefusal(err error) error {
-	if errors.As(err, new(node.StandbyRefusal)) {
+	if errors.As(err, new(standby.Refusal)) {
 		return newError(CodeRefused, "%v", err)
 	}
 	return err
