@@ -46,25 +46,30 @@ type pacer struct {
 	// flushCount counts the calls of FlushSoon since the last round.
 	flushCount atomic.Int32
 
-	// Only the poller's goroutine uses the rest.
+	writeSpacing atomic.Int64 // a time.Duration
+	// frameCount counts the frames of all pollers since windowStart.
+	frameCount atomic.Uint64
+
+	// Only the first poller's goroutine uses the rest.
 	windowStart time.Duration
-	frameCount  uint64
-	unpacedRate float64
-	isTrial     bool
+	// startWriteCount is the number of all writes before windowStart.
+	startWriteCount uint64
+	unpacedRate     float64
+	isTrial         bool
 	// switchAt is the earliest start of pacing or, while pacing, its latest end.
 	switchAt   time.Duration
 	trialDelay time.Duration
 }
 
-// recordRound counts the frames of one poll, and reports whether the next one
+// recordRound follows a poll, and reports whether the next one
 // should follow a timer.
-func (p *pacer) recordRound(frameCount uint64, now time.Duration) bool {
-	p.frameCount += frameCount
+func (p *pacer) recordRound(now time.Duration, writeCount uint64) bool {
 	if elapsed := now - p.windowStart; elapsed >= measurementWindow || p.isTrial && elapsed >= trialWindow {
-		rate := float64(p.frameCount) / elapsed.Seconds()
+		rate := float64(p.frameCount.Swap(0)) / elapsed.Seconds()
 		isPacing := p.decidePacing(rate, now)
 		p.isTrial = !p.isPacing.Swap(isPacing) && isPacing
-		p.windowStart, p.frameCount = now, 0
+		p.adjustSpacing(float64(writeCount-p.startWriteCount) / elapsed.Seconds())
+		p.windowStart, p.startWriteCount = now, writeCount
 	}
 	p.flushCount.Store(0)
 	return p.isPacing.Load()

@@ -18,7 +18,8 @@ func measurePacedShare(unpacedFrames, pacedFrames uint64) float64 {
 		if p.isPacing.Load() {
 			frameCount, pacedTime = pacedFrames, pacedTime+time.Millisecond
 		}
-		p.recordRound(frameCount, now)
+		p.frameCount.Add(frameCount)
+		p.recordRound(now, 0)
 	}
 	return float64(pacedTime) / float64(time.Minute)
 }

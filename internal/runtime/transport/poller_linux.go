@@ -24,7 +24,10 @@ import (
 // wakes an idle processor, which would cost a quiet node too much.
 const minYieldFrames = 12
 
-// poller reads all connections of one lane on one goroutine, so that the frames
+// maxBatchFrames ends a batch within a pass, so that the goroutines that its frames wake need not wait for the rest.
+const maxBatchFrames = 512
+
+// poller reads some connections of one lane on one goroutine, so that the frames
 // that are ready together share their replies' system calls.
 //
 // It has its own epoll instance, because the runtime's wakes a thread for every
@@ -35,6 +38,8 @@ const minYieldFrames = 12
 type poller struct {
 	transport    *Transport
 	lane         wire.Lane
+	group        *pollerGroup
+	index        int
 	sockets      int
 	outerEpoll   *os.File
 	outerEpollFD int
@@ -55,13 +60,15 @@ type poller struct {
 // pollState is the part of a socket that its poller maintains.
 type pollState struct {
 	descriptor int
+	// ordinal selects the poller of a pollerGroup.
+	ordinal uint32
 	// writable receives a signal when a full socket has space again, or has failed.
 	writable wakeup.Signal
 	// isUnfinished and isHungUp are guarded by the poller's readMutex.
 	isUnfinished, isHungUp bool
 }
 
-func startPoller(t *Transport, lane wire.Lane) (*poller, error) {
+func startPoller(t *Transport, lane wire.Lane, group *pollerGroup, index int) (*poller, error) {
 	timer, err := newPreciseTimer()
 	if err != nil {
 		return nil, err
@@ -77,7 +84,7 @@ func startPoller(t *Transport, lane wire.Lane) (*poller, error) {
 		return nil, fmt.Errorf("create epoll instances: %w", err)
 	}
 	p := &poller{
-		transport: t, lane: lane, sockets: sockets, outerEpoll: os.NewFile(uintptr(outerEpoll), "epoll"), outerEpollFD: outerEpoll, timer: timer,
+		transport: t, lane: lane, group: group, index: index, sockets: sockets, outerEpoll: os.NewFile(uintptr(outerEpoll), "epoll"), outerEpollFD: outerEpoll, timer: timer,
 		connections: map[int32]*connection{}, buffers: new(readBuffers),
 	}
 	t.startGoroutine(p.run)
@@ -90,7 +97,7 @@ func (p *poller) add(c *connection) error {
 	if p.connections == nil {
 		return net.ErrClosed
 	}
-	// A new socket is writable, so this also schedules its first read.
+	// The registration reports the state of the socket, so this also schedules a read, and wakes a waiting writer.
 	descriptor := c.socket.polling.descriptor
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
 	if err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, descriptor, &event); err != nil {
@@ -112,7 +119,7 @@ func (p *poller) run() {
 			// busy processor it would starve the sync loop. See journal/design/recovery-time.md.
 			runtime.Gosched()
 		}
-		return p.lane == wire.DataLane && t.pacer.recordRound(frameCount, time.Since(t.pacer.origin))
+		return p.lane == wire.DataLane && p.decidePacing(frameCount)
 	}
 	for err == nil {
 		// All waits are inside one Read, because each Read discards the readiness
@@ -130,6 +137,15 @@ func (p *poller) run() {
 	}
 }
 
+// decidePacing reports whether the next poll should follow a timer. The first poller decides for all that are in use.
+func (p *poller) decidePacing(frameCount uint64) bool {
+	pacer := &p.transport.pacer
+	if pacer.frameCount.Add(frameCount); p.index == 0 {
+		return pacer.recordRound(time.Since(pacer.origin), p.transport.counters.writes.Load())
+	}
+	return pacer.isPacing.Load() && uint32(p.index) < p.group.activeCount.Load()
+}
+
 func (p *poller) setWakeupsEnabled(isOpen bool) {
 	var event unix.EpollEvent
 	if isOpen {
@@ -142,13 +158,17 @@ func (p *poller) setWakeupsEnabled(isOpen bool) {
 // pollUntilEmpty reads until no socket is known to have input, and returns the
 // number of frames. Each pass visits each socket, so none starves.
 func (p *poller) pollUntilEmpty() (total uint64) {
-	for isComplete := false; !isComplete; {
+	origin := p.transport.pacer.origin
+	for isComplete, startedAt := false, time.Since(origin); !isComplete; {
 		var frameCount uint64
 		p.readMutex.Lock()
 		frameCount, isComplete = p.readReady()
 		p.readMutex.Unlock()
 		p.transport.endBatch(p.lane, frameCount)
 		total += frameCount
+		now := time.Since(origin)
+		p.group.recordBusyTime(p.index, now-startedAt, now)
+		startedAt = now
 	}
 	return total
 }
@@ -173,10 +193,13 @@ func (p *poller) readReady() (frameCount uint64, isComplete bool) {
 	p.unfinished = p.unfinished[:0]
 	// A pass takes longer the more sockets are ready. With one read in each, a saturated node
 	// would never catch up with the few peers that send it their logs. See journal/measurements/fleet-overload.md.
-	maxReadCount := (len(reading) + 1) / 2
+	maxReadCount, nextBatchEnd := (len(reading)+1)/2, uint64(maxBatchFrames)
 	for _, c := range reading {
-		p.readConnection(c, maxReadCount)
-		frameCount += c.takeFrameCount()
+		readCount := p.readConnection(c, maxReadCount)
+		if frameCount += readCount; frameCount >= nextBatchEnd && p.lane == wire.DataLane {
+			nextBatchEnd = frameCount + maxBatchFrames
+			p.transport.config.Handler.HandleBatchEnd(p.lane)
+		}
 	}
 	clear(reading[len(p.unfinished):])
 	return frameCount, ready < len(p.events) && len(p.unfinished) == 0
@@ -206,30 +229,44 @@ func (p *poller) collectEvents() int {
 	return int(count)
 }
 
-func (p *poller) readConnection(c *connection, maxReadCount int) {
+// readConnection returns the number of frames. Another poller may have c afterwards.
+func (p *poller) readConnection(c *connection, maxReadCount int) (frameCount uint64) {
 	state, hasMore := &c.socket.polling, true
 	for readCount := 0; hasMore && readCount < maxReadCount; readCount++ {
 		hasMore = c.readOnce(uintptr(state.descriptor), p.buffers)
 	}
-	switch {
+	frameCount = c.takeFrameCount()
+	switch owner := p.group.findPoller(c); {
 	case c.failure.Load() != nil:
 		p.remove(c)
+	case owner != p:
+		p.unregister(c)
+		state.isUnfinished = false
+		if err := owner.add(c); err != nil {
+			c.fail(err)
+			p.remove(c)
+		}
 	case hasMore || state.isHungUp:
 		p.unfinished = append(p.unfinished, c)
 	default:
 		state.isUnfinished = false
 	}
+	return frameCount
 }
 
 func (p *poller) remove(c *connection) {
+	p.unregister(c)
+	c.close()
+	c.socket.polling.writable.Raise()
+}
+
+func (p *poller) unregister(c *connection) {
 	descriptor := c.socket.polling.descriptor
 	p.mutex.Lock()
 	delete(p.connections, int32(descriptor))
 	p.mutex.Unlock()
 	// Closing is not enough while a writer, or a child process, holds the socket.
 	_ = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, descriptor, nil)
-	c.close()
-	c.socket.polling.writable.Raise()
 }
 
 func (p *poller) stop() {

@@ -12,17 +12,17 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
-// poller leaves polling to the runtime, with one goroutine for each connection.
-type poller struct{ transport *Transport }
+// pollerGroup leaves polling to the runtime, with one goroutine for each connection.
+type pollerGroup struct{ transport *Transport }
 
 // pollState is empty, because the socket stays with the runtime's poller.
 type pollState struct{}
 
 var readBuffersPool = sync.Pool{New: func() any { return new(readBuffers) }}
 
-func startPoller(t *Transport, _ wire.Lane) (*poller, error) { return &poller{t}, nil }
+func startPollers(t *Transport, _ wire.Lane) (*pollerGroup, error) { return &pollerGroup{t}, nil }
 
-func (p *poller) add(c *connection) error {
+func (p *pollerGroup) add(c *connection) error {
 	if !p.transport.startGoroutine(func() { p.readUntilFailed(c) }) {
 		return context.Canceled
 	}
@@ -30,9 +30,9 @@ func (p *poller) add(c *connection) error {
 }
 
 // tryRead does nothing, because each connection has its own reader.
-func (p *poller) tryRead() {}
+func (p *pollerGroup) tryRead() {}
 
-func (p *poller) readUntilFailed(c *connection) {
+func (p *pollerGroup) readUntilFailed(c *connection) {
 	t := p.transport
 	defer context.AfterFunc(t.ctx, func() { c.fail(t.ctx.Err()) })()
 	err := c.socket.raw.Read(func(descriptor uintptr) bool {
