@@ -94,6 +94,9 @@ func isMajorityAcrossZones(subset, replicas []Replica) bool {
 	return len(subset) >= WriteQuorumSize(len(replicas)) && (CountZones(subset) >= 2 || CountZones(replicas) < 2)
 }
 
+// HasLogContinuations reports whether a holder's file may take a form that the previous release cannot read (L17).
+func (m *Map) HasLogContinuations() bool { return m.GetFormatVersion() >= replicaSetsFormatVersion }
+
 // HasScopedEvents reports whether a credit for events can name key prefixes (N13).
 func (m *Map) HasScopedEvents() bool { return m.GetFormatVersion() >= replicaSetsFormatVersion }
 

@@ -133,7 +133,7 @@ func (p *ownerPlane) unlock() {
 	if p.shard != nil {
 		p.shard.FinishCalls()
 	}
-	if p.output != nil {
+	if p.sendDueBatch(); p.output != nil {
 		p.output.flush()
 	}
 	heldFormat5Mutex := p.holdsFormat5Mutex

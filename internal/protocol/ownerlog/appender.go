@@ -330,7 +330,7 @@ func (a *Appender) HandleReply(from clustermap.Incarnation, reply *AppendReply) 
 			log.inFlight = slices.Delete(log.inFlight, index, index+1)
 			if now < batch.deadline {
 				log.stalledAt = 0
-				a.sequencer.recordCommit(now - batch.sentAt)
+				a.sequencer.recordCommit(batch.sentAt, now)
 			}
 			a.exchangeProgress()
 			a.commitBatch(batch)

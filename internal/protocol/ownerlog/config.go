@@ -32,6 +32,8 @@ type Config struct {
 
 	// MaxLogBytes limits the entries that are not obsolete, and so the size of a tail (L2).
 	MaxLogBytes int
+	// MinFileBytes are written to a holder's file before a snapshot replaces them.
+	MinFileBytes int
 	// MaxMessageBytes ends a batch, or a page of a recovery.
 	MaxMessageBytes int
 
@@ -55,7 +57,8 @@ func DefaultConfig() Config {
 		FlushInterval:       time.Second,
 		PurgeInterval:       time.Minute,
 		SyncMarkInterval:    time.Minute,
-		MaxLogBytes:         16 << 20,
+		MaxLogBytes:         48 << 20,
+		MinFileBytes:        4 << 20,
 		MaxMessageBytes:     128 << 10,
 		Logger:              slog.New(slog.DiscardHandler),
 	}
@@ -73,7 +76,7 @@ const (
 	repeatFlushCount = 5
 	// A Holder keeps a write buffer of up to retainedMessageCount times MaxMessageBytes.
 	retainedMessageCount = 8
-	// A snapshot replaces a file of snapshotRatio times its size, so it adds a third to the writes.
+	// A snapshot replaces a file of snapshotRatio times its size, so it adds at most a third to the writes.
 	snapshotRatio = 4
 	// The headers of a snapshot's records usually add less than a sixteenth to the payloads.
 	snapshotOverheadDivisor = 16

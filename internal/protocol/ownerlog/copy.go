@@ -32,6 +32,8 @@ type logCopy struct {
 	start     uint64
 	byteCount int
 	payloads  payloadArena
+	// snapshotEnd is above the position of each batch that the copy had at the last snapshot (L17).
+	snapshotEnd uint64
 	// sources has the progress of a merge with each other holder's node.
 	sources map[clustermap.Incarnation]*mergeSource
 

@@ -11,6 +11,7 @@ import (
 
 // A Holder's state changes only by records, which it also queues for its file. A
 // snapshot is the series of records that rebuilds the state, and replaces the file.
+// A continuation is a snapshot without the batches that were written since the last one of either kind (L17).
 
 type recordKind uint8
 
@@ -52,8 +53,27 @@ func (r *fileRecord) Code(c *wire.Codec) {
 type FileWrite struct {
 	// Data is valid until FinishWrite.
 	Data []byte
-	// IsSnapshot says that Data replaces all earlier writes.
-	IsSnapshot bool
+	// IsSnapshot says that Data replaces all earlier writes or, with IsContinuation, those before the last snapshot.
+	IsSnapshot, IsContinuation bool
+}
+
+// File stores the three kinds of FileWrite.
+type File interface {
+	Append(data []byte) error
+	Replace(data []byte) error
+	Continue(data []byte) error
+}
+
+// ApplyTo makes the write.
+func (w FileWrite) ApplyTo(file File) error {
+	switch {
+	case w.IsContinuation:
+		return file.Continue(w.Data)
+	case w.IsSnapshot:
+		return file.Replace(w.Data)
+	default:
+		return file.Append(w.Data)
+	}
 }
 
 // fileState is the progress of a Holder's writes. One is in progress at a time.
@@ -94,7 +114,8 @@ func (h *Holder) storeRecord(record *fileRecord) {
 func (h *Holder) applyRecord(record *fileRecord) {
 	switch record.Kind {
 	case incarnationRecord:
-		h.storedIncarnations = append(h.storedIncarnations, record.Incarnation)
+		// A continuation repeats those of the snapshot before it.
+		h.storedIncarnations = append(slices.DeleteFunc(h.storedIncarnations, func(stored clustermap.Incarnation) bool { return stored == record.Incarnation }), record.Incarnation)
 	case batchRecord:
 		if id := record.Append.Log; id.Owner == 0 {
 			h.syncMarks[clustermap.Incarnation(id.Epoch)] = record.Append.Start
@@ -139,10 +160,14 @@ func (h *Holder) TakeWrite() FileWrite {
 		held.writing, held.queued = held.queued, AppendReply{Positions: held.writing.Positions[:0]}
 		liveBytes += held.byteCount
 	}
-	isSnapshot := f.byteCount == 0 || f.hasFailed || f.byteCount > max(h.config.MaxLogBytes/snapshotRatio, snapshotRatio*liveBytes)
+	isFull := f.byteCount > max(h.config.MinFileBytes, snapshotRatio*liveBytes)
+	isSnapshot := f.byteCount == 0 || f.hasFailed || isFull
+	isContinuation := isFull && !f.hasFailed && h.clusterMap.HasLogContinuations()
 	if isSnapshot {
-		f.byteCount, f.queued = 0, slices.Grow(f.queued[:0], liveBytes+liveBytes/snapshotOverheadDivisor)
-		h.queueSnapshot()
+		if f.byteCount = 0; !isContinuation {
+			f.queued = slices.Grow(f.queued[:0], liveBytes+liveBytes/snapshotOverheadDivisor)
+		}
+		h.queueSnapshot(isContinuation)
 	}
 	f.byteCount += max(len(f.queued), minWriteBytes)
 	f.writing, f.queued, f.isAwaited, f.writeAt = f.queued, f.writing[:0], false, 0
@@ -151,10 +176,10 @@ func (h *Holder) TakeWrite() FileWrite {
 		f.writingIncarnation = h.storedIncarnations[count-1]
 		f.writingMark = h.syncMarks[f.writingIncarnation]
 	}
-	return FileWrite{f.writing, isSnapshot}
+	return FileWrite{f.writing, isSnapshot, isContinuation}
 }
 
-func (h *Holder) queueSnapshot() {
+func (h *Holder) queueSnapshot(isContinuation bool) {
 	f := &h.file
 	for _, incarnation := range h.storedIncarnations {
 		f.queueRecord(&fileRecord{Kind: incarnationRecord, Incarnation: incarnation})
@@ -165,7 +190,12 @@ func (h *Holder) queueSnapshot() {
 	for _, held := range h.copies {
 		f.queueRecord(&fileRecord{Kind: batchRecord, Append: Append{Log: held.id, Start: held.start}})
 		for _, batch := range held.batches {
-			f.queueRecord(&fileRecord{Kind: batchRecord, Append: Append{Log: held.id, Batch: batch}})
+			if !isContinuation || batch.Position < held.snapshotEnd {
+				f.queueRecord(&fileRecord{Kind: batchRecord, Append: Append{Log: held.id, Batch: batch}})
+			}
+		}
+		if count := len(held.batches); count > 0 {
+			held.snapshotEnd = held.batches[count-1].Position + 1
 		}
 		if held.state == Complete {
 			f.queueRecord(&fileRecord{Kind: sealRecord, Append: Append{Log: held.id}})

@@ -54,7 +54,7 @@ type Batch struct {
 // Code implements wire.Codable.
 func (b *Batch) Code(c *wire.Codec) {
 	wire.Uint(c, &b.Position)
-	wire.String(c, &b.Payload)
+	wire.Payload(c, &b.Payload)
 }
 
 // Append asks a holder to store a batch (L3). It is never retransmitted.

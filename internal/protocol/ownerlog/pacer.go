@@ -9,8 +9,8 @@ type pacer struct {
 	interval time.Duration
 	// lastSentAt is when the last batch left, or a later time if it joined a partner's.
 	lastSentAt time.Duration
-	// meanLatency runs from the departure of a batch to its commit.
-	meanLatency time.Duration
+	// meanLatency runs from the departure of a batch to its commit. The last one that counted was at sampledAt.
+	meanLatency, sampledAt time.Duration
 	// credit is positive while batches wait for the interval.
 	credit int
 	// unpacedCount counts the batches that overlapped another since credit ran out.
@@ -52,9 +52,11 @@ func (p *pacer) recordPartnerBatch(now time.Duration) {
 	p.joinsPartner = p.credit > 0 && now >= p.lastSentAt+p.getPeriod()/2
 }
 
-// recordCommit limits latency, so that a pause does not delay the batches after it.
-func (p *pacer) recordCommit(latency time.Duration) {
-	p.meanLatency += (min(latency, maxCountedLatency) - p.meanLatency) / latencySmoothing
+// recordCommit counts one batch for each round trip, and limits its latency, so that a pause does not delay the batches after it.
+func (p *pacer) recordCommit(sentAt, now time.Duration) {
+	if sentAt >= p.sampledAt {
+		p.meanLatency, p.sampledAt = p.meanLatency+(min(now-sentAt, maxCountedLatency)-p.meanLatency)/latencySmoothing, now
+	}
 }
 
 func (p *pacer) recordSend(now time.Duration) {

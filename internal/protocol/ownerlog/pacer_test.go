@@ -57,10 +57,19 @@ func TestPacerSpacesBatchesFurtherWhileCommitsAreSlow(t *testing.T) {
 		time.Minute:           75 * time.Millisecond,
 	} {
 		for range 100 {
-			p.recordCommit(latency)
+			p.recordCommit(p.sampledAt, p.sampledAt+latency)
 		}
 		require.InEpsilon(t, expectedSpacing, p.getSendTime(true), 0.01, "latency %v", latency)
 	}
+}
+
+func TestBatchesOfOnePauseCountOnce(t *testing.T) {
+	const pauseTime = 250 * time.Millisecond
+	p := &pacer{interval: pacerInterval}
+	for sentAt := time.Duration(0); sentAt < pauseTime; sentAt += pacerInterval {
+		p.recordCommit(sentAt, pauseTime)
+	}
+	require.Equal(t, maxCountedLatency/latencySmoothing, p.meanLatency)
 }
 
 func TestPacerDoesNotDelayCallersThatAwaitTheirWrites(t *testing.T) {

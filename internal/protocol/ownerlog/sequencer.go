@@ -156,10 +156,10 @@ func (s *Sequencer) recordSend(shardIndex int, now time.Duration) {
 	}
 }
 
-func (s *Sequencer) recordCommit(latency time.Duration) {
+func (s *Sequencer) recordCommit(sentAt, now time.Duration) {
 	s.mutex.Lock()
 	defer s.unlock()
-	s.pacer.recordCommit(latency)
+	s.pacer.recordCommit(sentAt, now)
 }
 
 func (s *Sequencer) recordSyncedStart(log *sharedLog, holderIndex int, start uint64) {

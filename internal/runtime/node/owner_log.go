@@ -13,7 +13,7 @@ import (
 
 // ownerLogs is the runtime's part of package ownerlog.
 type ownerLogs struct {
-	file        *storage.HolderLog
+	file        *storage.HolderStore
 	writeSignal wakeup.Signal
 	// isTimerArmed is set while a timer will send the open batch, if nothing else does first.
 	isTimerArmed atomic.Bool
@@ -69,7 +69,7 @@ func (n *Node) writeHolderLog() error {
 	err := n.runSyncHook()
 	if err == nil {
 		startedAt := time.Now()
-		err = n.logs.file.Write(write.Data, write.IsSnapshot)
+		err = write.ApplyTo(n.logs.file)
 		n.logs.recordSync(time.Since(startedAt))
 	}
 	n.core.FinishHolderWrite(err)

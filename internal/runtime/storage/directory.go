@@ -7,6 +7,7 @@
 //	*/end                       see end_marker.go
 //	control/log                 see control.go
 //	owner-logs/even, odd        see holder_log.go
+//	owner-logs/second/          see holder_store.go
 //	replicas/manifest           see manifest.go
 //	replicas/NUMBER.segment     batches (batch.go) of entries (entry.go)
 //	replicas/NUMBER.checkpoint  see checkpoint.go
@@ -84,7 +85,7 @@ type Directory struct {
 	replicas       *Log
 	control        *ControlLog
 	controlEntries [][]byte
-	holder         *HolderLog
+	holder         *HolderStore
 	holderWrites   [][]byte
 
 	closeOnce sync.Once
@@ -128,7 +129,7 @@ func (d *Directory) open() (err error) {
 		return err
 	}
 	err = d.openSubdirectory(holderDirectoryName, func(path string) (err error) {
-		d.holder, d.holderWrites, err = openHolderLog(fileSystem, path)
+		d.holder, d.holderWrites, err = openHolderStore(fileSystem, path)
 		return err
 	})
 	if err != nil {
@@ -250,8 +251,8 @@ func (d *Directory) Replicas() *Log { return d.replicas }
 // Control returns the control log and the entries that it held at Open.
 func (d *Directory) Control() (*ControlLog, [][]byte) { return d.control, d.controlEntries }
 
-// TakeHolderLog returns the holder log and, at the first call, the writes that it held at Open.
-func (d *Directory) TakeHolderLog() (_ *HolderLog, writes [][]byte) {
+// TakeHolderStore returns the holder store and, at the first call, the writes that it held at Open.
+func (d *Directory) TakeHolderStore() (_ *HolderStore, writes [][]byte) {
 	writes, d.holderWrites = d.holderWrites, nil
 	return d.holder, writes
 }

@@ -30,7 +30,7 @@ const (
 
 var holderFileNames = [2]string{"even", "odd"}
 
-// HolderLog stores the writes of an ownerlog.Holder. It is not safe for concurrent use.
+// HolderLog is one half of a HolderStore. It is not safe for concurrent use.
 type HolderLog struct {
 	fileSystem FileSystem
 	directory  string

@@ -70,10 +70,10 @@ func TestHolderLogKeepsAcknowledgedWritesThroughCrashes(t *testing.T) {
 func writeHolderLog(t *testing.T, path string, generations ...[]string) {
 	d, err := Open(path, testOptions)
 	require.NoError(t, err)
-	log, _ := d.TakeHolderLog()
+	store, _ := d.TakeHolderStore()
 	for _, writes := range generations {
 		for index, data := range writes {
-			require.NoError(t, log.Write([]byte(data), index == 0))
+			require.NoError(t, store.halves[0].Write([]byte(data), index == 0))
 		}
 	}
 	require.NoError(t, d.Close())
@@ -82,7 +82,7 @@ func writeHolderLog(t *testing.T, path string, generations ...[]string) {
 func readHolderLog(t *testing.T, path string) (writes []string) {
 	d, err := Open(path, testOptions)
 	require.NoError(t, err)
-	_, stored := d.TakeHolderLog()
+	_, stored := d.TakeHolderStore()
 	for _, data := range stored {
 		writes = append(writes, string(data))
 	}

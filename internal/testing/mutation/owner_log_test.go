@@ -175,6 +175,14 @@ var ownerLogMutations = []mutation{
 		replaceText("model/clustermap", "len(current) > 0 && !awaitsMember", "len(current) > 0 && (!awaitsMember || true)"),
 	},
 	{
+		"L17 a continuation omits the batches of the half that it replaces", "ownerlog.TestContinuationsKeepLiveBatchesAndRepeatOnlyOldOnes",
+		forceFalse("protocol/ownerlog", "batch.Position < held.snapshotEnd"),
+	},
+	{
+		"L17 a continuation is written in format 5", "ownerlog.TestContinuationsKeepLiveBatchesAndRepeatOnlyOldOnes",
+		forceTrue("protocol/ownerlog", "h.clusterMap.HasLogContinuations()"),
+	},
+	{
 		"L8 an outdated sync mark is ignored", "simulator.TestDisksFromOneOldSnapshotAreNoTail",
 		forceTrue("protocol/ownerlog", "h.syncMarks[holder.Incarnation] >= holder.SyncMark"),
 	},

@@ -19,6 +19,8 @@ type disk struct {
 	// holderLog has the durable writes of the holder, and holderWrite the one in progress.
 	holderLog   [][]byte
 	holderWrite *ownerlog.FileWrite
+	// holderSnapshotIndex is that of the last snapshot in holderLog.
+	holderSnapshotIndex int
 }
 
 func newEmptyDisk() *disk { return &disk{replicas: replicationtest.NewStore()} }
@@ -40,8 +42,13 @@ func (d *disk) getHeader(current *clustermap.Map, key string) (header versioned.
 }
 
 func (d *disk) finishHolderWrite() {
-	if d.holderWrite.IsSnapshot {
+	if d.holderWrite.IsContinuation {
+		d.holderLog = slices.Clone(d.holderLog[d.holderSnapshotIndex:])
+	} else if d.holderWrite.IsSnapshot {
 		d.holderLog = nil
+	}
+	if d.holderWrite.IsSnapshot {
+		d.holderSnapshotIndex = len(d.holderLog)
 	}
 	d.holderLog, d.holderWrite = append(d.holderLog, slices.Clone(d.holderWrite.Data)), nil
 }

@@ -81,6 +81,7 @@ func drawLogLimits(config *core.Config, random *rand.Rand) {
 	logs.FlushInterval = drawOne(random, logs.FlushInterval, logs.FlushInterval/8, 4*logs.FlushInterval)
 	config.Commit.FlushGroupSize = drawOne(random, config.Commit.FlushGroupSize, config.Commit.FlushGroupSize, 2)
 	logs.MaxLogBytes = drawOne(random, logs.MaxLogBytes, 16<<10, 2<<10)
+	logs.MinFileBytes = min(logs.MinFileBytes, logs.MaxLogBytes/4)
 	config.Commit.MaxRecordBytes = drawOne(random, config.Commit.MaxRecordBytes, config.Commit.MaxRecordBytes, 1<<10)
 	logs.MaxMessageBytes = drawOne(random, logs.MaxMessageBytes, 64)
 	config.Commit.OverlapTimeout = drawOne(random, 0, 0, logs.RetryInterval)
