@@ -165,6 +165,14 @@ func (s *Server) readPage(request *http.Request) (*largeReply, error) {
 	if json.Unmarshal([]byte(query.Get("cursor")), &cursor) != nil || int(cursor.EndPartition) > len(current.Partitions) {
 		return nil, newError(CodeInvalid, "the parameter cursor must be a JSON cursor whose end_partition is at most %d", len(current.Partitions))
 	}
+	if cursor.IsRestore {
+		if err := checkWholeRestore(getUser(request)); err != nil {
+			return nil, err
+		}
+		if current.Settings.AwaitedBackup == "" {
+			return nil, newError(CodeRefused, "this cluster has finished its restore or never awaited one")
+		}
+	}
 	page, err := bulk.ReadPage(request.Context(), bulk.LimitSource(s.store, getUser(request).GetScope()), cursor)
 	if err != nil {
 		return nil, err
@@ -174,7 +182,7 @@ func (s *Server) readPage(request *http.Request) (*largeReply, error) {
 	for _, batch := range page.Batches {
 		pageBytes += len(batch)
 	}
-	return &largeReply{base64CodingFactor * pageBytes, func() any { return page }}, nil
+	return &largeReply{base64CodingFactor * pageBytes, func() any { return &page }}, nil
 }
 
 // decodeBatch decodes the body of a bulk write, if the user may send that.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -158,7 +159,8 @@ func callNode[T any](ctx context.Context, c *Client, base *url.URL, method, path
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
 	target := base.JoinPath(path)
 	target.RawQuery = query.Encode()
-	statusCode, content, err := c.sendRequest(ctx, method, target.String(), body)
+	_, hasPayloads := any(&result).(payloadHolder)
+	response, content, err := c.sendRequest(ctx, method, target.String(), body, hasPayloads)
 	if err != nil {
 		if wrapper, found := errors.AsType[*url.Error](err); found {
 			err = wrapper.Err // without the URL, which repeats the key
@@ -173,29 +175,33 @@ func callNode[T any](ctx context.Context, c *Client, base *url.URL, method, path
 		failure.IsUnanswered = errors.Is(ctx.Err(), context.DeadlineExceeded)
 		return result, failure
 	}
-	if statusCode == http.StatusOK && json.Unmarshal(content, &result) == nil {
+	if response.StatusCode == http.StatusOK && decodeReply(content, response.Header.Get("Content-Type"), &result) == nil {
 		return result, nil
 	}
 	if failure := new(Error); json.Unmarshal(content, failure) == nil && failure.Code != "" {
 		return result, failure
 	}
-	return result, newError(CodeInternal, "unexpected reply from %s: HTTP %d: %.200q", base, statusCode, content)
+	return result, newError(CodeInternal, "unexpected reply from %s: HTTP %d: %.200q", base, response.StatusCode, content)
 }
 
-func (c *Client) sendRequest(ctx context.Context, method, target, body string) (statusCode int, content []byte, err error) {
+// sendRequest returns a response whose body it has read and closed.
+func (c *Client) sendRequest(ctx context.Context, method, target, body string, acceptsPayloads bool) (*http.Response, []byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, target, strings.NewReader(body))
 	if err != nil {
-		return 0, nil, err
+		return nil, nil, err
 	}
-	maps.Copy(request.Header, c.header)
+	if maps.Copy(request.Header, c.header); acceptsPayloads {
+		request.Header.Set("Accept", payloadsContentType)
+	}
 	if c.password != "" {
 		request.SetBasicAuth(c.user, c.password)
 	}
 	response, err := c.http.Do(request)
 	if err != nil {
-		return 0, nil, err
+		return nil, nil, err
 	}
 	defer response.Body.Close()
-	content, err = io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
-	return response.StatusCode, content, err
+	content := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxResponseBytes)+bytes.MinRead))
+	_, err = content.ReadFrom(io.LimitReader(response.Body, maxResponseBytes))
+	return response, content.Bytes(), err
 }

@@ -193,7 +193,7 @@ func (s *Server) afterLateRenewal(serve endpoint) endpoint {
 type endpoint func(*http.Request) (any, error)
 
 func (e endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	// The node's timeout, which may exceed writeTimeout, bounds the time until writeJSONHeader.
+	// The node's timeout, which may exceed writeTimeout, bounds the time until writeHeader.
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{}) // fails only if the client is gone
 	result, err := e(request)
 	if err != nil {
@@ -205,15 +205,15 @@ func (e endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// writeJSONHeader gives the client writeTimeout to receive the reply.
-func writeJSONHeader(writer http.ResponseWriter, statusCode int) {
+// writeHeader gives the client writeTimeout to receive the reply.
+func writeHeader(writer http.ResponseWriter, statusCode int, contentType string) {
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only if the client is gone
-	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Type", contentType)
 	writer.WriteHeader(statusCode)
 }
 
 func writeJSON(writer http.ResponseWriter, statusCode int, body any) {
-	writeJSONHeader(writer, statusCode)
+	writeHeader(writer, statusCode, jsonContentType)
 	_ = json.NewEncoder(writer).Encode(body) // an error means that the client is gone
 }
 

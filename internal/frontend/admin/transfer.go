@@ -2,9 +2,9 @@ package admin
 
 import (
 	"bytes"
-	"encoding/json"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 )
 
@@ -50,7 +50,7 @@ func (r *largeResponse) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		return
 	}
 	defer coding.releaseAll()
-	encoded, err := json.Marshal(r.reply.buildBody())
+	encoded, contentType, err := encodeReply(request, r.reply.buildBody())
 	if err != nil {
 		writeError(writer, err)
 		return
@@ -58,9 +58,11 @@ func (r *largeResponse) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	r.reply = nil
 	r.input.releaseAll()
 	coding.shrinkTo(cap(encoded))
-	writeJSONHeader(writer, http.StatusOK)
+	// The length also shows a client whether it has every payload.
+	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+	writeHeader(writer, http.StatusOK, contentType)
 	// An error means that the client is gone.
-	_ = coding.copyWhileProgressing(request, writer, bytes.NewReader(append(encoded, '\n')))
+	_ = coding.copyWhileProgressing(request, writer, bytes.NewReader(encoded))
 }
 
 // withBody serves an endpoint that takes a body of at most maxBytes.

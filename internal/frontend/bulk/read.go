@@ -20,6 +20,8 @@ type Cursor struct {
 	EndPartition clustermap.PartitionID `json:"end_partition"`
 	// Prefix omits the keys that do not start with it.
 	Prefix []byte `json:"prefix,omitempty"`
+	// IsRestore reads a cluster that awaits a restore, and so has no owner logs to flush (M10).
+	IsRestore bool `json:"restore,omitempty"`
 	// IsContinuation is set in every cursor that ReadPage returns.
 	IsContinuation bool `json:"continuation,omitempty"`
 }
@@ -37,6 +39,9 @@ type Page struct {
 	Next            Cursor `json:"next"`
 }
 
+// GetPayloads returns the part of the page that HTTP carries in binary.
+func (p *Page) GetPayloads() *[][]byte { return &p.Batches }
+
 // Source is the part of a [node.Node] that ReadPage needs.
 type Source interface {
 	BeginScan(ctx context.Context) (err error)
@@ -47,7 +52,7 @@ type Source interface {
 // ReadPage reads the records that follow cursor from their voters, until it has
 // filled a batch or the range ends. It moves no record.
 func ReadPage(ctx context.Context, source Source, cursor Cursor) (Page, error) {
-	if !cursor.IsContinuation {
+	if !cursor.IsContinuation && !cursor.IsRestore {
 		if err := source.BeginScan(ctx); err != nil {
 			return Page{}, err
 		}
@@ -55,7 +60,7 @@ func ReadPage(ctx context.Context, source Source, cursor Cursor) (Page, error) {
 	}
 	builder := pageBuilder{page: Page{Next: cursor}}
 	for next := &builder.page.Next; !next.IsDone() && len(builder.page.Batches) == 0; {
-		scanned, err := source.Scan(ctx, next.Partition, string(next.AfterKey), node.ScanOptions{Prefix: string(next.Prefix), WithValues: true})
+		scanned, err := source.Scan(ctx, next.Partition, string(next.AfterKey), node.ScanOptions{Prefix: string(next.Prefix), WithValues: true, IsRestore: next.IsRestore})
 		if err != nil {
 			return Page{}, err
 		}

@@ -58,7 +58,7 @@ func findFailure(request *Request, err error) error {
 	}
 	for index := range request.GetResults() {
 		switch result := &request.GetResults()[index]; result.Failure {
-		case record.NoFailure, record.FailureMismatch, record.FailureRevisionMismatch, record.FailureLocked, record.FailureLockNotHeld:
+		case record.NoFailure, record.FailureMismatch, record.FailureRevisionMismatch, record.FailureLocked, record.FailureLockNotHeld, record.FailureSuperseded:
 		default:
 			return result.Err()
 		}
