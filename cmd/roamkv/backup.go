@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"time"
 
@@ -20,7 +21,7 @@ const defaultTransferTimeout = time.Minute
 // makes progress.
 func addTransferFlags(command *cobra.Command, run func(connection backup.Connection, display *progressDisplay, argument string) error) {
 	command.Args = cobra.ExactArgs(1)
-	addClientFlags(command, defaultTransferTimeout, func(_ context.Context, client *admin.Client, arguments []string) error {
+	flags := addClientFlags(command, defaultTransferTimeout, func(_ context.Context, client *admin.Client, arguments []string) error {
 		timeout, err := command.Flags().GetDuration("timeout")
 		if err != nil {
 			return err
@@ -29,22 +30,36 @@ func addTransferFlags(command *cobra.Command, run func(connection backup.Connect
 		defer display.endLine()
 		return run(backup.Connection{Client: client, Timeout: timeout}, display, arguments[0])
 	})
+	flags.config.KeepsConnections = true
+	command.Flags().StringSliceVar(&flags.config.FallbackAddresses, "fallback-address", nil, "HTTP `addresses` of other nodes, which are tried in turn when one fails, separated by commas")
 	command.Flag("timeout").Usage = "how long to retry without progress"
 }
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "backup FILE",
-		Short: "Write every record of a running cluster to a file",
+		Use:   "backup FILE | --follow DIRECTORY",
+		Short: "Write every record of a running cluster to a file, or keep a directory current",
 		Long: `Write every record of a running cluster to a file. The file has every write that was
 acknowledged before the backup started. Each record is whole, but different records
 are from different moments. The file is not encrypted, and only its owner can read it.
 
-FILE may be a named pipe, or - for standard output. The summary then goes to standard error.`,
-		Example: "  roamkv backup sessions.backup\n  roamkv backup - | age --recipient \"$KEY\" > sessions.backup.age",
+FILE may be a named pipe, or - for standard output. The summary then goes to standard error.
+
+With --follow, write a full backup to DIRECTORY, and then each change until the command is stopped.
+'roamkv restore DIRECTORY --until TIME' restores any time since. The same command resumes after a crash.`,
+		Example: "  roamkv backup sessions.backup\n  roamkv backup - | age --recipient \"$KEY\" > sessions.backup.age\n  roamkv backup --follow /backups/sessions --keep 72h",
 	}
 	isOverwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists, once the new backup is complete")
+	isFollow := command.Flags().Bool("follow", false, "keep DIRECTORY current until the command is stopped")
+	retention := command.Flags().Duration("keep", backup.DefaultRetention, "with --follow, delete the files that only times older than this need")
+	command.MarkFlagsMutuallyExclusive("follow", "overwrite")
 	addTransferFlags(command, func(source backup.Connection, display *progressDisplay, path string) error {
+		if *isFollow {
+			return followCluster(command, source, path, *retention)
+		}
+		if command.Flags().Changed("keep") {
+			return withExitCode(exitUsage, errors.New("--keep requires --follow"))
+		}
 		summary, err := writeBackup(command, source, path, *isOverwrite, display.showProgress)
 		if err != nil {
 			return err
@@ -54,6 +69,24 @@ FILE may be a named pipe, or - for standard output. The summary then goes to sta
 	})
 	command.ValidArgsFunction = nil // complete file names
 	return command
+}
+
+func followCluster(command *cobra.Command, source backup.Connection, path string, retention time.Duration) error {
+	if retention <= 0 {
+		return withExitCode(exitUsage, fmt.Errorf("--keep is %v, but must be positive", retention))
+	}
+	if info, err := os.Stat(path); path == standardStreamPath || err == nil && !info.IsDir() {
+		return withExitCode(exitUsage, fmt.Errorf("--follow writes to a directory, which %s is not", path))
+	}
+	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	completeAt, err := backup.Follow(command.Context(), source, path, backup.FollowOptions{Retention: retention, Logger: logger})
+	if err != nil {
+		return err
+	}
+	if completeAt.IsZero() {
+		return fmt.Errorf("stopped before the end of the first full backup, so %s can restore nothing yet", path)
+	}
+	return printMessage(command, map[string]any{"complete_at": completeAt}, "Stopped. %s has every write that was acknowledged before %s.", path, backup.FormatTime(completeAt))
 }
 
 func writeBackup(command *cobra.Command, source backup.Connection, path string, isOverwrite bool, progress backup.Progress) (backup.Summary, error) {
@@ -92,8 +125,15 @@ func printSummary(command *cobra.Command, summary backup.Summary) error {
 		rows := newTable(output)
 		rows.addRow("Id", result.ID)
 		rows.addRow("Cluster", summary.ClusterID)
-		rows.addRow("Started", summary.StartedAt.Format(time.RFC3339))
-		rows.addRow("Finished", summary.FinishedAt.Format(time.RFC3339))
+		if summary.History == nil {
+			rows.addRow("Started", summary.StartedAt.Format(time.RFC3339))
+			rows.addRow("Finished", summary.FinishedAt.Format(time.RFC3339))
+		} else {
+			for _, period := range summary.History.Periods {
+				rows.addRow("Followed", backup.FormatTime(period.From)+" to "+backup.FormatTime(period.To))
+			}
+			rows.addRow("State at", backup.FormatTime(summary.History.CompleteAt))
+		}
 		rows.addRow("Records", summary.RecordCount)
 		if summary.Prefixes != nil {
 			rows.addRow("Only prefixes", fmt.Sprintf("%q", summary.Prefixes))

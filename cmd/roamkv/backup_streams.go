@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -86,21 +87,26 @@ func readStandardInput[T any](command *cobra.Command, read func(context.Context,
 	return result, nil
 }
 
-func openBackup(command *cobra.Command, path string, progress backup.Progress) (*backup.File, error) {
+// openBackup ignores options unless path is a directory.
+func openBackup(command *cobra.Command, path string, options backup.OpenOptions, progress backup.Progress) (*backup.File, error) {
 	return runInterruptibly(command.Context(), func() (*backup.File, error) {
 		if isStandardStream(path, command.InOrStdin()) {
 			return readStandardInput(command, backup.Spool)
+		}
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			return backup.OpenDirectory(command.Context(), path, options, progress)
 		}
 		return backup.Open(command.Context(), path, progress)
 	})
 }
 
 // verifyBackup needs no temporary copy of standard input.
-func verifyBackup(command *cobra.Command, path string, progress backup.Progress) (backup.Summary, error) {
+func verifyBackup(command *cobra.Command, path string, until time.Time, progress backup.Progress) (backup.Summary, error) {
 	if isStandardStream(path, command.InOrStdin()) {
 		return runInterruptibly(command.Context(), func() (backup.Summary, error) { return readStandardInput(command, backup.Verify) })
 	}
-	file, err := openBackup(command, path, progress)
+	// With a time, the check is that of its restore, which may still work although other files are damaged.
+	file, err := openBackup(command, path, backup.OpenOptions{Until: until, ChecksAllFiles: until.IsZero()}, progress)
 	if err != nil {
 		return backup.Summary{}, err
 	}

@@ -51,6 +51,7 @@ func addClientFlags(command *cobra.Command, defaultTimeout time.Duration, run fu
 		if err != nil {
 			return withExitCode(exitUsage, err)
 		}
+		defer client.Close()
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
 		err = run(ctx, client, arguments)

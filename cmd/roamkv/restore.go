@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,12 +16,13 @@ import (
 type restoreCommand struct {
 	*cobra.Command
 	isCheck, isOverwrite bool
+	until                untilFlag
 	options              backup.RepairOptions
 }
 
 func newRestoreCommand() *cobra.Command {
 	c := restoreCommand{Command: &cobra.Command{
-		Use:   "restore FILE",
+		Use:   "restore FILE | DIRECTORY",
 		Short: "Write the records of a backup to a new cluster, or repair a running one",
 		Long: `Write the records of a backup to a new cluster. Create that cluster with
 'roamkv init --restore ID', where ID is what 'roamkv restore --check FILE' prints. It then
@@ -33,10 +35,13 @@ no locks. It keeps a record that exists, and exits with code 3 if its contents d
 --overwrite repairs such a cluster instead. It replaces each record that differs in one step, and
 its device stays connected. Records that the backup lacks are kept, unless you pass --delete.
 
-FILE may be a named pipe, or - for standard input. That needs space for an encrypted copy in TMPDIR.`,
+FILE may be a named pipe, or - for standard input. That needs space for an encrypted copy in TMPDIR.
+DIRECTORY is that of a 'roamkv backup --follow', which may be running.`,
+		Example: "  roamkv restore sessions.backup\n  roamkv restore /backups/sessions --until 2027-01-10T09:30:00Z --prefix device: --overwrite --dry-run",
 	}}
 	flags := c.Flags()
 	flags.BoolVar(&c.isCheck, "check", false, "verify the backup and print its summary, without contacting a cluster")
+	flags.Var(&c.until, "until", "restore each record's last saved state before this `time`: RFC 3339 with a zone, a Unix time, or an age such as 15m")
 	flags.StringArrayVar(&c.options.Selection.Keys, "key", nil, "restore only this `key`, to a running cluster (repeatable)")
 	flags.StringArrayVar(&c.options.Selection.Prefixes, "prefix", nil, "restore only the keys that start with this `text`, to a running cluster (repeatable)")
 	flags.BoolVar(&c.isOverwrite, "overwrite", false, "replace the records of a running cluster that differ from the backup")
@@ -63,18 +68,49 @@ func (c *restoreCommand) runRestore(target backup.Connection, display *progressD
 		return withExitCode(exitUsage, err)
 	}
 	if c.isCheck {
-		summary, err := verifyBackup(c.Command, path, display.showProgress)
-		if display.endLine(); err != nil {
+		summary, err := verifyBackup(c.Command, path, c.until.Time, display.showProgress)
+		display.endLine()
+		if err := c.checkTime(summary, err); err != nil {
 			return err
 		}
 		return printSummary(c.Command, summary)
 	}
-	file, err := openBackup(c.Command, path, display.showProgress)
-	if err != nil {
-		return err
+	file, err := openBackup(c.Command, path, backup.OpenOptions{Until: c.until.Time, Selection: c.options.Selection}, display.showProgress)
+	if display.endLine(); err != nil {
+		return c.checkTime(backup.Summary{}, err)
 	}
 	defer file.Close()
-	display.endLine()
+	if err := c.checkTime(file.Summary, nil); err != nil {
+		return err
+	}
+	if history := file.Summary.History; history != nil {
+		c.PrintErrf("The backup has the records' states at %s.\n", backup.FormatTime(history.CompleteAt))
+	}
+	return c.writeRecords(file, target, display)
+}
+
+// checkTime returns openErr, or why the backup with summary does not suit --until.
+func (c *restoreCommand) checkTime(summary backup.Summary, openErr error) error {
+	if openErr == nil {
+		openErr = summary.CheckStart(c.until.Time)
+	}
+	if errors.Is(openErr, backup.ErrTooEarly) {
+		return withExitCode(exitNegative, openErr)
+	}
+	if openErr != nil || c.until.IsZero() {
+		return openErr
+	}
+	// Nothing can be missing from the future.
+	err := summary.CheckRecent(slices.MinFunc([]time.Time{c.until.Time, time.Now()}, time.Time.Compare))
+	if err != nil && c.isOverwrite {
+		return withExitCode(exitNegative, fmt.Errorf("%w\nan overwrite would undo those writes too; to accept that, pass the earlier time as --until", err))
+	} else if err != nil {
+		c.PrintErrln("Warning:", err)
+	}
+	return nil
+}
+
+func (c *restoreCommand) writeRecords(file *backup.File, target backup.Connection, display *progressDisplay) (err error) {
 	var report backup.Report
 	switch isSelective := !c.options.Selection.HasAllKeys(); {
 	case c.isOverwrite, isSelective && c.options.IsDryRun:

@@ -23,11 +23,14 @@ const maxChangeWait = time.Minute
 
 // encodedChangePage is a bulk.ChangePage in a reply.
 type encodedChangePage struct {
-	Changes    []byte    `json:"changes"`
+	// Changes has one element.
+	Changes    [][]byte  `json:"changes"`
 	Next       string    `json:"next"`
 	Watermark  time.Time `json:"watermark"`
 	IsCaughtUp bool      `json:"caught_up"`
 }
+
+func (p *encodedChangePage) GetPayloads() *[][]byte { return &p.Changes }
 
 // ReadChanges returns the next page of the change feed. After CodeUnavailable, any node can take the same request.
 func (c *Client) ReadChanges(ctx context.Context, request bulk.ChangeRequest) (bulk.ChangePage, error) {
@@ -39,7 +42,10 @@ func (c *Client) ReadChanges(ctx context.Context, request bulk.ChangeRequest) (b
 	if err != nil {
 		return bulk.ChangePage{}, err
 	}
-	changes, err := bulk.DecodeChanges(page.Changes)
+	if len(page.Changes) != 1 {
+		return bulk.ChangePage{}, newError(CodeInternal, "the node sent a page of changes with %d payloads, expected 1", len(page.Changes))
+	}
+	changes, err := bulk.DecodeChanges(page.Changes[0])
 	if err != nil {
 		return bulk.ChangePage{}, newError(CodeInternal, "the node sent an invalid page of changes: %v", err)
 	}
@@ -86,7 +92,7 @@ func (s *Server) readChanges(request *http.Request) (any, error) {
 	}
 	const changeCodingFactor = 4 // the binary encoding, and its Base64 in the encoder's buffer and in that one's copy
 	response.reply = &largeReply{changeCodingFactor * bulk.MeasureChanges(page.Changes), func() any {
-		return encodedChangePage{bulk.EncodeChanges(page.Changes), page.Next, page.Watermark.UTC(), page.IsCaughtUp}
+		return &encodedChangePage{[][]byte{bulk.EncodeChanges(page.Changes)}, page.Next, page.Watermark.UTC(), page.IsCaughtUp}
 	}}
 	return response, nil
 }

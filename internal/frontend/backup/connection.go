@@ -28,6 +28,8 @@ type Connection struct {
 // Calls do not overlap.
 type Progress func(phase string, doneCount, totalCount int64)
 
+func ignoreProgress(string, int64, int64) {}
+
 // retryCall repeats call, with back-off, while its error is retryable and the
 // timeout has not passed.
 func (c Connection) retryCall(ctx context.Context, call func(context.Context) error) error {

@@ -80,11 +80,20 @@ func loadInto(ctx context.Context, target Connection, destination admin.Destinat
 			return context.Cause(groupContext)
 		})
 	})
-	if err = group.Wait(); err == nil && destination.BackupID != "" && l.report.TooLarge.Count == 0 {
-		err = l.retryWrite(ctx, func(ctx context.Context) error { return target.Client.EndRestore(ctx, l.destination) })
-		l.report.IsEndUnconfirmed = err != nil
+	if err = group.Wait(); err == nil && destination.BackupID != "" {
+		err = l.endRestore(ctx)
 	}
 	return l.report, err
+}
+
+// endRestore lets the cluster's clients in, unless a record was too large.
+func (l *loader) endRestore(ctx context.Context) error {
+	if l.report.TooLarge.Count > 0 {
+		return nil
+	}
+	err := l.retryWrite(ctx, func(ctx context.Context) error { return l.target.Client.EndRestore(ctx, l.destination) })
+	l.report.IsEndUnconfirmed = err != nil
+	return err
 }
 
 // retryWrite is retryCall, and remembers any attempt that was not refused, whatever the last one returns.

@@ -88,12 +88,15 @@ func (c Connection) VisitRecords(ctx context.Context, visit ChangeVisitor) error
 	if err != nil {
 		return err
 	}
-	return c.visitSelection(ctx, terms, Selection{}, func(string, int64, int64) {}, visit)
+	return c.visitSelection(ctx, terms, Selection{}, false, ignoreProgress, visit)
 }
 
-// visitSelection is VisitRecords for the selected keys. It may visit one repeatedly.
-func (c Connection) visitSelection(ctx context.Context, terms admin.Terms, selection Selection, progress Progress, visit ChangeVisitor) error {
+// visitSelection is VisitRecords for the selected keys. It may visit one repeatedly. isRestore is that of [bulk.Cursor].
+func (c Connection) visitSelection(ctx context.Context, terms admin.Terms, selection Selection, isRestore bool, progress Progress, visit ChangeVisitor) error {
 	cursors := listRanges(selection, terms.PartitionCount)
+	for index := range cursors {
+		cursors[index].IsRestore = isRestore
+	}
 	counter := newPartitionCounter(cursors, progress)
 	return c.visitPages(ctx, terms, cursors, func(ctx context.Context, start bulk.Cursor, page bulk.Page, readAt time.Time) error {
 		changes := make([]bulk.Change, 0, page.RecordCount)

@@ -88,14 +88,17 @@ type repairer struct {
 	report    RepairReport
 }
 
+func (r *repairer) getDestination() admin.Destination {
+	return admin.Destination{BackupID: r.terms.AwaitedBackup, CreationID: r.terms.CreationID}
+}
+
 func (r *repairer) repairCluster(ctx context.Context) (RepairReport, error) {
 	if r.options.IsDryRun {
 		err := r.findDifferences(ctx, func([]bulk.Change) error { return context.Cause(ctx) })
 		return r.report, err
 	}
-	destination := admin.Destination{BackupID: r.terms.AwaitedBackup, CreationID: r.terms.CreationID}
 	send := func(ctx context.Context, overwrite bulk.Overwrite, batch *bulk.ChangeBatch) (bulk.Outcome, error) {
-		return r.target.Client.WriteChanges(ctx, destination, overwrite, batch)
+		return r.target.Client.WriteChanges(ctx, r.getDestination(), overwrite, batch)
 	}
 	epoch := r.terms.ClusterTime.UnixMilli()
 	// An empty batch checks the role, even if no record differs.
@@ -132,7 +135,7 @@ func (r *repairer) findDifferences(ctx context.Context, write func([]bulk.Change
 		return err
 	}
 	queue := changeQueue{write: write}
-	_, err = r.file.visitBatches("Restoring", r.progress, func(batch *bulk.Batch) error {
+	err = r.file.visitBatches("Restoring", r.progress, func(batch *bulk.Batch) error {
 		now := clock.Now().UnixMilli()
 		for _, entry := range batch.Entries {
 			if r.options.Selection.ContainsKey(entry.Key) && r.compareEntry(entry, now) {
@@ -160,7 +163,7 @@ func (r *repairer) findDifferences(ctx context.Context, write func([]bulk.Change
 func (r *repairer) scanTarget(ctx context.Context) error {
 	var mutex sync.Mutex
 	r.unvisited = map[string]fingerprint{}
-	return r.target.visitSelection(ctx, r.terms, r.options.Selection, r.progress, func(_ context.Context, changes []bulk.Change, _ time.Time) error {
+	return r.target.visitSelection(ctx, r.terms, r.options.Selection, r.mode == bulk.Exact, r.progress, func(_ context.Context, changes []bulk.Change, _ time.Time) error {
 		fingerprints := make([]fingerprint, len(changes))
 		for index, change := range changes {
 			fingerprints[index] = computeFingerprint(change.Record, r.mode)

@@ -5,6 +5,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,12 +13,14 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
 )
 
-// File is an open backup that has been verified.
+// File is an open backup that has been verified, or the states of a directory at one time.
 type File struct {
 	Summary Summary
 	file    *os.File
 	// cipher is nil unless file is an encrypted copy.
 	cipher cipher.Block
+	// replay is nil unless file is a full backup of a directory.
+	replay *replay
 }
 
 // Open reads the whole file at path, and returns an error unless it is a
@@ -29,7 +32,7 @@ func Open(ctx context.Context, path string, progress Progress) (_ *File, err err
 	}
 	f := &File{file: file}
 	if info, statErr := file.Stat(); statErr == nil && info.Mode().IsRegular() {
-		if f.Summary, err = f.visitBatches("Verifying", progress, func(*bulk.Batch) error { return context.Cause(ctx) }); err != nil {
+		if f.Summary, err = f.visitFile("Verifying", progress, func(*bulk.Batch) error { return context.Cause(ctx) }); err != nil {
 			file.Close()
 		}
 	} else {
@@ -78,10 +81,32 @@ func (f *File) newKeyStream() cipher.Stream {
 // its clients in, unless a record was too large. It continues an earlier Restore
 // that did not get that far.
 func (f *File) Restore(ctx context.Context, target Connection, progress Progress) (Report, error) {
+	if f.replay != nil {
+		return f.restoreStates(ctx, target, progress)
+	}
 	return Load(ctx, target, f.Summary.FormatID(), func(_ context.Context, send func(*bulk.Batch) error) error {
-		_, err := f.visitBatches("Restoring", progress, send)
-		return err
+		return f.visitBatches("Restoring", progress, send)
 	})
+}
+
+// restoreStates is Restore for a directory. All its times share their id, so an interrupted
+// restore may have written other states, which this one replaces or deletes.
+func (f *File) restoreStates(ctx context.Context, target Connection, progress Progress) (Report, error) {
+	terms, err := target.checkNode(ctx)
+	if err == nil {
+		err = f.Summary.checkTarget(terms)
+	}
+	if err != nil {
+		return Report{}, err
+	}
+	r := repairer{file: f, target: target, terms: terms, options: RepairOptions{DeletesExtra: true}, mode: bulk.Exact, progress: progress}
+	repaired, err := r.repairCluster(ctx)
+	if err != nil || repaired.Superseded.Count > 0 {
+		return repaired.Report, err
+	}
+	l := loader{target: target, destination: r.getDestination(), report: repaired.Report}
+	err = l.endRestore(ctx)
+	return l.report, err
 }
 
 // CheckTarget returns the error with which Restore would refuse target, and writes nothing.
@@ -90,14 +115,31 @@ func (f *File) CheckTarget(ctx context.Context, target Connection) error {
 	if err != nil {
 		return err
 	}
-	return terms.CheckBackupID(f.Summary.FormatID())
+	return f.Summary.checkTarget(terms)
 }
 
-// Close closes the file.
-func (f *File) Close() error { return f.file.Close() }
+// Close closes the backup's files.
+func (f *File) Close() error {
+	if f.replay != nil {
+		return errors.Join(f.file.Close(), f.replay.close())
+	}
+	return f.file.Close()
+}
 
-// visitBatches reads the file from its start, and reports progress in bytes.
-func (f *File) visitBatches(phase string, progress Progress, visit func(*bulk.Batch) error) (Summary, error) {
+// visitBatches passes each record once.
+func (f *File) visitBatches(phase string, progress Progress, visit func(*bulk.Batch) error) error {
+	if f.replay == nil {
+		_, err := f.visitFile(phase, progress, visit)
+		return err
+	}
+	if _, err := f.visitFile(phase, progress, func(batch *bulk.Batch) error { return visit(f.replay.omitChanged(batch)) }); err != nil {
+		return err
+	}
+	return f.replay.visitChanged(phase, progress, visit)
+}
+
+// visitFile reads the file from its start, and reports progress in bytes.
+func (f *File) visitFile(phase string, progress Progress, visit func(*bulk.Batch) error) (Summary, error) {
 	info, err := f.file.Stat()
 	if err != nil {
 		return Summary{}, err

@@ -12,7 +12,7 @@ import (
 func (f *File) RestoreKeys(ctx context.Context, target Connection, selection Selection, progress Progress) (Report, error) {
 	unmatched := selection.clone()
 	report, err := loadInto(ctx, target, admin.Destination{HasAbsoluteTimes: true}, func(ctx context.Context, send func(*bulk.Batch) error) error {
-		_, err := f.visitBatches("Restoring", progress, func(batch *bulk.Batch) error {
+		return f.visitBatches("Restoring", progress, func(batch *bulk.Batch) error {
 			selected := new(bulk.Batch)
 			for _, entry := range batch.Entries {
 				if entry.Record.Exists() && selection.ContainsKey(entry.Key) {
@@ -25,7 +25,6 @@ func (f *File) RestoreKeys(ctx context.Context, target Connection, selection Sel
 			}
 			return send(selected)
 		})
-		return err
 	})
 	report.Unmatched = unmatched
 	return report, err

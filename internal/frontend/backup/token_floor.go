@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
+	"strings"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
@@ -23,11 +25,20 @@ func computeTokenFloor(terms admin.Terms, highestSequence uint64, finishedAt tim
 
 // FormatID returns the id that a cluster must be created with to accept the backup.
 func (s Summary) FormatID() string {
-	digest := crc32.ChecksumIEEE(fmt.Appendln(nil, s.ClusterID, s.StartedAt.UnixNano(), s.FinishedAt.UnixNano()))
+	digest := cmp.Or(s.directoryID, crc32.ChecksumIEEE(fmt.Appendln(nil, s.ClusterID, s.StartedAt.UnixNano(), s.FinishedAt.UnixNano())))
 	if s.Ceiling == nil {
 		return clustermap.FormatWideBackupID(s.TokenFloor, s.StartedAt, digest)
 	}
 	return clustermap.FormatBackupID(clustermap.BackupOrigin{TokenFloor: s.TokenFloor, Ceiling: *s.Ceiling}, digest)
+}
+
+// checkTarget returns an error unless the cluster with terms awaits the backup. The id of a directory has a
+// token floor that rises while it is followed, so any of its ids will do, unless a saved token has passed that.
+func (s Summary) checkTarget(terms admin.Terms) error {
+	if s.directoryID == 0 || !strings.HasSuffix(terms.AwaitedBackup, fmt.Sprintf("-%x", s.directoryID)) || terms.TokenFloor <= s.highestSequence {
+		return terms.CheckBackupID(s.FormatID())
+	}
+	return nil
 }
 
 // CheckTokenFloor returns an error if no new cluster can accept the backup, because too few fencing tokens remain.
