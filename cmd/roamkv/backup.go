@@ -30,8 +30,7 @@ func addTransferFlags(command *cobra.Command, run func(connection backup.Connect
 		defer display.endLine()
 		return run(backup.Connection{Client: client, Timeout: timeout}, display, arguments[0])
 	})
-	flags.config.KeepsConnections = true
-	command.Flags().StringSliceVar(&flags.config.FallbackAddresses, "fallback-address", nil, "HTTP `addresses` of other nodes, which are tried in turn when one fails, separated by commas")
+	flags.addFallbackFlag(command)
 	command.Flag("timeout").Usage = "how long to retry without progress"
 }
 

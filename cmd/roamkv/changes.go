@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
@@ -50,7 +51,8 @@ func newChangesCommand() *cobra.Command {
 	flags.StringVar(&p.part, "part", "", "print only one part of the keys, as `index/count`, from 0/count")
 	flags.BoolVar(&p.isOnce, "once", false, "exit after the changes up to now")
 	command.PreRunE = func(*cobra.Command, []string) error { return p.parseFlags() }
-	addClientFlags(command, defaultClientTimeout, func(_ context.Context, client *admin.Client, _ []string) error { return p.printChanges(client) })
+	addClientFlags(command, defaultClientTimeout, func(_ context.Context, client *admin.Client, _ []string) error { return p.printChanges(client) }).
+		addFallbackFlag(command)
 	return command
 }
 
@@ -79,65 +81,85 @@ func (p *changePrinter) parseFlags() error {
 	return err
 }
 
-// printChanges outlasts an outage once it has reached the node.
+// printChanges reads the next page while it prints one.
 func (p *changePrinter) printChanges(client *admin.Client) error {
-	ctx := p.command.Context()
+	defer client.Close()
+	pages := make(chan bulk.ChangePage)
+	group, ctx := errgroup.WithContext(p.command.Context())
+	group.Go(func() error {
+		defer close(pages)
+		return p.readPages(ctx, client, pages)
+	})
+	group.Go(func() error {
+		cursor := p.request.Cursor
+		for page := range pages {
+			if err := p.printPage(cursor, page); err != nil {
+				return err
+			}
+			cursor = page.Next
+		}
+		return nil
+	})
+	if err := group.Wait(); p.isOnce || p.command.Context().Err() == nil {
+		return err
+	}
+	return nil // An interrupt is the normal end.
+}
+
+// readPages outlasts an outage once it has reached a node, except with --once.
+func (p *changePrinter) readPages(ctx context.Context, client *admin.Client, pages chan<- bulk.ChangePage) error {
 	timeout, err := p.command.Flags().GetDuration("timeout")
 	if err != nil {
 		return err
 	}
+	request, hasConnected, failureCount := p.request, false, 0
 	if p.isOnce {
-		p.request.Wait = 0
+		request.Wait = 0
 	}
 	// The cursor may be in the middle of an old round, so only the second end of a round is surely after the start.
-	for roundCount, hasConnected, isFailing := 0, false, false; !p.isOnce || roundCount < 2; {
-		callCtx, cancel := context.WithTimeout(ctx, timeout+p.request.Wait)
-		page, err := client.ReadChanges(callCtx, p.request)
-		cancel()
-		reply, _ := errors.AsType[*admin.Error](err)
-		switch {
-		case err == nil:
-			if err := p.printPage(page); err != nil {
+	for roundCount := 0; !p.isOnce || roundCount < 2; {
+		callCtx, cancel := context.WithTimeout(ctx, timeout+request.Wait)
+		page, err := client.ReadChanges(callCtx, request)
+		if cancel(); err != nil {
+			reply, _ := errors.AsType[*admin.Error](err)
+			failureCount++
+			if ctx.Err() != nil || reply == nil || !reply.IsRetryable() || (!hasConnected || p.isOnce) && failureCount >= client.CountAddresses() {
 				return err
 			}
-			if hasConnected, isFailing = true, false; page.IsCaughtUp {
-				roundCount++
-			}
-		case ctx.Err() != nil && !p.isOnce:
-			return nil
-		case !hasConnected || p.isOnce || reply == nil || reply.Code != admin.CodeUnavailable:
-			return err
-		default:
-			if !isFailing {
+			if failureCount == 1 {
 				p.command.PrintErrln("roamkv: retrying:", escapeLines(err.Error()))
 			}
-			isFailing = true
 			time.Sleep(changeRetryDelay)
+			continue
+		}
+		select {
+		case pages <- page:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if request.Cursor, hasConnected, failureCount = page.Next, true, 0; page.IsCaughtUp {
+			roundCount++
 		}
 	}
 	return nil
 }
 
-// printPage saves the next cursor only after the page's lines have been written.
-func (p *changePrinter) printPage(page bulk.ChangePage) error {
+// printPage takes the cursor from which page was read. It saves the next one only after the lines have been written.
+func (p *changePrinter) printPage(cursor string, page bulk.ChangePage) error {
 	const bufferBytes = 64 << 10
 	output := bufio.NewWriterSize(p.command.OutOrStdout(), bufferBytes)
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	for index := range page.Changes {
-		line := changeLine{admin.ConvertChange(&page.Changes[index]), p.request.Cursor}
 		if index == len(page.Changes)-1 {
-			line.Cursor = page.Next
+			cursor = page.Next
 		}
-		if err := encoder.Encode(line); err != nil {
+		if err := encoder.Encode(changeLine{admin.ConvertChange(&page.Changes[index]), cursor}); err != nil {
 			return err
 		}
 	}
-	if err := output.Flush(); err != nil {
+	if err := output.Flush(); err != nil || p.cursorFile == "" {
 		return err
-	}
-	if p.request.Cursor = page.Next; p.cursorFile == "" {
-		return nil
 	}
 	return durablefile.Write(p.cursorFile, []byte(page.Next+"\n"))
 }

@@ -66,6 +66,12 @@ func addClientFlags(command *cobra.Command, defaultTimeout time.Duration, run fu
 	return f
 }
 
+// addFallbackFlag is for a command that makes many calls.
+func (f *clientFlags) addFallbackFlag(command *cobra.Command) {
+	f.config.KeepsConnections = true
+	command.Flags().StringSliceVar(&f.config.FallbackAddresses, "fallback-address", nil, "HTTP `addresses` of other nodes, which are tried in turn when one fails, separated by commas")
+}
+
 // addDiagnosis adds to err the outages that the node reports. A request that times out before the node does learns of none.
 func addDiagnosis(ctx context.Context, client *admin.Client, err error, isUnanswered bool) error {
 	ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)

@@ -129,7 +129,7 @@ func (c *cluster) readContents() contents {
 
 // describeRecord omits versions, sessions and the numbers of queue entries, which a copy need not keep.
 func (c *cluster) describeRecord(change admin.Change) string {
-	encoded, err := json.Marshal([]any{change.Value, append([]admin.Field(nil), change.Fields...), change.QueueEntries, change.ExpiresAt})
+	encoded, err := json.Marshal([]any{change.Value, change.Fields, change.QueueEntries, change.ExpiresAt})
 	require.NoError(c.t, err)
 	return string(encoded)
 }

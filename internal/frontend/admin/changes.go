@@ -104,34 +104,45 @@ func (m metricSink) addFeed(stats monitor.Stats) {
 	m.addMetric("feed_lag_seconds", "By how much the latest page of changes from this node was behind cluster time.", prometheus.GaugeValue, stats.Feed.Lag.Seconds(), nil)
 }
 
-// Change is a bulk.Change for people and scripts. The token is a JSON string because it can exceed 2^53.
+// Change is a bulk.Change for people and scripts, with the fields of a Record. Its values are results of
+// convertText. The token is a JSON string because it can exceed 2^53.
 type Change struct {
-	Record
-	// QueueEntries are those that Record.Queue counts.
-	QueueEntries []Text    `json:"queue_entries,omitempty"`
-	IsDeleted    bool      `json:"deleted"`
-	Version      string    `json:"version"`
-	Time         time.Time `json:"time"`
-	Token        uint64    `json:"token,string"`
-	IsHeld       bool      `json:"held"`
-	Holder       string    `json:"holder,omitempty"`
+	Key          Text          `json:"key"`
+	IsDeleted    bool          `json:"deleted"`
+	Value        any           `json:"value,omitempty"`
+	Fields       []ChangeField `json:"fields,omitempty"`
+	QueueEntries []any         `json:"queue_entries,omitempty"`
+	ExpiresAt    time.Time     `json:"expires_at,omitzero"`
+	Version      string        `json:"version"`
+	Time         time.Time     `json:"time"`
+	Token        uint64        `json:"token,string"`
+	IsHeld       bool          `json:"held"`
+	Holder       string        `json:"holder,omitempty"`
+}
+
+// ChangeField is a Field of a Change.
+type ChangeField struct {
+	Name  any `json:"name"`
+	Value any `json:"value"`
 }
 
 // ConvertChange decodes the record of change.
 func ConvertChange(change *bulk.Change) Change {
-	converted := Change{
-		Record:    Record{Key: Text(change.Key)},
-		IsDeleted: change.IsDeleted(), Version: change.Version.FormatHex(), Time: time.UnixMilli(change.Time).UTC(),
+	stored, converted := change.Record, Change{
+		Key: Text(change.Key), IsDeleted: change.IsDeleted(), Version: change.Version.FormatHex(), Time: time.UnixMilli(change.Time).UTC(),
 		Token: change.Token, IsHeld: change.IsHeld, Holder: change.Holder,
 	}
-	switch stored := change.Record; stored.Type() {
-	case record.TypeString:
-		converted.Value, converted.ExpiresAt = new(Text(stored.Value())), convertExpiry(stored)
-	case record.TypeHash:
-		converted.Record = addHashContents(Record{Key: converted.Key, ExpiresAt: convertExpiry(stored)}, stored)
-		for _, entry := range stored.Queue().All() {
-			converted.QueueEntries = append(converted.QueueEntries, Text(entry))
-		}
+	if stored.Type() == record.TypeString {
+		converted.Value = convertText(stored.Value())
+	}
+	for name, value := range stored.Fields() {
+		converted.Fields = append(converted.Fields, ChangeField{convertText(name), convertText(value)})
+	}
+	for _, entry := range stored.Queue().All() {
+		converted.QueueEntries = append(converted.QueueEntries, convertText(entry))
+	}
+	if stored.Exists() {
+		converted.ExpiresAt = convertExpiry(stored)
 	}
 	return converted
 }

@@ -36,11 +36,15 @@ type binaryText struct {
 }
 
 // MarshalJSON implements json.Marshaler.
-func (t Text) MarshalJSON() ([]byte, error) {
-	if utf8.ValidString(string(t)) {
-		return json.Marshal(string(t))
+func (t Text) MarshalJSON() ([]byte, error) { return json.Marshal(convertText(string(t))) }
+
+// convertText returns a value with the JSON of a Text. That encodes several times faster, since
+// the encoder parses the result of each MarshalJSON again.
+func convertText(text string) any {
+	if utf8.ValidString(text) {
+		return text
 	}
-	return json.Marshal(binaryText{[]byte(t)})
+	return binaryText{[]byte(text)}
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
