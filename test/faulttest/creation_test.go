@@ -1,13 +1,14 @@
 package faulttest
 
 import (
+	"encoding/json"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/frontend/backup"
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
@@ -83,14 +84,15 @@ func (n *node) restoreBackup(path string, timeout time.Duration) error {
 }
 
 func (c *cluster) replaceWithEmptyCluster(backupPath string) {
-	file, err := backup.Open(c.t.Context(), backupPath, func(string, int64, int64) {})
+	output, err := exec.Command(filepath.Join(binaryDirectory, "roamkv"), "restore", "--check", "--json", backupPath).Output()
 	require.NoError(c.t, err)
-	defer file.Close()
+	var summary struct{ ID string }
+	require.NoError(c.t, json.Unmarshal(output, &summary))
 	c.killAll()
 	for _, n := range c.nodes {
 		n.wipeDisk()
 	}
-	c.runInit("--restore", file.Summary.FormatID())
+	c.runInit("--restore", summary.ID)
 	c.awaitsRestore = true
 	c.repairAll()
 }

@@ -107,6 +107,20 @@ func TestFollowerPrunesItsDirectory(t *testing.T) {
 	requireRestoredValues(t, waitUntilSaved(t, source, path), map[string]string{"key": "value"})
 }
 
+// A restore starts idle timeouts anew, so only the saved deletion keeps such a record from returning.
+func TestFollowerSavesExpiryOfIdleRecord(t *testing.T) {
+	t.Parallel()
+	source, ctx, path := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), t.Context(), t.TempDir()
+	require.NoError(t, source.Set(ctx, "idle", "value"))
+	_, stop := startFollowing(t, backuptest.Connect(t, source), path, time.Hour)
+	defer stop()
+	require.EqualValues(t, 1, waitUntilSaved(t, source, path).Summary.RecordCount)
+	must(source.ExpireWhenIdle(ctx, "idle", 500*time.Millisecond))(t)
+	for deadline := time.Now().Add(2 * testcluster.Timeout); waitUntilSaved(t, source, path).Summary.RecordCount > 0; {
+		require.True(t, time.Now().Before(deadline), "the backup still has the record")
+	}
+}
+
 func TestFollowerRefusesAnotherClusterAndSecondWriter(t *testing.T) {
 	t.Parallel()
 	source, other, path := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), t.TempDir()
