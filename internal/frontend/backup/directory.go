@@ -42,7 +42,7 @@ type FollowOptions struct {
 // When ctx ends, it saves the writes that were acknowledged until then if it can do so within seconds. It returns the
 // time before which the directory has all writes, which is zero if it has no full backup yet.
 func Follow(ctx context.Context, source Connection, path string, options FollowOptions) (completeAt time.Time, err error) {
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
 		return time.Time{}, err
 	}
 	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))

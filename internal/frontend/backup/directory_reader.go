@@ -47,7 +47,7 @@ func (s Summary) CheckRecent(until time.Time) error {
 	if s.History != nil {
 		completeAt = s.History.CompleteAt
 	}
-	if until.Sub(completeAt) <= maxNormalLag {
+	if until.Sub(completeAt) <= time.Minute {
 		return nil
 	}
 	return fmt.Errorf("the backup may lack writes from between %s and %s, because it was not following the cluster then",

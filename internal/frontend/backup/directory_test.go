@@ -191,6 +191,7 @@ func newHistory(t testing.TB) *testDirectory {
 	d.restart()
 	d.writeChanges(makeChange(150, "a", "150"))
 	d.savePosition(200)
+	d.savePosition(205)
 	d.savePosition(210)
 	d.beginChain()
 	d.finishFull(400, 410, makeChange(300, "a", "300"))
@@ -198,6 +199,7 @@ func newHistory(t testing.TB) *testDirectory {
 	d.savePosition(420)
 	d.restart()
 	d.writeChanges(makeChange(425, "a", ""))
+	d.savePosition(425)
 	d.writeChanges(makeChange(426, "d", "426"))
 	d.savePosition(430)
 	return d

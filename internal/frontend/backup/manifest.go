@@ -31,7 +31,7 @@ const (
 
 	maxManifestBytes = 64 << 20
 	// maxNormalLag is the lag above which a time counts as an interruption.
-	maxNormalLag = time.Minute
+	maxNormalLag = 10 * time.Second
 )
 
 var (
