@@ -1,0 +1,60 @@
+# What a node costs for each peer
+
+**Problem.** With 596ef666, 1,000 nodes on 125 uneven machines never finished loading. Handshakes to the slowest machines timed out, and peers routed around them.
+
+## Counts
+
+| For each peer | Cost |
+|---|---|
+| Connections | One on the data lane. The control lane should reach only the coordinators and the seeds, and the bulk lane only the voters of a copy |
+| An idle connection | 11 KB of heap at each end, no goroutine and no buffer. One TCP keepalive a minute, and two peeks at its socket a second |
+| A handshake | About 1 ms at each end. Of a profile's 2.46 s: key exchange 0.6 s, the proofs of both keys 0.3 s, the checks of both chains 0.2 s, system calls 0.4 s, garbage collection 0.5 s |
+
+So a mesh of 1,000 costs each node one CPU-second, once. That is no reason for a minute without progress. The rest was work that a late node caused by being late.
+
+## Reproduction
+
+60 nodes on three cores, with a build that logged connections by lane and frames by kind. A second variant counted 8 members as one size factor and tripled the lease, as at 1,000 nodes.
+In it, every twelfth node slept 200 ms in each handshake while it held the scheduler's slot, which stands for 1,000 handshakes of 12 ms. The machine was busy, so these runs show causes and no rates.
+
+| Seen | Cause | Change |
+|---|---|---|
+| The oldest member spent 55% of its CPU on lists of absences, for good | [K1230](../bugs/k1230-absence-requests-saturate-oldest-member.md) | A tree, and a back-off |
+| That node began no handshake for 18 s | Each step yielded, and so waited for a time slice of every busy goroutine | Waiting handshakes share 4 ms |
+| A slow node began five handshakes a second, and all failed. It had 2 of 59 data connections after a minute | [K1231](../bugs/k1231-handshake-queue-collapses.md) | Its own dials go first, and none begins late or after the peer has gone |
+| 2,287 relays during the start | A test that itself opened the connection got a quarter of a lease, because the handshake had not begun when its timeout was chosen. Each relay then tested all links | The first round is extended at its end, by the size factor |
+| A control connection between all pairs | A late data lane was pinged on the control lane. A node without a lease polled all members there. Each search chose new relays, each map new forwarders, and a node behind asked any sender for the map | Each of those now uses an open connection, or waits |
+| 70 heartbeats a second for each node while the leader was late | One to each coordinator every 60 ms. At 1,000 nodes each coordinator would get 16,000 a second, during an election | Four in a lease above 125 members, which is 2,700 |
+| 19 bulk connections for each node | A slow member reported to each new home on a new connection | The data lane above 125 members |
+
+| 60 nodes on three cores, one run each | Before | After the first, second and fourth change |
+|---|---|---|
+| All devices resume after two crashes, s | 15.1, 9.0 | 1.7, 1.5 |
+| Errors other than fencing | 600 | 0 |
+
+## Each change by itself
+
+The second variant, twice in turn:
+
+| Build | The load takes, s | Relays | Handshakes begun by each node |
+|---|---|---|---|
+| All changes | 17, 19 | 14, 30 | 120, 131 |
+| Without the longer first round | 14, 13 | 285, 309 | 120, 120 |
+| Without the order of dials, and their early end | 25, 26 | 42, 132 | 140, 131 |
+
+**The longer first round has a price:** relays do bypass a queue of handshakes. They cost that run nothing, because its slow nodes slept. On a slow machine the tests of 1,000 peers compete with the handshakes for the CPU and the network, so the rule stays.
+A node now verifies a chain once for all peers that share it. That is 8% of the profile, and within the noise of `BenchmarkIdleConnections`.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Session resumption | A pair usually meets once, so a ticket would have to be valid at every node. TLS 1.3 repeats the key exchange, so it would save an eighth |
+| X25519 without ML-KEM | It saves about as much, and gives up the protection of recorded traffic against a quantum computer |
+| One connection for all lanes | Leases would wait behind data. Only a few peers need a second lane |
+| A longer timeout for handshakes | An acceptor that refuses a late one loses almost nothing. The waste was in the dials |
+
+## Wrong guesses
+
+- That the cost of a handshake was the problem. Halving it would only have moved the collapse to a machine twice as slow.
+- That planning in the leader grows too fast. In the simulator's 1,000 nodes, all of the leader's ticks took 0.6 of 150 s. Installing each map on every node took about half.
