@@ -27,6 +27,7 @@ Decisions are in `design/`, series of measurements in `measurements/`, and bugs 
 - [Creation names the first coordinators](design/creation.md): M7
 - [A recovery from too few disks needs a declaration](design/lost-disks.md): R8, M6
 - [Echo requests find a connection that stopped delivering](design/silent-connections.md)
+- [What a node costs for each peer](design/cost-per-peer.md): H15, M1, M14, M15, M20
 - [The leader keeps the time for deadlines](design/cluster-time.md): T1 to T8
 - [Coordinators and two failures](design/coordinators-and-two-failures.md)
 - [Starting cluster time from synchronized clocks](design/synchronized-start.md)
