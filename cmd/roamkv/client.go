@@ -30,6 +30,8 @@ type clientFlags struct {
 	flags        *pflag.FlagSet
 	config       admin.ClientConfig
 	passwordFile string
+	// flagPrefix precedes the names of the flags of a second cluster.
+	flagPrefix string
 }
 
 // addClientFlags makes command call run with a client of the node that its flags select.
@@ -96,7 +98,7 @@ func (f *clientFlags) newClient() (_ *admin.Client, err error) {
 		return nil, err
 	}
 	if f.passwordFile == "" && f.config.User != "" {
-		return nil, fmt.Errorf("--user %q requires --password-file", f.config.User)
+		return nil, fmt.Errorf("--%[1]suser %[2]q requires --%[1]spassword-file", f.flagPrefix, f.config.User)
 	}
 	if f.passwordFile == "" {
 		f.passwordFile = daemon.FindPasswordFile(f.config.Address)

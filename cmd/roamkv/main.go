@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(),
 		newRestoreCommand(),
 		newImportCommand(),
+		newMirrorCommand(),
 		newPromoteCommand(),
 	)
 	addGroup(groupRecords, "Inspect records:",

@@ -33,6 +33,17 @@ func Connect(t testing.TB, served *roamkv.Node) backup.Connection {
 // StartCluster returns an empty cluster that awaits the backup with backupID.
 func StartCluster(t testing.TB, options testcluster.Options, backupID string) *testcluster.Cluster {
 	t.Helper()
+	return recreateCluster(t, options, roamkv.ClusterOptions{AwaitedBackup: backupID})
+}
+
+// StartStandby returns an empty standby.
+func StartStandby(t testing.TB, options testcluster.Options) *testcluster.Cluster {
+	t.Helper()
+	return recreateCluster(t, options, roamkv.ClusterOptions{Standby: true})
+}
+
+func recreateCluster(t testing.TB, options testcluster.Options, state roamkv.ClusterOptions) *testcluster.Cluster {
+	t.Helper()
 	const defaultPartitionCount = 7
 	cluster := testcluster.Start(t, options)
 	cluster.StopAll()
@@ -41,7 +52,7 @@ func StartCluster(t testing.TB, options testcluster.Options, backupID string) *t
 	}
 	require.NoError(t, roamkv.CreateCluster(cluster.Config(0), roamkv.ClusterOptions{
 		Nodes: cluster.Len(), Coordinators: cluster.ListFirstCoordinators(), Partitions: cmp.Or(options.Partitions, defaultPartitionCount),
-		AwaitedBackup: backupID, Settings: options.Settings,
+		AwaitedBackup: state.AwaitedBackup, Standby: state.Standby, Settings: options.Settings,
 	}))
 	cluster.RestartAll()
 	cluster.WaitUntilSettled()
