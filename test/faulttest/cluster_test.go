@@ -84,8 +84,8 @@ type cluster struct {
 	network *network
 	history *history
 	load    *load
-	// awaitsRestore is set while the nodes must not be ready for clients.
-	awaitsRestore bool
+	// awaitsRestore or isStandby is set while the nodes must not be ready for clients.
+	awaitsRestore, isStandby bool
 	// skippedChecks describes the failures that requireUnlessStalled attributed to the machine.
 	skippedChecks []string
 
@@ -312,6 +312,9 @@ func (c *cluster) waitUntilHealthy() (status admin.Status) {
 }
 
 func (c *cluster) hasExpectedState(status *admin.Status) bool {
+	if c.isStandby {
+		return status.State == admin.StateStandby && status.Self.IsReadyForRestore && !status.Self.IsReady
+	}
 	if c.awaitsRestore {
 		return status.State == admin.StateAwaitingRestore && status.Self.IsReadyForRestore && !status.Self.IsReady
 	}

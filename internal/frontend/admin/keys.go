@@ -66,7 +66,7 @@ func getMaxKeyPageBytes() int { return 2 * fullKeyPageBytes }
 func (s *Server) listKeys(request *http.Request) (*largeReply, error) {
 	current, query := s.node.Map(), request.URL.Query()
 	if !s.monitor.IsReadyForClients() || current == nil {
-		return nil, newError(CodeUnavailable, "node %q is not ready", s.node.Name())
+		return nil, newError(CodeUnavailable, "node %q is not ready, or its cluster serves no client yet", s.node.Name())
 	}
 	filter, err := parseScanFilter(query)
 	if err != nil {

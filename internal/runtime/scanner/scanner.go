@@ -204,6 +204,9 @@ func (s *Scanner) retryScanStep(ctx context.Context, step func(context.Context) 
 
 // waitForPartitionCount waits until the node serves clients, and so has a map.
 func (s *Scanner) waitForPartitionCount(ctx context.Context) (clustermap.PartitionID, error) {
+	if err := s.host.Core.RefuseIfStandby(); err != nil {
+		return 0, err
+	}
 	ctx, cancel := s.host.WithDefaultTimeout(ctx)
 	defer cancel()
 	if err := s.host.WaitUntil(ctx, s.host.Core.ServesClients); err != nil {
