@@ -27,6 +27,9 @@ type ChangeQuery struct {
 // Every error but feed.ErrGap and feed.ErrInvalid is retryable.
 func (s *Scanner) ReadChanges(ctx context.Context, query ChangeQuery) (feed.Page, error) {
 	deadline, last := time.Now().Add(query.Wait), feed.Page{Next: query.Cursor}
+	if err := s.host.Core.RefuseIfStandby(); err != nil {
+		return last, err
+	}
 	for {
 		select {
 		case <-ctx.Done():
