@@ -60,7 +60,8 @@ Its status and its metric roamkv_mirror_lag_seconds show the lag.`,
 		}
 		return nil
 	})
-	command.Flags().StringSliceVar(&standby.config.FallbackAddresses, "fallback-address", nil, "HTTP `addresses` of other nodes of the standby, separated by commas; the writes are spread over all")
+	standby.addFallbackFlag(command)
+	command.Flag("fallback-address").Usage = "HTTP `addresses` of other nodes of the standby, separated by commas; the writes are spread over all"
 	command.Flag("timeout").Usage = "how long a cluster may fail before a warning"
 	return command
 }
