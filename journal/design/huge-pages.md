@@ -31,4 +31,6 @@ Figures are the CPU seconds in each node's profile.
 
 - A collapse took 5 ms here, because the hypervisor maps each free page of the guest anew at its first use. The heap's page faults wait meanwhile. Touching and freeing a huge page just before
   moves 4 of those 5 ms out of the lock. A heap that still grows pays this for each 2 MiB, which cancels the gain for its first half minute.
+- The first version began at 128 MiB and took a third of a core regardless of the load. That was 4% of `write-peak-3`, and 9% of a small cluster's recovery from a crash.
+  So it now begins at 512 MiB, and takes a fiftieth of a core while goroutines wait for processors.
 - **Profile-guided optimization gained nothing,** and was not kept. The time goes to memory, not to calls.

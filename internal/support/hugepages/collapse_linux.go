@@ -23,8 +23,8 @@ const (
 	// An entry of /proc/self/pagemap describes one small page.
 	pageEntryBytes = 8
 	presentBit     = 1 << 63
-	// minPause is about the resolution of a timer.
-	minPause = time.Millisecond
+	// minWorkTime precedes each pause, which a timer could not make shorter.
+	minWorkTime = 500 * time.Microsecond
 )
 
 // heapAnchor is on the heap, because its size is no constant.
@@ -40,7 +40,7 @@ func isOnRequest() bool {
 }
 
 // collapseHeap makes one pass over the heap. It ends early if pause returns true.
-func collapseHeap(pause func(time.Duration) (isStopped bool)) error {
+func collapseHeap(pause func(workTime time.Duration) (isStopped bool)) error {
 	start, end, err := findMapping(uintptr(unsafe.Pointer(heapAnchor)))
 	if err != nil {
 		return err
@@ -72,13 +72,13 @@ func findMapping(address uintptr) (start, end uintptr, _ error) {
 	return start, end, lines.Err()
 }
 
-func collapseRange(start, end uintptr, pause func(time.Duration) (isStopped bool)) error {
+func collapseRange(start, end uintptr, pause func(workTime time.Duration) (isStopped bool)) error {
 	pageMap, err := os.Open("/proc/self/pagemap")
 	if err != nil {
 		return err
 	}
 	defer pageMap.Close()
-	var busyTime time.Duration
+	var workTime time.Duration
 	for address := (start + hugePageBytes - 1) &^ (hugePageBytes - 1); address+hugePageBytes <= end; address += hugePageBytes {
 		if count, err := countPresentPages(pageMap, address); err != nil {
 			return err
@@ -97,11 +97,11 @@ func collapseRange(start, end uintptr, pause func(time.Duration) (isStopped bool
 		default:
 			return errno // Linux is older than 6.1, or the process has turned huge pages off.
 		}
-		if busyTime += time.Since(startedAt); pauseFactor*busyTime >= minPause {
-			if pause(pauseFactor * busyTime) {
+		if workTime += time.Since(startedAt); workTime >= minWorkTime {
+			if pause(workTime) {
 				return nil
 			}
-			busyTime = 0
+			workTime = 0
 		}
 	}
 	return nil

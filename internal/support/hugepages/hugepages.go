@@ -7,6 +7,7 @@ package hugepages
 
 import (
 	"errors"
+	"runtime"
 	"runtime/metrics"
 	"sync"
 	"syscall"
@@ -14,11 +15,11 @@ import (
 )
 
 const (
-	// minHeapBytes is far beyond what a TLB covers with small pages.
-	minHeapBytes = 128 << 20
+	// Below minHeapBytes, the collapses take minutes to pay off.
+	minHeapBytes = 512 << 20
 	passInterval = 2 * time.Second
-	// pauseFactor limits a pass to a third of a core. Its collapses block the heap's page faults.
-	pauseFactor = 2
+	// A pause is pauseFactor times as long as the work before it, or busyPauseFactor times while goroutines wait for processors.
+	pauseFactor, busyPauseFactor = 2, 50
 )
 
 // passMutex lets only one of the nodes of a process make a pass.
@@ -27,7 +28,7 @@ var passMutex sync.Mutex
 // CollapseHeapUntil collapses the small pages of the heap until stop is closed. It returns
 // early if the system uses huge pages by itself, or if it or the process has turned them off.
 func CollapseHeapUntil(stop <-chan struct{}) {
-	pause := func(duration time.Duration) (isStopped bool) {
+	sleep := func(duration time.Duration) (isStopped bool) {
 		select {
 		case <-time.After(duration):
 			return false
@@ -35,16 +36,22 @@ func CollapseHeapUntil(stop <-chan struct{}) {
 			return true
 		}
 	}
-	for isUseful := isOnRequest(); isUseful && !pause(passInterval); {
-		if readHeapBytes() >= minHeapBytes && passMutex.TryLock() {
+	pause := func(workTime time.Duration) (isStopped bool) {
+		if readMetric("/sched/goroutines/runnable:goroutines") >= uint64(runtime.GOMAXPROCS(0)) {
+			return sleep(busyPauseFactor * workTime)
+		}
+		return sleep(pauseFactor * workTime)
+	}
+	for isUseful := isOnRequest(); isUseful && !sleep(passInterval); {
+		if readMetric("/memory/classes/heap/objects:bytes") >= minHeapBytes && passMutex.TryLock() {
 			isUseful = !errors.Is(collapseHeap(pause), syscall.EINVAL) // Other errors, such as a lack of descriptors, may pass.
 			passMutex.Unlock()
 		}
 	}
 }
 
-func readHeapBytes() uint64 {
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+func readMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
 	metrics.Read(samples)
 	return samples[0].Value.Uint64()
 }
