@@ -126,7 +126,7 @@ func (r *Result) Code(c *wire.Codec) {
 	wire.Bool(c, &r.Applied)
 	wire.Bool(c, &r.Found)
 	wire.Int(c, &r.Number)
-	wire.String(c, &r.Value)
+	wire.Payload(c, &r.Value)
 }
 
 // newFailure returns a failed result with details, which must not contain any

@@ -162,6 +162,6 @@ const (
 func (copied *Copy) Code(c *wire.Codec) {
 	copied.Header.Code(c)
 	wire.Payload(c, &copied.Value)
-	wire.String(c, &copied.Metadata)
+	wire.Payload(c, &copied.Metadata)
 	copied.Log.Code(c)
 }

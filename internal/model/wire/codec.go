@@ -61,6 +61,11 @@ func DecodeString(input string, value Codable) error {
 	return Decode(unsafe.Slice(unsafe.StringData(input), len(input)), value)
 }
 
+// DecodeShared is DecodeString, except that the fields visited with Payload are substrings of input.
+func DecodeShared(input string, value Codable) error {
+	return decode(unsafe.Slice(unsafe.StringData(input), len(input)), Version, value, true)
+}
+
 func decode(input []byte, version uint32, value Codable, isAliasing bool) error {
 	codec := borrowCodec(input, version, true)
 	defer codec.release()

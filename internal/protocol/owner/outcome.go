@@ -17,7 +17,7 @@ func decodeOutcome(encoded string, request *Request, config *Config) error {
 		return describe.decodeResult(encoded)
 	}
 	var decoded lookup.Outcome
-	if err := wire.Decode([]byte(encoded), &decoded); err != nil {
+	if err := wire.DecodeShared(encoded, &decoded); err != nil {
 		return fmt.Errorf("%w: decode the outcome: %w", clientapi.ErrOutcomeUnknown, err)
 	}
 	if encoded == discardedOutcome && len(request.GetOperations()) > 0 {

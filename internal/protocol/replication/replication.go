@@ -79,7 +79,7 @@ type Store interface {
 	// GetSummary describes the copies of partition, in constant time.
 	GetSummary(partition uint32) versioned.Summary
 	// Put replaces the copy of key, even with a lower version (R6). It must not
-	// retain copied.Value, which may refer to a network buffer.
+	// retain copied.Value or copied.Metadata, which may refer to a network buffer.
 	Put(partition uint32, key string, copied versioned.Copy)
 	// PutPatch is Put for a copy whose Value is the result of patch (R11). It does
 	// nothing and returns false unless the copy of key is the patch's base, and

@@ -82,7 +82,7 @@ func (s *Store) Put(partition uint32, key string, copied versioned.Copy) {
 	if s.copies[partition] == nil {
 		s.copies[partition] = make(map[string]versioned.Copy)
 	}
-	copied.Value = strings.Clone(copied.Value)
+	copied.Value, copied.Metadata = strings.Clone(copied.Value), strings.Clone(copied.Metadata)
 	s.copies[partition][key] = copied
 }
 
