@@ -26,7 +26,7 @@ type Handle struct {
 // and returns a new handle. The record need not exist. Competing acquires
 // take turns, and each waits for its turn until ctx ends.
 func (n *Node) Acquire(ctx context.Context, key string, options ...AcquireOption) (*Handle, error) {
-	c := calls.Get().(*call)
+	c := acquireCalls.Get().(*acquireCall)
 	defer c.recycle()
 	return n.acquire(ctx, c, key, options)
 }
@@ -39,7 +39,7 @@ func (n *Node) Acquire(ctx context.Context, key string, options ...AcquireOption
 // undisturbed. After [ErrOutcomeUnknown], all of the changes may have been applied;
 // retry with the same [WithAcquireRequestID].
 func (n *Node) AcquireAndApply(ctx context.Context, key string, changes []Change, options ...AcquireOption) (handle *Handle, previous Record, err error) {
-	c := calls.Get().(*call)
+	c := acquireCalls.Get().(*acquireCall)
 	defer c.recycle()
 	if err = c.setChangesOfAcquire(changes); err != nil {
 		return nil, Record{}, err
@@ -57,7 +57,7 @@ func (n *Node) AcquireAndApply(ctx context.Context, key string, changes []Change
 // After a crash, 100,000 callers wait in that, and each larger stack has to be allocated and copied.
 //
 //go:noinline
-func (c *call) setChangesOfAcquire(changes []Change) (err error) {
+func (c *acquireCall) setChangesOfAcquire(changes []Change) (err error) {
 	c.acquire.Results = c.results[:0]
 	c.acquire.Operations, err = appendOperations(append(c.operations[:0], record.Read()), changes)
 	return err
@@ -71,7 +71,7 @@ func getPreviousRecord(results []record.Result) Record {
 	return Record{results[0].Record()}
 }
 
-func (n *Node) acquire(ctx context.Context, c *call, key string, options []AcquireOption) (*Handle, error) {
+func (n *Node) acquire(ctx context.Context, c *acquireCall, key string, options []AcquireOption) (*Handle, error) {
 	request, acquire, handle := &c.request, &c.acquire, new(Handle)
 	request.Payload, request.Key, acquire.HandleBuffer = acquire, key, &handle.buffer
 	var requested callbacks

@@ -28,11 +28,11 @@ func (r recordRef) Apply(ctx context.Context, changes []Change, options ...Optio
 		_, err := r.Get(ctx, options...) // fails if a write would be fenced
 		return nil, err
 	}
-	c, err := r.executeStep(ctx, mergeOptions(options), clientapi.NoTurn, operations)
-	if err != nil {
+	c := r.prepareStep(mergeOptions(options), clientapi.NoTurn, operations...)
+	defer c.recycle()
+	if err := c.executeStep(ctx); err != nil {
 		return nil, err
 	}
-	defer c.recycle()
 	results, outcomes := make([]Result, len(changes)), c.execute.Results[len(c.execute.Results)-len(changes):]
 	for index := range changes {
 		results[index] = changes[index].convertResult(&outcomes[index])

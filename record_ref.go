@@ -2,7 +2,6 @@ package roamkv
 
 import (
 	"context"
-	"sync"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
@@ -26,7 +25,7 @@ func (r recordRef) read(ctx context.Context, option Option, turn clientapi.Turn)
 			return encoded, nil
 		}
 	}
-	result, err := r.runStep(ctx, option, turn, record.Read())
+	result, err := r.prepareRead(option, turn).runStep(ctx)
 	return result.Record(), err
 }
 
@@ -52,79 +51,6 @@ func (r recordRef) findReference() owner.Reference {
 	return r.node.internal.FindReference(r.key, 0)
 }
 
-// maxOperationsPerCall covers a lock check, a revision check and one change.
-const maxOperationsPerCall = 3
-
-// call is a request together with the memory for its slices.
-type call struct {
-	request owner.Request
-	// One of these is the payload of request.
-	execute    owner.Execute
-	acquire    owner.Acquire
-	operations [maxOperationsPerCall]record.Operation
-	results    [maxOperationsPerCall]record.Result
-}
-
-var calls = sync.Pool{New: func() any { return new(call) }}
-
-func (c *call) recycle() {
-	*c = call{}
-	calls.Put(c)
-}
-
 func (r recordRef) applyChange(ctx context.Context, change Change, options []Option) (record.Result, error) {
-	if change.err != nil {
-		return record.Result{}, change.err
-	}
-	return r.runStep(ctx, mergeOptions(options), clientapi.NoTurn, change.operation)
-}
-
-// runStep is executeStep, and returns the result of the last operation.
-func (r recordRef) runStep(ctx context.Context, option Option, turn clientapi.Turn, operations ...record.Operation) (record.Result, error) {
-	c, err := r.executeStep(ctx, option, turn, operations)
-	if err != nil {
-		return record.Result{}, err
-	}
-	defer c.recycle()
-	return c.execute.Results[len(c.execute.Results)-1], nil
-}
-
-// executeStep applies operations as one atomic step. It returns the first
-// failure, or else the call, which the caller recycles.
-func (r recordRef) executeStep(ctx context.Context, option Option, turn clientapi.Turn, operations []record.Operation) (*call, error) {
-	if option.hasZeroRequestID {
-		return nil, errZeroRequestID
-	}
-	c := calls.Get().(*call)
-	request, execute := &c.request, &c.execute
-	// A composite literal would take a copy of the request on each waiting caller's stack.
-	request.Key, request.Payload, request.ConfirmRead = r.key, execute, option.confirmRead
-	execute.Operations, execute.Results = c.operations[:0], c.results[:0]
-	execute.RequestID, execute.Turn = option.requestID, turn
-	execute.HasNoPredecessor = true
-	if r.handle != nil {
-		execute.Token, execute.Hint = r.handle.Token(), r.handle.GetReference()
-	}
-	for required := option.locks; required != nil; required = required.next {
-		execute.Operations = append(execute.Operations, record.RequireLock(required.lock.Name, required.lock.Token))
-	}
-	execute.Operations = append(execute.Operations, operations...)
-	err := r.node.internal.Execute(ctx, request)
-	if err == nil {
-		err = findFailure(execute.Results)
-	}
-	if err != nil {
-		c.recycle()
-		return nil, err
-	}
-	return c, nil
-}
-
-func findFailure(results []record.Result) error {
-	for index := range results {
-		if err := getResultError(&results[index]); err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.prepareChange(&change, options).runStep(ctx)
 }

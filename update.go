@@ -103,7 +103,7 @@ func (u *update) runAttempt(ctx context.Context, readTurn clientapi.Turn) (isCon
 func (u *update) commitDraft(ctx context.Context, guard record.Operation, draft *Draft, output string) (committedOutput string, err error) {
 	turn := u.commitTurn
 	u.commitTurn = clientapi.NoTurn
-	result, err := u.runStep(ctx, u.option, turn, guard, draft.pending.BuildCommit(draft.encoded, output))
+	result, err := u.prepareStep(u.option, turn, guard, draft.pending.BuildCommit(draft.encoded, output)).runStep(ctx)
 	return result.Value, err
 }
 

@@ -108,9 +108,19 @@ func (p *pool) submit(op *operation) {
 
 func (p *pool) serve(c *caller) {
 	defer p.goroutines.Done()
+	growStack()
 	for hasNext := true; hasNext; hasNext = p.waitForOperation(c) {
 		p.run(&c.op)
 	}
+}
+
+// growStack gives a new goroutine the 4 KiB that a server's goroutine has long before its call.
+// A stack that grows inside a call costs several times as much, because each frame must be adjusted.
+//
+//go:noinline
+func growStack() {
+	var frame [2 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 // waitForOperation sets c.op, or returns false if the goroutine must exit.
