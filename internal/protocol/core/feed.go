@@ -66,7 +66,7 @@ func (c *Core) deliverFeedMessage(header wire.Header, message wire.Message) (isF
 	case *feed.SurveyRequest:
 		// The first shard installs each map first, so no other has removed data under a later one.
 		c.voter.shards[0].runLocked(func(voter *voterPlane) {
-			if c.acceptsFrame(voter, header) {
+			if c.acceptsFrame(voter, header, c.host.Now()) {
 				unchanged := voter.layer.ListUnchangedPartitions(message.Partitions.First, message.Partitions.End, message.After)
 				voter.send(from, wire.DataLane, &feed.Reply{ID: message.ID, Unchanged: unchanged}, false)
 			}
@@ -74,7 +74,7 @@ func (c *Core) deliverFeedMessage(header wire.Header, message wire.Message) (isF
 	case *feed.Reply:
 		plane := c.lockShardOfPartition(0)
 		defer plane.unlock()
-		if c.acceptsFrame(plane, header) {
+		if c.acceptsFrame(plane, header, c.host.Now()) {
 			plane.logs.feedPoller.HandleReply(from, message)
 		}
 	default:

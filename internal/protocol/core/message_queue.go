@@ -49,6 +49,7 @@ func (p *ownerPlane) post(posted delivery, itemCount int) {
 	q := &p.queue
 	posted.itemCount = itemCount
 	if !p.core.isBusy.Load() && q.pendingBytes.Load() == 0 && p.tryLock() {
+		p.beginBatch()
 		p.handleDelivery(&posted)
 		p.unlock()
 		return
@@ -117,6 +118,7 @@ func (p *ownerPlane) handleQueuedMessages() {
 	p.lock()
 	defer p.unlock()
 	batch, byteCount := p.queue.takeBatch(), 0
+	p.beginBatch()
 	for index := range batch {
 		p.handleDelivery(&batch[index])
 		byteCount += batch[index].byteCount
@@ -143,7 +145,7 @@ func (p *ownerPlane) handleDelivery(received *delivery) {
 	p.handledCount += received.itemCount
 	if received.run != nil {
 		received.run(p)
-	} else if p.core.acceptsFrame(p, received.header) {
+	} else if p.core.acceptsFrame(p, received.header, p.Now()) {
 		p.handleMessage(clustermap.Incarnation(received.header.From), received.message)
 	}
 }

@@ -153,7 +153,7 @@ func (c *Core) deliverToShards(received delivery) {
 // deliverToEachShard stops at a shard that rejects header, so that the last one can answer for all.
 func (c *Core) deliverToEachShard(header wire.Header, handle func(*ownerPlane)) {
 	c.holdsForAllShards(func(plane *ownerPlane) bool {
-		if !c.acceptsFrame(plane, header) {
+		if !c.acceptsFrame(plane, header, plane.Now()) {
 			return false
 		}
 		plane.sender = clustermap.Incarnation(header.From)

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/sharding"
 )
@@ -128,9 +129,24 @@ func (p *ownerPlane) tryLock() bool {
 	return isLocked
 }
 
+// beginBatch makes the shard's layers share one reading of the clock until unlock. Their requests and messages must have arrived already.
+func (p *ownerPlane) beginBatch() {
+	if p.batchTime, p.isInBatch = p.core.host.Now(), true; p.shard != nil {
+		p.shard.BeginBatch(p.batchTime)
+	}
+}
+
+// Now requires the mutex. Its result may be that of beginBatch, so it must not validate a lease for a read.
+func (p *ownerPlane) Now() clock.Instant {
+	if p.isInBatch {
+		return p.batchTime
+	}
+	return p.core.host.Now()
+}
+
 // unlock first sends the shard's frames, so that no later ones overtake them. It also publishes the state that is read without the mutex.
 func (p *ownerPlane) unlock() {
-	if p.shard != nil {
+	if p.isInBatch = false; p.shard != nil {
 		p.shard.FinishCalls()
 	}
 	if p.sendDueBatch(); p.output != nil {

@@ -116,7 +116,7 @@ func (c *Core) deliverVoterBatch(batch *voterBatch) {
 	var accepted *wire.Header
 	for index := range batch.count {
 		header := &batch.headers[index]
-		if accepted != nil && *accepted == *header || c.acceptsFrame(voter, *header) {
+		if accepted != nil && *accepted == *header || c.acceptsFrame(voter, *header, c.host.Now()) {
 			accepted = header
 			voter.handleMessage(clustermap.Incarnation(header.From), batch.messages[index])
 		}

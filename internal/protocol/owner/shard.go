@@ -162,9 +162,9 @@ func (shard *Shard) beginCall() bool {
 	return !shard.closed.Load()
 }
 
-// BeginBatch makes the calls until FinishCalls share one reading of the clock. They must submit
-// requests that have already arrived, so that this time lies within each. Leases use a new reading.
-func (shard *Shard) BeginBatch() { shard.now, shard.isInBatch = shard.host.Now(), true }
+// BeginBatch makes the calls until FinishCalls share now. Their requests and messages must have
+// arrived before it, so that it lies within each. Leases use a new reading.
+func (shard *Shard) BeginBatch(now clock.Instant) { shard.now, shard.isInBatch = now, true }
 
 // Receive handles a message from a current member.
 func (shard *Shard) Receive(from clustermap.Incarnation, message wire.Message) {
