@@ -48,7 +48,7 @@ type policy struct {
 	groupFactor int
 }
 
-// getTarget returns the median latency above which the window narrows, or 0 if there is none.
+// getTarget returns the prompt latency above which the window narrows, or 0 if there is none.
 func (p policy) getTarget() time.Duration { return targetLatency * time.Duration(p.roundTripCount) }
 
 var policies = [classCount]policy{
@@ -81,7 +81,7 @@ const (
 	maxNarrowing  = 8
 	// Work needs latencyMargin times the median latency before its deadline.
 	latencyMargin = 2
-	// slotTimeoutMargin times the median latency passes before a slot expires.
+	// slotTimeoutMargin times the prompt latency passes before a slot expires.
 	slotTimeoutMargin = 8
 
 	// Config.Limits suit a commit that takes baseRoundTrip. A window grows in proportion to a longer one,
@@ -96,8 +96,4 @@ const (
 	minRecoveredBacklogAge = time.Second
 	recoveryPeriod         = 200 * time.Millisecond
 	recoveryFactor         = 2
-
-	// medianStepDivisor makes each sample move a median by a sixteenth.
-	medianStepDivisor = 16
-	minMedian         = 100 * time.Microsecond
 )

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/support/quantile"
 )
 
 // Work is what waits for a slot.
@@ -137,7 +138,7 @@ func (s *Scheduler) Unblock(isBlocked func(Work, Class, Peers) bool) {
 // end with unknown outcomes. The window of class adapts to the timeouts that it is shown.
 func (s *Scheduler) CheckDeadline(class Class, remaining, timeout time.Duration) bool {
 	c := &s.classes[class]
-	needed := latencyMargin * max(c.estimateLatency(), minMedian)
+	needed := latencyMargin * max(c.estimateLatency(), quantile.MinEstimate)
 	if c.memberCount >= c.limit {
 		needed *= 2 // Others can use the slot, so a doubtful start gains nothing.
 	}
@@ -176,7 +177,7 @@ func (c *classState) getMaxGroupSize() int {
 	return c.limit * max(policies[c.class].groupFactor, 1) / groupsPerWindow
 }
 
-// ResetBackOff makes slots expire by their window's median latency again, although nothing has completed.
+// ResetBackOff makes slots expire by their window's prompt latency again, although nothing has completed.
 func (s *Scheduler) ResetBackOff() {
 	for class := range classCount {
 		s.classes[class].stallTimeout = 0

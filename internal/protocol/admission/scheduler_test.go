@@ -118,8 +118,8 @@ func TestEachClassStartsWhileAllOthersAreBacklogged(t *testing.T) {
 func TestWindowOfAcquiresWidensOnlyDuringBacklogOfWrites(t *testing.T) {
 	s := newTestScheduler(1024)
 	acquires := &s.classes[Acquires]
-	acquires.limit, acquires.medianLatency = 256, 8*targetLatency
-	s.classes[Writes].medianLatency = 4 * targetLatency
+	acquires.limit, acquires.promptLatency = 256, 8*targetLatency
+	s.classes[Writes].promptLatency = 4 * targetLatency
 	s.submitMany(Writes, 256)
 	require.Equal(t, 128, s.CountFreeSlots(Acquires))
 

@@ -3,13 +3,15 @@ package admission
 import (
 	"cmp"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/support/quantile"
 )
 
 // window bounds one class of work in flight (B2).
 //
 // Work that waits for a dead or slow peer must not hold back the rest, so a slot
-// expires once it is far older than the median. In overload all work is slow and
-// the median rises, so slots do not expire and the bound holds.
+// expires once it is far older than the prompt latency. In overload all work is slow and
+// that rises, so slots do not expire and the bound holds.
 type window struct {
 	class             Class
 	limit, heldWeight int
@@ -21,8 +23,9 @@ type window struct {
 	// successor, if not nil, is the class in which this work may wait next. Its backlog closes this window.
 	successor *classState
 	// sentinel closes the ring of the held slots. Its newer neighbour is the oldest.
-	sentinel      Slot
-	medianLatency time.Duration
+	sentinel Slot
+	// promptLatency is the lower quartile. Work passes through several nodes, so a few slow ones raise the median.
+	medianLatency, promptLatency time.Duration
 	// medianTimeout is that of the callers that have waited, or 0.
 	medianTimeout time.Duration
 	// stallTimeout doubles while full windows expire and nothing completes.
@@ -75,10 +78,10 @@ func (w *window) narrowLimit(limit int, target time.Duration) int {
 	if allowed := w.medianTimeout / timeoutMargin; allowed != 0 {
 		target = min(cmp.Or(target, allowed), allowed)
 	}
-	if target == 0 || w.medianLatency <= target {
+	if target == 0 || w.promptLatency <= target {
 		return limit
 	}
-	return max(int(time.Duration(limit)*target/w.medianLatency), w.limit/maxNarrowing, 1)
+	return max(int(time.Duration(limit)*target/w.promptLatency), w.limit/maxNarrowing, 1)
 }
 
 func (w *window) acquireSlot(s *Slot, now time.Duration) {
@@ -93,24 +96,16 @@ func (w *window) recordLatency(latency time.Duration) {
 		w.distance.recordCommit(latency)
 	}
 	w.hasFastCompletion = w.hasFastCompletion || latency <= targetLatency
-	w.medianLatency, w.stallTimeout = updateMedian(w.medianLatency, latency), 0
+	w.medianLatency, w.stallTimeout = quantile.Median.Update(w.medianLatency, latency), 0
+	w.promptLatency = quantile.LowerQuartile.Update(cmp.Or(w.promptLatency, latency), latency)
 }
 
 func (w *window) recordTimeout(timeout time.Duration) {
-	w.medianTimeout = updateMedian(cmp.Or(w.medianTimeout, timeout), timeout)
-}
-
-// updateMedian moves the estimate of a median one step towards sample.
-func updateMedian(median, sample time.Duration) time.Duration {
-	step := median / medianStepDivisor
-	if sample < median {
-		step = -step
-	}
-	return max(median+step, minMedian)
+	w.medianTimeout = quantile.Median.Update(cmp.Or(w.medianTimeout, timeout), timeout)
 }
 
 func (w *window) expireSlots(now time.Duration, config *Config) {
-	timeout := min(max(slotTimeoutMargin*w.medianLatency, w.stallTimeout, config.MinSlotTimeout), config.MaxSlotTimeout)
+	timeout := min(max(slotTimeoutMargin*w.promptLatency, w.stallTimeout, config.MinSlotTimeout), config.MaxSlotTimeout)
 	wasFull := !w.hasFreeSlot()
 	w.hasFastCompletion = false
 	for oldest := w.sentinel.newer; oldest != &w.sentinel && now-oldest.startedAt >= timeout; oldest = w.sentinel.newer {

@@ -214,7 +214,7 @@ func (l logListener) BypassWrite(key string) { l.router.Flush(key) }
 // voters answer, the more writes share a round's packets or commit in the log before it.
 func (r *Router) bypassStalledLog(now time.Duration) {
 	if r.appender.IsStalled() && now >= r.nextBypassAt {
-		r.nextBypassAt = now + min(r.client.GetMeanLatency()/2, r.logConfig.RetryInterval)
+		r.nextBypassAt = now + min(r.client.GetPromptLatency()/2, r.logConfig.RetryInterval)
 		r.appender.BypassBatches()
 	}
 }
@@ -236,7 +236,7 @@ func (r *Router) Tick() {
 		return
 	}
 	now := r.host.Now().Monotonic
-	r.appender.Tick(now, r.client.GetMeanLatency())
+	r.appender.Tick(now, r.client.GetPromptLatency())
 	r.bypassStalledLog(now)
 	r.flushDueGroups(now)
 	r.appender.RepeatOldEntries(now)

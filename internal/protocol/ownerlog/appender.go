@@ -117,7 +117,7 @@ type Appender struct {
 	payload []byte
 	// transmittedAt is when the last batch left.
 	transmittedAt time.Duration
-	// voterDelay is a multiple of the voters' mean latency. It extends every timeout,
+	// voterDelay is a multiple of the voters' prompt latency. It extends every timeout,
 	// because the later they answer, the less a bypass or a repetition gains.
 	voterDelay time.Duration
 

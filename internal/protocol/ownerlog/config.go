@@ -82,7 +82,7 @@ const (
 	snapshotOverheadDivisor = 16
 	// A write takes a whole block of the file, however small its data.
 	minWriteBytes = 4096
-	// Timeouts grow by voterLatencyMargin times the voters' mean latency.
+	// Timeouts grow by voterLatencyMargin times the voters' prompt latency.
 	voterLatencyMargin = 4
 	// A stalled log is polled after a quarter of the stall's age, so a short stall ends soon.
 	pollAgeDivisor = 4

@@ -32,7 +32,11 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B2 a window of slow work stays wide", "admission.TestWindowNarrowsWhileWorkIsSlow",
-		forceTrue("protocol/admission", "w.medianLatency <= target"),
+		forceTrue("protocol/admission", "w.promptLatency <= target"),
+	},
+	{
+		"B2 slots expire by the median latency", "admission.TestSlowPeersDoNotLimitTheRate",
+		replaceText("protocol/admission", "slotTimeoutMargin*w.promptLatency", "slotTimeoutMargin*w.medianLatency"),
 	},
 	{
 		"B2 the waiting requests of a key do not share a commit", "owner.TestWaitingWritesOfOneKeyShareOneCommit",

@@ -1,0 +1,37 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// measureThroughput keeps a backlog of forwards for 10 s, and returns the completions of the last second.
+func measureThroughput(limit int, chooseLatency func(index int) time.Duration) (completedCount int) {
+	const step, duration = time.Millisecond, 10 * time.Second
+	s, index := newTestScheduler(limit), 0
+	finishing := map[time.Duration][]*testWork{}
+	for now := time.Duration(0); now < duration; now += step {
+		for _, work := range finishing[now] {
+			if work.slot.Complete(now); now >= duration-time.Second {
+				completedCount++
+			}
+		}
+		for s.ExpireSlots(now); s.CountFreeSlots(Forwards) > 0; index++ {
+			work, endsAt := new(testWork), now+chooseLatency(index)
+			s.Admit(work, Forwards, Peers{}, now)
+			finishing[endsAt] = append(finishing[endsAt], work)
+		}
+	}
+	return completedCount
+}
+
+// B2: a forward passes through several nodes, so a few slow ones delay most forwards.
+func TestSlowPeersDoNotLimitTheRate(t *testing.T) {
+	const limit, prompt, slow = 256, 20 * time.Millisecond, time.Second
+	withSlowPeers := measureThroughput(limit, func(index int) time.Duration { return []time.Duration{prompt, slow, slow, prompt, slow}[index%5] })
+	require.Greater(t, withSlowPeers, 3*limit)
+	inOverload := measureThroughput(limit, func(int) time.Duration { return slow })
+	require.Less(t, inOverload, limit/2)
+}

@@ -1,0 +1,28 @@
+// Package quantile follows a quantile of a stream of durations in constant space.
+package quantile
+
+import "time"
+
+// Rank is the share of the samples that an estimate exceeds, in quarters.
+type Rank time.Duration
+
+// The ranks. A sample moves a median by a sixteenth.
+const (
+	LowerQuartile Rank = 1
+	Median        Rank = 2
+
+	totalRank   = 4
+	stepDivisor = 32
+)
+
+// MinEstimate keeps the steps above zero.
+const MinEstimate = 100 * time.Microsecond
+
+// Update returns estimate after one step towards sample. The steps balance where the share of lower samples is r.
+func (r Rank) Update(estimate, sample time.Duration) time.Duration {
+	weight := time.Duration(r)
+	if sample < estimate {
+		weight -= totalRank
+	}
+	return max(estimate+estimate*weight/stepDivisor, MinEstimate)
+}
