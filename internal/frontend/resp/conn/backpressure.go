@@ -95,11 +95,13 @@ func (c *Conn) waitForCapacity(ctx context.Context, size int) {
 }
 
 // estimateResultBytes returns the memory to reserve for the results of a call,
-// which may be a whole record from another node.
+// which may be a whole record from another node. A required result that is large has its own reservation (B17).
 func (c *Conn) estimateResultBytes(pending *Call) int {
 	switch {
 	case !pending.returnsContents():
 		return 0
+	case pending.isResultRequired:
+		return min(c.recentResultBytes, smallBytes)
 	case c.recentResultBytes == 0 && c.pipeline.count > 0:
 		return unknownResultBytes
 	}
@@ -165,7 +167,9 @@ func (pending *Call) chargeResults() {
 
 func (c *Conn) releaseResults(done *Call) {
 	if done.resultBytes > smallBytes {
-		c.usage.addBytes(-done.resultBytes)
+		// The charge moves to the output in one step, or another connection could take the memory in between.
+		c.chargedBytes += done.resultBytes
+		c.updateUsage()
 	}
 	if done.Request.Err == nil && done.returnsContents() {
 		c.recentResultBytes = max(done.resultBytes, c.recentResultBytes/2, 1)

@@ -117,9 +117,9 @@ func (c *Conn) SubmitCall(pending *Call) {
 	}
 	pending.isSubmitted, c.needsNodeFlush = true, true
 	c.usage.callCount.Add(1)
-	pending.Size += c.estimateResultBytes(pending)
 	pending.maxResultBytes = c.getMaxResultBytes(pending)
 	pending.isResultRequired = pending.maxResultBytes > 0 && !pending.isPureRead()
+	pending.Size += c.estimateResultBytes(pending)
 	c.usage.addAwaitedBytes(pending.maxResultBytes)
 	c.pipeline.pushCall(pending)
 	if pending.Request.Err = c.admitCall(pending); pending.Request.Err != nil {

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/resptest"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
@@ -115,7 +114,28 @@ func TestLargeResultsOfWritesArriveOnceAndInOrder(t *testing.T) {
 	peakBytes := stopWatching()
 	require.Zero(t, server.budget.reservedBytes.Load())
 	requireEmptyBudgetAfterClose(t, server)
-	knownissue.AllowFailure(t, "K1040", func(t knownissue.T) { require.Less(t, peakBytes, int64(clientCount*valueBytes*3/4)) })
+	require.Less(t, peakBytes, int64(clientCount*valueBytes*3/4))
+}
+
+// K1040: each of the blocked writes follows a large result on its connection.
+func TestLimitedWritesAreNotChargedForEarlierResults(t *testing.T) {
+	const maxBytes, valueBytes, clientCount = 1 << 20, 200_000, 20
+	store := &blockingStore{Node: testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)}
+	server, err := ListenWithCommands(Config{Address: "127.0.0.1:0", MaxMemoryBytes: maxBytes, StallTimeout: longStallTimeout}, store)
+	require.NoError(t, err)
+	defer server.Close()
+	defer store.releaseRequests()
+	value := strings.Repeat("x", valueBytes)
+
+	for index := range clientCount {
+		client := resptest.ConnectClient(t, server)
+		client.RequireReply("SET key "+value, resptest.OKReply)
+		require.True(t, client.CallCommand("GETDEL key") == value)
+		client.SendCommands("GETDEL blocked")
+		require.Eventually(t, func() bool { return store.countRequests() > index }, testcluster.Timeout, time.Millisecond)
+	}
+
+	require.Eventually(t, func() bool { return !server.budget.isExhausted() }, testcluster.Timeout, time.Millisecond)
 }
 
 func TestCallsForFailedNodeHoldUpNoLargeResult(t *testing.T) {
