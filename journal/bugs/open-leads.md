@@ -30,7 +30,6 @@ A model reviewed these limits of the manual, and found none of them impossible t
 | Limit | Fix |
 |---|---|
 | In a flood, a cancellation is noticed only at the result or the deadline (B7) | Poll the contexts, for an estimated 7% of a core for each 25,000 callers |
-| While over 4,096 nodes leave within a grace period, that of a crashed node does not end | Keep a time for each range of incarnations |
 | With an empty one of three coordinators, a recovery waits for every member (M29) | With five or more nodes, store the position on one more |
 
 The status does not say that a plain restart repairs a node whose log was damaged before its checkpoint. One small run of `dense-power-loss-6` on a busy machine took 40 s to become ready, which was not traced.

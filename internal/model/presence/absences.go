@@ -2,7 +2,6 @@ package presence
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
@@ -15,20 +14,15 @@ const maxAbsences = 4096
 // so a change replaces them.
 type absences struct {
 	present map[clustermap.Incarnation]bool
-	// startedAt is Never from a removal until the next grant, and hasUnconfirmed is then set.
-	startedAt      map[clustermap.Incarnation]int64
+	// A start is Never from a removal until the next grant, and hasUnconfirmed is then set.
+	startTimes[clustermap.Incarnation]
 	hasUnconfirmed bool
-	// othersStartedAt is no earlier than the removal of any process that startedAt lacks.
-	othersStartedAt int64
 	// isComplete is false from the start of this process, or a skipped join, until WithAbsences.
 	isComplete bool
 }
 
-func (a *absences) getStart(process clustermap.Incarnation) int64 {
-	if startedAt, isKnown := a.startedAt[process]; isKnown {
-		return startedAt
-	}
-	return a.othersStartedAt
+func newAbsences(present map[clustermap.Incarnation]bool) absences {
+	return absences{present: present, startTimes: startTimes[clustermap.Incarnation]{others: Never}}
 }
 
 func (a *absences) installMap(previous, next *clustermap.Map) {
@@ -46,11 +40,11 @@ func (a *absences) installMap(previous, next *clustermap.Map) {
 	}
 	if unseenJoinCount > 0 {
 		// Any absent process may have been a member in a skipped map.
-		*a = absences{present: present, othersStartedAt: Never}
+		*a = newAbsences(present)
 		return
 	}
-	startedAt := make(map[clustermap.Incarnation]int64, len(a.startedAt))
-	for process, start := range a.startedAt {
+	startedAt := make(map[clustermap.Incarnation]int64, len(a.byID))
+	for process, start := range a.byID {
 		if !present[process] {
 			startedAt[process] = start
 		}
@@ -60,26 +54,18 @@ func (a *absences) installMap(previous, next *clustermap.Map) {
 			startedAt[process], a.hasUnconfirmed = Never, true
 		}
 	}
-	a.present, a.startedAt = present, startedAt
+	a.present, a.byID = present, startedAt
 }
 
 // confirm starts the new absences at now, and reports whether there were any.
 func (a *absences) confirm(now int64) bool {
-	if !a.hasUnconfirmed && a.othersStartedAt != Never {
+	if !a.hasUnconfirmed && a.others != Never {
 		return false
 	}
-	a.startedAt, a.othersStartedAt, a.hasUnconfirmed = maps.Clone(a.startedAt), min(a.othersStartedAt, now), false
-	for process, start := range a.startedAt {
-		a.startedAt[process] = min(start, now)
+	a.byID, a.others, a.hasUnconfirmed = maps.Clone(a.byID), min(a.others, now), false
+	for process, start := range a.byID {
+		a.byID[process] = min(start, now)
 	}
-	a.dropOldest()
+	a.forgetOldest(maxAbsences)
 	return true
-}
-
-// dropOldest changes startedAt in place, so that must not be shared yet.
-func (a *absences) dropOldest() {
-	if excessCount := len(a.startedAt) - maxAbsences; excessCount > 0 {
-		a.othersStartedAt = max(a.othersStartedAt, slices.Sorted(maps.Values(a.startedAt))[excessCount-1])
-		maps.DeleteFunc(a.startedAt, func(_ clustermap.Incarnation, start int64) bool { return start <= a.othersStartedAt })
-	}
 }

@@ -49,7 +49,7 @@ type Timeline struct {
 func NewTimeline(maxGap time.Duration) *Timeline {
 	return &Timeline{
 		maxGap: maxGap.Milliseconds(), clusterMap: new(clustermap.Map),
-		absences: absences{othersStartedAt: Never}, availability: availability{clusterSince: Never},
+		absences: newAbsences(nil), availability: availability{clusterSince: Never},
 		acquirability: availability{clusterSince: Never},
 	}
 }

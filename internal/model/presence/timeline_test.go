@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 // The members 1 to 3 are the voters of partition 0, and 3 to 5 those of partition 1.
@@ -141,9 +142,30 @@ func TestForgottenAbsenceStartsNoEarlier(t *testing.T) {
 		removedAt[process] = o.renew()
 	}
 
-	require.Len(t, o.absences.startedAt, maxAbsences)
+	require.Len(t, o.absences.byID, maxAbsences)
 	for process, expected := range removedAt {
 		require.Equal(t, max(expected, removedAt[holder+10]), o.GetAbsentSince(process, 0))
+	}
+}
+
+// K1182.
+func TestForgottenAbsenceKeepsItsStartThroughLaterDepartures(t *testing.T) {
+	const maxCount = 4
+	starts := startTimes[clustermap.Incarnation]{byID: map[clustermap.Incarnation]int64{}, others: 1}
+	for process := clustermap.Incarnation(1); process < 3*maxCount*rangeLength; process++ {
+		starts.byID[process] = int64(process)
+		starts.forgetOldest(maxCount)
+		var listed startTimes[clustermap.Incarnation]
+		require.NoError(t, wire.Decode(wire.Append(nil, &starts), &listed))
+		merged := startTimes[clustermap.Incarnation]{others: int64(process)}.merge(listed)
+
+		require.LessOrEqual(t, max(len(merged.byID), len(merged.byRange)), maxCount)
+		for absent := clustermap.Incarnation(1); absent <= process; absent++ {
+			start := clustermap.Incarnation(merged.getStart(absent))
+			if isKept := process-absent < (maxCount-1)*rangeLength; start < absent || isKept && start >= absent+rangeLength {
+				require.FailNow(t, "wrong start", "process %d has the start %d after %d departures", absent, start, process)
+			}
+		}
 	}
 }
 

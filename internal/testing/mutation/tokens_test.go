@@ -24,7 +24,11 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H15 an unknown absence has lasted for ever", "presence.TestRaceObserverRestartsDuringAbsence",
-		replaceText("model/presence", "return a.othersStartedAt", "return 0"),
+		replaceText("model/presence", "return s.getRangeStart(id / rangeLength)", "return 0"),
+	},
+	{
+		"H15 all forgotten absences share one start", "presence.TestForgottenAbsenceKeepsItsStartThroughLaterDepartures",
+		replaceText("model/presence", "removeOldest(byRange, maxCount,", "removeOldest(byRange, 0,"),
 	},
 	{
 		"H15 a restarted node counts from its own start", "membership.TestRestartedNodeCountsEarlierAbsence",
