@@ -8,6 +8,7 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - After random faults had ended, one node's acquires timed out for over 15 s, on overloaded cores. It did not repeat after 59 bursts of kills, pauses, cuts and packet loss, with 5, 6 and 24 processes on four shared cores: no acquire failed later than 0.9 s after a burst.
 - A slow node that could not receive and had no watcher was expelled after 5.1 s, against a stated 4 s, on saturated cores. Twenty repeats took at most 2.4 s.
 - Two runs of d015576's MQTT example on this library refused connections on overloaded cores. No logs were kept, and four repeats passed.
+- In simulator seed 486 at 02d6eba2, a node joined on a new disk and became a voter in the same map. All lost power 4 ms later, before that disk had stored its first process, so it counted as empty (R8). Beside two emptied disks, its sets awaited a declaration. Beside one node that stays down, they would await that node.
 
 ## From the code
 

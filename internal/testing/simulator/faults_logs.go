@@ -142,6 +142,7 @@ func (c *cluster) beginReplacement(n *node) (end func()) {
 		c.tracef("the first process of %s resumes", n.name)
 		c.moveNode(n, first.address)
 		n.clock.resume()
+		first.onControlWrite = nil // heal does not visit a replaced process.
 		n.replacedProcess, n.process, n.disk, n.zone, n.isRemoved = nil, first, first.disk, first.zone, false
 		resume()
 	}
