@@ -200,8 +200,13 @@ func (m *Monitor) isRelayedOnlyForLoss(peer *Peer) bool {
 
 // isLastinglyRelayed excludes a relay that only bypasses a queue, or a handshake, as when a large cluster starts.
 func (m *Monitor) isLastinglyRelayed(peer *Peer) bool {
-	duration := peer.dataPath.relayedDuration
-	return duration > 0 && duration >= m.getLinkTimeout(!peer.hasDirectLinkWorked.Load() || m.mayBeQueued(m.readClock()-duration))
+	// The slow search for a relay around a queue counts as a searchTimeDivisor-th of the long timeout.
+	const searchTimeDivisor = 5
+	duration, timeout := peer.dataPath.relayedDuration, m.getLinkTimeout(!peer.hasDirectLinkWorked.Load())
+	if m.mayBeQueued(m.readClock() - duration) {
+		timeout = max(timeout, m.getLinkTimeout(true)-m.getLinkTimeout(true)/searchTimeDivisor)
+	}
+	return duration > 0 && duration >= timeout
 }
 
 // getLinkTimeout is longer if a connection may only be waiting for a handshake or a reader.

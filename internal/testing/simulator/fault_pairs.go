@@ -72,7 +72,8 @@ type timedRequest struct {
 	startedAt, endedAt time.Duration
 }
 
-func runFaultPair(c *cluster, addsEphemeralNodes bool) {
+// runFaultPair draws the two faults, unless chosenFaults has them.
+func runFaultPair(c *cluster, addsEphemeralNodes bool, chosenFaults ...lastingFault) {
 	chosen := newProductionSettings(drawOne(c.random, 6, 7, 9))
 	chosen.zoneCount, chosen.partitionCount, chosen.immediateNoticeRate, chosen.skipsRules = fullCopyCount, 16, 1, true
 	chosen.maxLatency = drawOne(c.random, time.Millisecond, 4*time.Millisecond, 10*time.Millisecond, 15*time.Millisecond)
@@ -95,9 +96,12 @@ func runFaultPair(c *cluster, addsEphemeralNodes bool) {
 	c.runFor(2 * time.Second)
 
 	// Five coordinators keep a quorum without any two nodes (M17).
-	for _, target := range r.shuffleNodes(func(*node) bool { return false })[:2] {
+	for index, target := range r.shuffleNodes(func(*node) bool { return false })[:2] {
 		c.runFor(c.drawSkewedDuration(2 * time.Second))
 		fault := drawOne(c.random, lastingFaults...)
+		if chosenFaults != nil {
+			fault = chosenFaults[index]
+		}
 		if target.isEphemeral && fault.demotion == clustermap.SlowDisk {
 			fault.demotion = 0
 		}

@@ -21,17 +21,3 @@ func TestWriteMeetsBoundAfterTwoBrokenLinks(t *testing.T) {
 
 	knownissue.AllowFailure(t, "K793", func(t knownissue.T) { require.NoError(t, err) })
 }
-
-// This seed may also pass after a change of the protocol.
-func TestNodeWithOneLinkLeavesInTimeInOverload(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the schedule takes several seconds")
-	}
-	t.Parallel()
-	err := Run(1121888, nil).Err
-	if err != nil {
-		require.ErrorContains(t, err, "has not left permanently within 14s")
-	}
-
-	knownissue.AllowFailure(t, "K1121", func(t knownissue.T) { require.NoError(t, err) })
-}

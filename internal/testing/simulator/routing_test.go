@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -33,6 +34,23 @@ func TestRandomPairsOfLastingFaults(t *testing.T) {
 			}
 			c := newCluster(seed, trace)
 			require.NoError(t, c.catchFailure(func() { runFaultPair(c, seed >= *faultPairCount) }))
+		})
+	}
+}
+
+// K1121: in this order, the search for relays already runs at the pace of an overload.
+func TestNodeWithOneLinkLeavesInTimeInOverload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes minutes under the race detector")
+	}
+	findFault := func(name string) lastingFault {
+		return lastingFaults[slices.IndexFunc(lastingFaults, func(fault lastingFault) bool { return fault.name == name })]
+	}
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(seed, nil)
+			require.NoError(t, c.catchFailure(func() { runFaultPair(c, false, findFault(overloadName), findFault("A node loses most links")) }))
 		})
 	}
 }
