@@ -100,7 +100,11 @@ var healthMutations = []mutation{
 	},
 	{
 		"M8 a relay around a handshake counts as a broken link", "health.TestRelaysAroundFirstHandshakesCauseNoResignation",
-		replaceText("protocol/health", "getLinkTimeout(!peer.hasDirectLinkWorked.Load() || ", "getLinkTimeout("),
+		replaceText("protocol/health", "getLinkTimeout(!peer.hasDirectLinkWorked.Load())", "getLinkTimeout(false)"),
+	},
+	{
+		"M8 the search for a relay does not count", "simulator.TestNodeWithOneLinkLeavesInTimeInOverload",
+		replaceText("protocol/health", "-m.getLinkTimeout(true)/searchTimeDivisor", "+0*searchTimeDivisor"),
 	},
 	{
 		"M8 a rejoin forgets which links have worked", "health.TestNodeThatRejoinsFindsItsBrokenLinksAtOnce",

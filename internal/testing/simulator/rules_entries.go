@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -21,10 +22,12 @@ type entryRules struct {
 	batchMaps []*clustermap.Map
 	// hasLackedLease is set if it may have taken some without a lease.
 	hasLackedLease bool
+	// idleStep is the last step after which no shard had an open batch.
+	idleStep int
 }
 
 func newEntryRules(owner *logOwnerRules) *entryRules {
-	return &entryRules{owner, map[keySequence]bool{}, map[keySequence]bool{}, map[keySequence]uint64{}, nil, nil, false}
+	return &entryRules{owner, map[keySequence]bool{}, map[keySequence]bool{}, map[keySequence]uint64{}, nil, nil, false, 0}
 }
 
 // checkStep follows that of logOwnerRules.
@@ -72,7 +75,7 @@ func (r *entryRules) checkStep(s *step) {
 		}
 	}
 	if !r.isBatchTimerArmed {
-		r.batchMaps, r.hasLackedLease = nil, !r.core.HasLease()
+		r.batchMaps, r.hasLackedLease, r.idleStep = nil, !r.core.HasLease(), s.index
 	}
 	// Membership learns of an expulsion a tick before the data layers. If its map also lacks the log, recordAppends skips the batch.
 	if s.after.self != s.before.self || len(r.presumedFlushes) > 0 && r.core.Status().Self != s.after.self {
@@ -93,12 +96,18 @@ func (r *entryRules) checkLoadNumber(s *step, write *replication.WriteRequest) {
 	}
 }
 
+// mayHaveBeenOpen reports whether entry may have been in another shard's open batch when added was logged. The log's size omits those.
+func (r *entryRules) mayHaveBeenOpen(entry, added *sentEntry) bool {
+	findShard := func(key string) int { return sharding.FindIndex(r.core.Map().HashKey(key), r.core.CountShards()) }
+	return entry.batch.step > r.idleStep && findShard(entry.Key) != findShard(added.Key)
+}
+
 // checkLimits asserts that the live entries of earlier batches left space for added.
 func (r *entryRules) checkLimits(added *sentEntry) {
 	logBytes, recordBytes := 0, 0
 	for index := range r.live {
 		if entry := &r.live[index]; entry.batch.position < added.batch.position && !r.cluster.appends.isObsolete(entry) {
-			if entry.batch.log == added.batch.log {
+			if entry.batch.log == added.batch.log && !r.mayHaveBeenOpen(entry, added) {
 				logBytes += entry.byteCount
 			}
 			if entry.Key == added.Key {
