@@ -8,4 +8,5 @@ State: open
 - **Tried:** 132 nodes recovered in 24 s. One run of 24 nodes on a single core formed its cluster, and all devices resumed 28 s after a crash of all nodes.
 - **Seen again:** 50 nodes on two cores formed no cluster in 60 s. Twice, nine or more clusters of 3 to 6 nodes shared two cores with compilers or linters, and most were not healthy after 2 minutes. In the one whose logs were read, each leader lasted 1 to 2 s.
 - **At 240 nodes:** on 32 otherwise idle cores, with 120,000 records and 5,000 operations/s at c68ee08, all devices resumed 3.0 s after the loss of a zone, but 64 s after a crash of all nodes. That run had 987,711 errors and no violation. The devices' retries probably saturated the cores; it was not traced.
-- **Test:** none, since nothing reproduces it on demand.
+- **One cause is fixed:** such nodes [finished almost no handshakes](../design/cost-per-peer.md#beside-thousands-of-callers). With 48 nodes on three busy cores, 30,000 devices and a crash of all, the devices then resumed after 38 s in one run, and not within 50 s in another. A third, before that change, had no map for 50 s, which was not traced.
+- **Test:** none. That workload needs a minute of three saturated cores, and its result varies.

@@ -45,6 +45,12 @@ The second variant, twice in turn:
 **The longer first round has a price:** relays do bypass a queue of handshakes. They cost that run nothing, because its slow nodes slept. On a slow machine the tests of 1,000 peers compete with the handshakes for the CPU and the network, so the rule stays.
 A node now verifies a chain once for all peers that share it. That is 8% of the profile, and within the noise of `BenchmarkIdleConnections`.
 
+### Beside thousands of callers
+
+After a crash of all 48 nodes on three cores, the devices' retries kept thousands of goroutines runnable, and a yield lasted about a second. The runtime preempts a chain of handshakes after 10 ms, so a longer time slice could not help.
+Four nodes had no data connection 20 s after their restart, and the mesh took 56 s. A yield now adds a slot for each 16 ms that it has lasted. In two runs the mesh then took 14 and 24 s.
+The devices resumed after 38 s in one of those, and not within the run in the other: their retries still saturate such cores ([K31](../bugs/k31-slow-recovery-on-starved-cores.md)).
+
 ## Not built
 
 | Option | Why not |

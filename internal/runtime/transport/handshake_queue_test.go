@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -89,4 +91,35 @@ func TestWaitingHandshakesShareTimeSlice(t *testing.T) {
 	}
 	steps.Wait()
 	require.Less(t, turnCount, stepCount*3/4)
+}
+
+func TestLongYieldAddsSlotsUntilShortOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waiterCount = 10
+		scheduler := newHandshakeScheduler(0)
+		var runningCount atomic.Int32
+		for range waiterCount {
+			go func() {
+				scheduler.acquireSlot(wire.DataLane, stageAccepted)
+				runningCount.Add(1)
+			}()
+		}
+		requireRunning := func(expected int) {
+			synctest.Wait()
+			require.EqualValues(t, expected, runningCount.Load())
+		}
+		requireRunning(0)
+		scheduler.recordYield(3 * yieldTimePerSlot)
+		requireRunning(3)
+
+		scheduler.recordYield(yieldTimePerSlot)
+		scheduler.releaseSlot()
+		scheduler.releaseSlot()
+		requireRunning(3)
+		scheduler.releaseSlot()
+		requireRunning(4)
+
+		scheduler.recordYield(time.Hour)
+		requireRunning(waiterCount)
+	})
 }

@@ -3,7 +3,6 @@ package transport
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -21,20 +20,27 @@ const (
 	stageCount
 )
 
+const (
+	// handshakeTimeSlice is for how long waiting handshakes run before they yield. On a busy processor each yield
+	// lasts for a turn of every other goroutine, so one for each step would leave them almost no time.
+	handshakeTimeSlice = 4 * time.Millisecond
+	// A yield adds a slot for each yieldTimePerSlot that it has lasted, up to maxExtraSlots. Beside thousands of callers,
+	// one slot would get one time slice in a second, and those callers may be waiting for the connections.
+	yieldTimePerSlot = 4 * handshakeTimeSlice
+	maxExtraSlots    = 32
+)
+
 // handshakeScheduler is a semaphore that serves lanes in order of priority, so
 // that a burst of handshakes delays neither leases nor established traffic.
 // Slots are held only while computing, so every wait ends.
 type handshakeScheduler struct {
-	mutex     sync.Mutex
-	freeSlots int
-	waiters   [wire.LaneCount][stageCount][]chan struct{}
+	mutex sync.Mutex
+	// freeSlots includes extraSlots, and is negative while more are held than exist.
+	freeSlots, extraSlots int
+	waiters               [wire.LaneCount][stageCount][]chan struct{}
 	// resumedAt is when a handshake last returned from a yield.
-	resumedAt atomic.Pointer[time.Time]
+	resumedAt time.Time
 }
-
-// handshakeTimeSlice is for how long waiting handshakes run before they yield. On a busy processor each yield
-// lasts for a time slice of every other goroutine, so one for each step would leave them almost no time.
-const handshakeTimeSlice = 4 * time.Millisecond
 
 func newHandshakeScheduler(slotCount int) *handshakeScheduler {
 	return &handshakeScheduler{freeSlots: slotCount}
@@ -53,23 +59,41 @@ func (s *handshakeScheduler) acquireSlot(lane wire.Lane, stage handshakeStage) {
 	<-granted
 	// A woken goroutine runs next, so a chain of handshakes would starve one that
 	// was preempted while it renewed a lease. See journal/design/overload.md.
-	if resumedAt := s.resumedAt.Load(); resumedAt == nil || time.Since(*resumedAt) >= handshakeTimeSlice {
+	if now := time.Now(); s.isYieldDue(now) {
 		runtime.Gosched()
-		s.resumedAt.Store(new(time.Now()))
+		s.recordYield(time.Since(now))
 	}
+}
+
+func (s *handshakeScheduler) isYieldDue(now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return now.Sub(s.resumedAt) >= handshakeTimeSlice
+}
+
+func (s *handshakeScheduler) recordYield(duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	extraSlots := min(int(duration/yieldTimePerSlot), maxExtraSlots)
+	s.freeSlots, s.extraSlots, s.resumedAt = s.freeSlots+extraSlots-s.extraSlots, extraSlots, time.Now()
+	s.grantFreeSlots()
 }
 
 func (s *handshakeScheduler) releaseSlot() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.freeSlots++
+	s.grantFreeSlots()
+}
+
+// grantFreeSlots requires the mutex.
+func (s *handshakeScheduler) grantFreeSlots() {
 	for lane := range s.waiters {
-		for stage, waiters := range s.waiters[lane] {
-			if len(waiters) > 0 {
-				close(waiters[0])
-				s.waiters[lane][stage] = waiters[1:]
-				return
+		for stage := range s.waiters[lane] {
+			for waiters := &s.waiters[lane][stage]; s.freeSlots > 0 && len(*waiters) > 0; s.freeSlots-- {
+				close((*waiters)[0])
+				*waiters = (*waiters)[1:]
 			}
 		}
 	}
-	s.freeSlots++
 }
