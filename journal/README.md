@@ -42,6 +42,7 @@ Decisions are in `design/`, series of measurements in `measurements/`, and bugs 
 - [A takeover is one commit](design/takeovers.md): H2
 - [Takeovers after a crash stay single, and get cheaper](design/cheap-takeovers.md): R4, R11, B12
 - [Shards install a map in parallel, and a tail is indexed without decoding it](design/crash-critical-path.md): O8, L9, S1
+- [A node that rejoins reclaims its unchanged records in bulk](design/reclaims.md): H27
 - [How holders and subscribers are informed](design/notices.md): N1 to N8
 - [An isolated node fails, and a cursor reports its gaps](design/isolation.md): N9, N10
 - [Event delivery follows acknowledgements](design/event-delivery.md): N4, N11, N12

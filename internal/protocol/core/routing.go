@@ -41,6 +41,8 @@ func (r *route) findIndex() (index int, isSingle bool) {
 		return r.findIndexOfKey(message.Key), true
 	case *replication.ScanReply:
 		return r.findIndexOfPartition(message.Partition), true
+	case *lookup.Reclaim:
+		return r.findIndexOfPartition(message.Partition), true
 	case *lookup.Request:
 		return r.findIndexOfKey(message.Key), true
 	case *lookup.Transfer:

@@ -34,7 +34,7 @@ func (h *Home) AuditDirectories(now time.Duration) {
 		if h.clusterMap.IsMember(listed.owner) {
 			claims[listed.owner] = append(claims[listed.owner], listed.makeClaim(key))
 		} else if !h.awaitsTail(d, listed.owner) {
-			d.removeListing(key)
+			h.removeListing(d, key, listed)
 		}
 	}
 	claims.visitChunks(h.config.MaxKeysPerMessage, func(owner clustermap.Incarnation, chunk []lookup.Claim) {
@@ -49,15 +49,16 @@ func (h *Home) handleDisown(from clustermap.Incarnation, message *lookup.Disown)
 			continue
 		}
 		if listed := d.listings.get(named.Key); listed.owner == from && listed.sequence == named.Sequence {
-			d.removeListing(named.Key)
+			h.removeListing(d, named.Key, listed)
 		}
 	}
 }
 
 // removeListing makes key unowned, unless a transfer is in flight: the owner
 // may then be gone because it has handed over.
-func (d *directory) removeListing(key string) {
+func (h *Home) removeListing(d *directory, key string, listed listing) {
 	if d.findTransfer(key) == nil {
+		d.hasForgottenGrant = d.hasForgottenGrant || h.clusterMap.Settings.GetTerm(listed.sequence) == d.term
 		d.listings.remove(key)
 	}
 }

@@ -24,6 +24,8 @@ type directory struct {
 	unreported map[clustermap.Incarnation]uint32
 	// unlistedOwners were expelled without a finished report, so their logs may have any key (L10).
 	unlistedOwners []clustermap.Incarnation
+	// hasForgottenGrant is set once a listing with a sequence of this term has been removed (H27).
+	hasForgottenGrant bool
 }
 
 // lookupQueue is the state of a key that cannot be served at once.

@@ -74,7 +74,7 @@ func (h *Home) InstallMap(next *clustermap.Map, changed []clustermap.PartitionID
 	}
 }
 
-// Receive handles a lookup.Request, TransferAnswer, Report or Disown from a current member.
+// Receive handles a lookup.Request, TransferAnswer, Report, Reclaim or Disown from a current member.
 func (h *Home) Receive(from clustermap.Incarnation, message wire.Message, now time.Duration) {
 	h.now = now
 	switch message := message.(type) {
@@ -84,6 +84,8 @@ func (h *Home) Receive(from clustermap.Incarnation, message wire.Message, now ti
 		h.handleTransferAnswer(message)
 	case *lookup.Report:
 		h.handleReport(from, message)
+	case *lookup.Reclaim:
+		h.handleReclaim(from, message)
 	case *lookup.Disown:
 		h.handleDisown(from, message)
 	}

@@ -47,6 +47,10 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(ReportAck)
 	case KindAudit:
 		return new(Audit)
+	case KindReclaim:
+		return new(Reclaim)
+	case KindReclaimAnswer:
+		return new(ReclaimAnswer)
 	case KindDisown:
 		return new(Disown)
 	}

@@ -44,6 +44,7 @@ type admitter struct {
 	scheduler  *admission.Scheduler
 	replicator Replicator
 	entries    *entryTable
+	unverified *unverifiedHandles
 }
 
 // findFullWindow returns the class in which t needs its first slot, if that has none for it.
@@ -58,6 +59,8 @@ func (a *admitter) findFullWindow(t *task) (class admission.Class, isFull bool) 
 		class = admission.Writes
 	case request.GetAction() == clientapi.Execute && request.GetToken() == 0 && !request.IsCleanup() && a.entries.findServing(request.Key) == nil:
 		class = admission.Forwards
+	case request.GetAction() == clientapi.Execute && !request.IsCleanup() && a.unverified.hasHandle(request.Key, request.GetToken()):
+		class = admission.Resumes
 	default:
 		return 0, false
 	}

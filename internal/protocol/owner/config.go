@@ -17,7 +17,7 @@ import (
 type Config struct {
 	// Shard is set by ForShard.
 	Shard sharding.Assignment
-	// Logger receives the ends of rebuilds (O8).
+	// Logger receives the ends of rebuilds (O8) and of reclaims (H27).
 	Logger *slog.Logger
 	// ConfirmReads keeps the lease from proving ownership. The host also sets
 	// Request.ConfirmRead, for owners that trust theirs (O7).
@@ -75,6 +75,8 @@ type Config struct {
 	// MaxHints the hints and detachments (H18).
 	MaxSweepResumes int
 	MaxHints        int
+	// MaxReclaimedKeys bounds the keys for which a shard awaits the answers to its reclaims (H27). With 0 it sends none.
+	MaxReclaimedKeys int
 
 	// RetryWindow is how long at least a record remembers a client's request id (O20), and
 	// BatchWindow how long it remembers a forwarded batch (O13).
@@ -158,11 +160,12 @@ func DefaultConfig() Config {
 		EventRetryInterval: 15 * time.Second,
 		EventRetention:     time.Hour,
 
-		GracePeriod:     45 * time.Second,
-		IdleDelay:       time.Second,
-		MaxHintDelay:    10 * time.Second,
-		MaxSweepResumes: 128,
-		MaxHints:        128,
+		GracePeriod:      45 * time.Second,
+		IdleDelay:        time.Second,
+		MaxHintDelay:     10 * time.Second,
+		MaxSweepResumes:  128,
+		MaxHints:         128,
+		MaxReclaimedKeys: 4096,
 
 		RetryWindow:            40 * time.Second,
 		BatchWindow:            10 * time.Second,

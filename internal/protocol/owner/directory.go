@@ -24,7 +24,10 @@ func (shard *Shard) CountBlockedPartitions() int { return shard.home.CountBlocke
 
 // listClaims returns the records of partition that the node owns or loads, for a report (O8).
 func (shard *Shard) listClaims(partition clustermap.PartitionID) []lookup.Claim {
-	entries := shard.entries.listPartition(partition)
+	return makeClaims(shard.entries.listPartition(partition))
+}
+
+func makeClaims(entries []*entry) []lookup.Claim {
 	claims := make([]lookup.Claim, len(entries))
 	for index, e := range entries {
 		claims[index] = lookup.Claim{Key: e.key, Sequence: e.sequence}
@@ -36,5 +39,8 @@ func (shard *Shard) handleAudit(message *lookup.Audit) {
 	absent := slices.DeleteFunc(message.Claims, func(named lookup.Claim) bool {
 		return shard.entries.find(named.Key) != nil || shard.origins.findOutstanding(named.Key, named.LookupID) != nil
 	})
+	for _, named := range absent {
+		shard.reclaims.cancelReclaim(named.Key)
+	}
 	shard.reporter.SendDisowns(absent...)
 }

@@ -45,6 +45,18 @@ func (u *unverifiedHandles) findKey(key string) *unverifiedHandle {
 	return u.byKey[key]
 }
 
+// hasHandle reports whether the handle with token is unverified. It lists none, because a call
+// that then waits in the intake would leave that memory cold.
+func (u *unverifiedHandles) hasHandle(key string, token uint64) bool {
+	for _, former := range u.former {
+		if e := former.entries.find(key); e != nil {
+			return e.hasHandle(token)
+		}
+	}
+	h := u.byKey[key]
+	return h != nil && h.token == token
+}
+
 // findFirst returns any unverified handle, of which there must be one.
 func (u *unverifiedHandles) findFirst() *unverifiedHandle {
 	for len(u.all) == 0 {
@@ -69,6 +81,18 @@ func (u *unverifiedHandles) listEntry(former *formerHandles, e *entry) {
 		u.recordBytes -= e.estimateSize() // addFormer has counted them
 		u.unscheduled = append(u.unscheduled, h)
 	}
+	former.dropEntry(e)
+}
+
+// takeFormerHandle removes e, and returns its handle without listing it.
+func (u *unverifiedHandles) takeFormerHandle(former *formerHandles, e *entry) *Handle {
+	h := former.takeHandle(e)
+	u.recordBytes -= e.estimateSize()
+	former.dropEntry(e)
+	return h
+}
+
+func (former *formerHandles) dropEntry(e *entry) {
 	former.entries.remove(e)
 	former.memory.countBytes(e, -1)
 	e.readable.clear()

@@ -15,6 +15,7 @@ func (shard *Shard) handleTransfer(message *lookup.Transfer) {
 	switch e := shard.entries.find(message.Claim.Key); {
 	case e == nil:
 		if !shard.origins.deferUntilOwned(message.Claim, message) {
+			shard.reclaims.cancelReclaim(message.Claim.Key)
 			shard.answerTransfer(message, lookup.TransferReleased)
 		}
 	case e.sequence >= message.NewSequence:

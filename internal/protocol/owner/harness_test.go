@@ -69,6 +69,7 @@ type testNode struct {
 
 func newTestCluster(t *testing.T, options ...func(*Config)) *testCluster {
 	config := DefaultConfig()
+	config.MaxReclaimedKeys = 0 // A test of resumes needs no second node to use its record first.
 	for _, option := range options {
 		option(&config)
 	}

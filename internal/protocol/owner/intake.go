@@ -123,6 +123,14 @@ func (in *intake) blockIfCongested(w *waitingKey) bool {
 
 // start continues w, which has got a slot.
 func (in *intake) start(w *waitingKey) {
+	// The handle has been reclaimed meanwhile (H27), so the slot would end before the commit.
+	if w.class == admission.Resumes && in.admitter.entries.findServing(w.key) != nil {
+		w.class = admission.Writes
+		w.slot.Release()
+		if !in.admitter.scheduler.Admit(w, w.class, in.admitter.findGroupPeers(w.slot.Partition, w.class), in.now.Monotonic) {
+			return
+		}
+	}
 	if w.IsAwaited() && in.blockIfCongested(w) {
 		return
 	}
@@ -153,6 +161,13 @@ func (in *intake) passToOrigin(key string) {
 		if passed := in.claimTasks(w, func(*task) bool { return false }); len(passed) > 0 {
 			in.origins.dispatchAll(in.origins.get(key), passed)
 		}
+	}
+}
+
+// passResumeToOrigin is passToOrigin if the requests for key wait for the slot of a resume, which they no longer need.
+func (in *intake) passResumeToOrigin(key string) {
+	if w := in.byKey[key]; w != nil && w.class == admission.Resumes {
+		in.passToOrigin(key)
 	}
 }
 

@@ -29,7 +29,7 @@ func NewMessage(kind wire.Kind) wire.Message {
 	case KindTokenReport:
 		return new(tokenReport)
 	}
-	if kind >= wire.FirstEventKind {
+	if wire.FirstEventKind <= kind && kind < wire.FirstHandleKind {
 		return events.NewMessage(kind)
 	}
 	return lookup.NewMessage(kind)

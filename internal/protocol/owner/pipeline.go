@@ -469,6 +469,7 @@ func (shard *Shard) runForwardedBatch(message *lookup.ForwardedBatch) {
 	case e == nil && shard.origins.deferUntilOwned(message.Claim, message):
 	default:
 		if e == nil {
+			shard.reclaims.cancelReclaim(key)
 			shard.reporter.SendDisowns(message.Claim)
 		}
 		lookup.SendAnswer(shard.host, message.Attempt, lookup.Answer{Key: key, AnswerKind: lookup.AnswerNotOwner})

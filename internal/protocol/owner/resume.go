@@ -110,6 +110,8 @@ func (shard *Shard) tickHandles() {
 	if shard.host.HasLease(shard.now) {
 		shard.process.lastLeaseAt = shard.now.Monotonic
 	}
+	shard.reclaims.tick()
+	shard.handles.sweep.scheduleHandles(shard.reclaims.getListingLimit())
 	// By then the next owner has committed, or a transfer no longer waits for it (O5).
 	shard.handles.sweep.tick(shard.now.Monotonic-shard.config.DeferredTransferTimeout, shard.config.Shard)
 	shard.tokenReporter.tick()
@@ -123,6 +125,7 @@ func (shard *Shard) advanceResumes() {
 		if h.resume != nil && !shard.handles.unverified.isPending(h) {
 			shard.tasks.complete(h.resume, nil)
 		}
+		shard.intake.passResumeToOrigin(h.key)
 		if o := shard.origins.byKey[h.key]; o != nil {
 			shard.origins.advance(o)
 		}

@@ -24,9 +24,7 @@ type resumeSweep struct {
 	// absence bounds the process's last absence, and hasSeenDeparture is set by expeditePaced.
 	absence          time.Duration
 	hasSeenDeparture bool
-	// listingLimit bounds the entries of former incarnations that one tick visits.
-	listingLimit int
-	tickCount    uint64
+	tickCount        uint64
 }
 
 type unreportedHandle struct {
@@ -36,15 +34,15 @@ type unreportedHandle struct {
 
 // newResumeSweep returns the sweep of a process that was absent for at most absence.
 func newResumeSweep(handles *unverifiedHandles, absence time.Duration, listingLimit int) resumeSweep {
-	s := resumeSweep{handles: handles, absence: absence, listingLimit: listingLimit}
+	s := resumeSweep{handles: handles, absence: absence}
 	handles.unscheduled = slices.Clone(handles.all)
-	s.scheduleHandles()
+	s.scheduleHandles(listingLimit)
 	return s
 }
 
-// scheduleHandles lists some handles of former incarnations (H26), and queues those that are new to the sweep.
-func (s *resumeSweep) scheduleHandles() {
-	s.handles.listFormer(s.listingLimit)
+// scheduleHandles visits up to listingLimit entries of former incarnations (H26), and queues the handles that are new to the sweep.
+func (s *resumeSweep) scheduleHandles(listingLimit int) {
+	s.handles.listFormer(listingLimit)
 	for _, h := range s.handles.unscheduled {
 		if h.isUrgent || s.absence >= h.absenceLimit || s.hasSeenDeparture {
 			s.expedite(h)
@@ -91,7 +89,6 @@ func (s *resumeSweep) awaitReport(h *unverifiedHandle, now time.Duration) {
 
 // tick expedites the handles whose records left until overdueUntil, and one paced handle if that is the turn of shard.
 func (s *resumeSweep) tick(overdueUntil time.Duration, shard sharding.Assignment) {
-	s.scheduleHandles()
 	for ; len(s.unreported) > 0; collections.TakeFirst(&s.unreported) {
 		if next := s.unreported[0]; next.handle.recordLeftAt == next.recordLeftAt && s.handles.isPending(next.handle) {
 			if next.recordLeftAt > overdueUntil {

@@ -81,6 +81,7 @@ type Shard struct {
 	handles       handleTable
 	sessions      sessionEditor
 	tokenReporter tokenReporter
+	reclaims      reclaimer
 	tickGaps      tickGaps
 	// membershipSeenAt is when a lease or a quorum last showed that the node is a member.
 	membershipSeenAt time.Duration
@@ -117,7 +118,9 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 		lastForwardSerial: map[forwardStream]uint64{},
 	}
 	shard.handles = handleTable{shardState: &shard.shardState, entries: &shard.entries, process: process, unverified: &process.unverified, memory: shard.memory}
-	shard.handles.sweep = newResumeSweep(shard.handles.unverified, host.Now().Monotonic-process.lastLeaseAt, config.MaxKeysPerMessage)
+	shard.reclaims = reclaimer{shardState: &shard.shardState, handles: &shard.handles, owner: shard}
+	shard.reclaims.planReclaims(clusterMap, host.Now().Monotonic)
+	shard.handles.sweep = newResumeSweep(shard.handles.unverified, host.Now().Monotonic-process.lastLeaseAt, shard.reclaims.getListingLimit())
 	// One departure is that of the process's own last incarnation.
 	if process.lastMap != nil && countDepartures(process.lastMap, clusterMap) > 1 {
 		shard.handles.sweep.expeditePaced()
@@ -129,6 +132,7 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 	shard.connectParts(shared.router)
 	shard.InstallMap(clusterMap)
 	shard.sweeper.lastRunAt = shard.now.Monotonic
+	shard.reclaims.sendReclaims()
 	shared.unverifiedShards.Or(uint32(sharding.Set(0).With(config.Shard.Index, process.unverified.count() > 0)))
 	return shard
 }
@@ -145,7 +149,7 @@ func (shard *Shard) connectParts(router *events.Router) {
 	shard.sweeper = sweeper{shardState: node, entries: &shard.entries, memory: shard.memory, replicator: shard.replicator, reporter: shard.reporter, owner: shard}
 	shard.tasks = taskTable{shardState: node, locates: map[uint64]*task{}, process: shard.process, stalls: &shard.sessions.stalls}
 	shard.tasks.acquireSum.total, shard.tasks.otherSum.total = &node.shared.pendingAcquireBytes, &node.shared.pendingOtherBytes
-	shard.admitter = admitter{shardState: node, scheduler: shard.scheduler, replicator: shard.replicator, entries: &shard.entries}
+	shard.admitter = admitter{shardState: node, scheduler: shard.scheduler, replicator: shard.replicator, entries: &shard.entries, unverified: &shard.process.unverified}
 	shard.locator = locator{shardState: node, tasks: &shard.tasks, scheduler: shard.scheduler, verifiedMembers: map[clustermap.Incarnation]bool{}}
 	shard.origins = originTable{shardState: node, tasks: &shard.tasks, admitter: &shard.admitter, memory: shard.memory, handles: &shard.handles, owner: shard, byKey: map[string]*origin{}}
 	shard.intake = intake{
@@ -172,7 +176,7 @@ func (shard *Shard) Receive(from clustermap.Incarnation, message wire.Message) {
 		return
 	}
 	switch message := message.(type) {
-	case *lookup.Request, *lookup.TransferAnswer, *lookup.Report, *lookup.Disown:
+	case *lookup.Request, *lookup.TransferAnswer, *lookup.Report, *lookup.Disown, *lookup.Reclaim:
 		shard.home.Receive(from, message, shard.now.Monotonic)
 	case *lookup.Transfer:
 		shard.handleTransfer(message)
@@ -186,6 +190,8 @@ func (shard *Shard) Receive(from clustermap.Incarnation, message wire.Message) {
 		shard.handleAnswer(message)
 	case *lookup.ReportAck:
 		shard.reporter.HandleReportAck(message, shard.now.Monotonic)
+	case *lookup.ReclaimAnswer:
+		shard.reclaims.handleAnswer(message)
 	case *lookup.Audit:
 		shard.handleAudit(message)
 	case *holderQuery:

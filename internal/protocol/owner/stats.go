@@ -41,7 +41,8 @@ type Stats struct {
 	// ImplicitMovesIn is the part of MovesIn that no acquire asked for (O12).
 	ImplicitMovesIn uint64
 	Releases        uint64
-	ResumedHandles  uint64
+	// ReclaimedHandles is the part of ResumedHandles that needed no load (H27).
+	ResumedHandles, ReclaimedHandles uint64
 	// Refusals counts the requests and lookups that exceeded a limit.
 	Refusals        uint64
 	Timeouts        uint64

@@ -145,7 +145,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O8 a report omits a record that is loading", "owner.TestRaceHomeChangesDuringLoad",
-		replaceText("protocol/owner#listClaims", "claims := make(", "entries = slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return !e.hasCommitted() }); claims := make("),
+		replaceText("protocol/owner#makeClaims", "claims := make(", "entries = slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return !e.hasCommitted() }); claims := make("),
 	},
 	{
 		"O8 a grant of an earlier term is accepted", "owner.TestRaceHomeMovesWithoutExpulsion",

@@ -65,7 +65,8 @@ func rejoinWithHandles(e *experiment) {
 	}
 	defer func() { e.network.intercept = nil }()
 	rejoin()
-	if e.runFor(e.drawDuration(0, e.lease/2)); holder.core.Stats().Ownership.UnverifiedHandles < sweptHandleCount/2 {
+	e.runFor(e.drawDuration(0, e.lease/2))
+	if stats := holder.core.Stats().Ownership; stats.UnverifiedHandles+int(stats.ReclaimedHandles) < sweptHandleCount/2 {
 		e.fail("H17: the sweep has resumed most handles at once")
 	}
 	used := handles[slices.IndexFunc(handles, func(held keyToken) bool { return !isLookedUp[held.key] })]

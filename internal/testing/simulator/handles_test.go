@@ -88,7 +88,9 @@ func TestLostEventOfHeldRecordIsRepeated(t *testing.T) {
 
 // H17: the holder's node is absent briefly, and cannot resume for two grace periods.
 func TestHandleOfMemberOutlastsOutageOfItsPartition(t *testing.T) {
-	runOnHealthyCluster(t, newStaticSettings(5), func(s *script) {
+	chosen := newStaticSettings(5)
+	chosen.config.Ownership.MaxReclaimedKeys = 0 // A reclaim would need no voter (H27).
+	runOnHealthyCluster(t, chosen, func(s *script) {
 		holder := s.listOthers()[0]
 		handle := s.acquireHandle(holder, "key")
 		heal := s.isolateUntilExpelled(holder)

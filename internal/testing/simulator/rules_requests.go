@@ -10,6 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/readbarrier"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
@@ -156,13 +157,25 @@ func (r *requestRules) checkCommittedWrites(s *step) {
 	}
 }
 
+// checkReclaim asserts that a handle which has become current without a write has the last commit of its record (H27).
+func (r *requestRules) checkReclaim(owned owner.OwnedRecord) {
+	r.cluster.counters["reclaimed handles"]++
+	if last := r.cluster.invariants.commits[owned.Key].Version; owned.Committed.Version != last {
+		r.failRule("H27", "reclaimed %+v of %q, whose last commit is %+v", owned.Committed.Version, owned.Key, last)
+	}
+}
+
 // checkHandles asserts that a resume notifies its handle (N2), and that a draining node has none after its period (H6).
 func (r *requestRules) checkHandles(s *step) {
 	for _, owned := range s.after.owned {
 		if owned.Token == 0 || owned.Token == owned.Sequence {
 			continue
 		}
-		if before, _ := s.before.findOwned(owned.Key); before.Token != owned.Token && !slices.Contains(s.notifiedKeys, owned.Key) {
+		switch before, _ := s.before.findOwned(owned.Key); {
+		case before.Token == owned.Token:
+		case owned.Committed.Version.Sequence != owned.Sequence:
+			r.checkReclaim(owned)
+		case !slices.Contains(s.notifiedKeys, owned.Key):
 			r.failRule("N2", "resumed %#x of %q without a notice", owned.Token, owned.Key)
 		}
 	}

@@ -205,6 +205,7 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	ownership.HandoverTimeout = drawOne(random, 2*lease, lease/2, lease/8)
 	ownership.GracePeriod = drawOne(random, ownership.GracePeriod, 8*lease, 2*lease)
 	ownership.MaxSweepResumes = drawOne(random, ownership.MaxSweepResumes, 1)
+	ownership.MaxReclaimedKeys = drawOne(random, ownership.MaxReclaimedKeys, ownership.MaxReclaimedKeys, 1, 0)
 	ownership.HandoverCost = drawOne(random, ownership.HandoverCost, time.Minute)
 	ownership.MaxHints = drawOne(random, ownership.MaxHints, 1)
 	ownership.MaxKeysPerMessage = drawOne(random, ownership.MaxKeysPerMessage, 1)
