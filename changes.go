@@ -69,7 +69,7 @@ type ChangeFilter struct {
 // error is the last element, as is the one that follows the end of ctx or [Node.Close].
 func (n *Node) Changes(ctx context.Context, cursor string, filter ChangeFilter) iter.Seq2[ChangePage, error] {
 	return func(yield func(ChangePage, error) bool) {
-		request := node.ChangeRequest{Cursor: cursor, Prefix: filter.Prefix, Part: filter.Part, PartCount: filter.PartCount, Count: node.MaxChangeCount}
+		request := node.ChangeRequest{Cursor: cursor, Prefix: filter.Prefix, Part: filter.Part, PartCount: filter.PartCount}
 		for {
 			page, err := n.internal.ReadChanges(ctx, node.ChangeQuery{Request: request, Wait: idlePageInterval})
 			isFinal := err != nil && (!errors.Is(err, ErrUnavailable) || errors.Is(err, clientapi.ErrClosed) || ctx.Err() != nil)

@@ -17,7 +17,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
-	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/support/durablefile"
 )
 
@@ -44,7 +43,7 @@ type changeLine struct {
 
 func newChangesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "changes", Short: "Print each change of a record as a line of JSON, until interrupted", Args: cobra.NoArgs}
-	p, flags := &changePrinter{command: command, request: bulk.ChangeRequest{Count: node.MaxChangeCount, Wait: changeWait}}, command.Flags()
+	p, flags := &changePrinter{command: command, request: bulk.ChangeRequest{Wait: changeWait}}, command.Flags()
 	flags.StringVar(&p.request.Cursor, "cursor", "0", "continue from the `cursor` of an earlier line; 0 means now")
 	flags.StringVar(&p.cursorFile, "cursor-file", "", "continue from the cursor in this `file` if it exists, and keep the latest one there")
 	flags.StringVar(&p.request.Prefix, "prefix", "", "print only the keys that start with this `text`")

@@ -15,7 +15,7 @@ type ChangeRequest struct {
 	Prefix string
 	// Part, from 0, selects one of PartCount ranges of the partitions. A PartCount of 0 keeps the range of Cursor.
 	Part, PartCount int
-	// Count limits the changes, up to node.MaxChangeCount. 0 selects a default.
+	// Count limits the changes, up to node.MaxChangeCount. 0 means that.
 	Count int
 	// Wait is the time after which the page may be empty.
 	Wait time.Duration

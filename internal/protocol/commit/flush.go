@@ -45,6 +45,17 @@ func (r *Router) Flush(key string) (isDirty bool) {
 	return record != nil
 }
 
+// AfterFlush calls then once a write quorum has the committed version of key, which may be inside the call.
+// It never does if the record is superseded first.
+func (r *Router) AfterFlush(key string, version versioned.Version, then func()) {
+	if record := r.records[key]; record == nil {
+		then()
+	} else {
+		record.waiters = append(record.waiters, flushWaiter{version, then})
+		r.flushRecord(record, sendingUrgently)
+	}
+}
+
 // scheduleFlush does nothing while a flush is in flight. Replacing that could keep a
 // busy record dirty for ever, so its commit schedules the next.
 func (r *Router) scheduleFlush(record *dirtyRecord, now time.Duration) {
@@ -123,8 +134,10 @@ func (r *Router) sendToVoters(record *dirtyRecord, copied *versioned.Copy, state
 func (r *Router) OnCommitted(key string, version versioned.Version) {
 	r.shared.overlaps.recordCommit(key)
 	if record := r.records[key]; record != nil {
+		r.releaseEntries(record, version)
+		record.notifyWaiters(version)
 		// The owner would only take cache misses to find that it knows of this commit.
-		if r.releaseEntries(record, version); record.HasCommitted(version) && !record.isAwaited {
+		if record.HasCommitted(version) && !record.isAwaited {
 			return
 		}
 	}

@@ -25,6 +25,22 @@ type dirtyRecord struct {
 	isScheduled bool
 	// isAwaited is set once Flush has promised a call of OnCommitted.
 	isAwaited bool
+	// waiters is in order of version.
+	waiters []flushWaiter
+}
+
+// flushWaiter is a call of Router.AfterFlush.
+type flushWaiter struct {
+	version versioned.Version
+	then    func()
+}
+
+func (d *dirtyRecord) notifyWaiters(flushed versioned.Version) {
+	for len(d.waiters) > 0 && d.waiters[0].version.Compare(flushed) <= 0 {
+		first := d.waiters[0]
+		d.waiters = d.waiters[1:]
+		first.then()
+	}
 }
 
 // addDirtyRecord precedes the first entry of key. The voters have been given sent.

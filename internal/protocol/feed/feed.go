@@ -33,7 +33,7 @@ var (
 
 // The limits of a Request and a Page.
 const (
-	DefaultCount, MaxCount = 1000, 10_000
+	MaxCount = 10_000
 	// FullPageBytes of keys and records end a page.
 	FullPageBytes = 4 << 20
 )
@@ -47,7 +47,7 @@ type Request struct {
 	Scope  clientapi.KeyScope
 	// Part, from 0, selects one of PartCount equal ranges of the partitions. A PartCount of 0 keeps the range of Cursor.
 	Part, PartCount int
-	// Count limits the changes. 0 means DefaultCount, and more than MaxCount means that.
+	// Count limits the changes. 0 or more than MaxCount means that.
 	Count int
 }
 

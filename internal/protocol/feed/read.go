@@ -21,7 +21,7 @@ var errNoMap = errors.New("the node has not joined its cluster")
 //
 //	close a time -> barrier -> survey -> scan, scan, ... -> page
 //
-// The first three are skipped where this node has just returned the cursor, in the middle of a round.
+// Only the first page of a round has the barrier. A later one begins with the scans, if this node has returned the previous page.
 type Read struct {
 	reader  *Reader
 	request Request
@@ -126,13 +126,15 @@ func (r *Read) handleClosure() error {
 		return r.finishPage()
 	case r.cursor.closure.ResetEpoch != r.closure.ResetEpoch:
 		return r.reportReset()
-	case !r.cursor.isInRound:
-		r.cursor.beginRound(r.closure)
+	case r.cursor.isInRound:
+		// The replies have brought this node's map up to that of the round, which the survey needs (F5).
+		return r.surveyPartitions()
 	}
+	r.cursor.beginRound(r.closure)
 	if err := r.checkRetention(); err != nil {
 		return err
 	}
-	r.beginCall(r.handleBarrier)
+	r.beginCall(r.surveyPartitions)
 	r.reader.host.BeginScan(r.timeout, func(err error) {
 		r.stepErr = err
 		r.endCall()
@@ -140,7 +142,7 @@ func (r *Read) handleClosure() error {
 	return nil
 }
 
-func (r *Read) handleBarrier() error {
+func (r *Read) surveyPartitions() error {
 	if r.stepErr != nil {
 		return r.stepErr
 	}
@@ -155,7 +157,7 @@ func (r *Read) handleBarrier() error {
 func (r *Read) beginPage() error {
 	r.builder = pageBuilder{
 		start: &r.cursor, scope: r.request.Scope, unchanged: r.progress.unchanged, nextPartition: r.cursor.partition,
-		maxCount: min(cmp.Or(r.request.Count, DefaultCount), MaxCount), expectedPartitionCount: r.progress.partitionCount,
+		maxCount: min(cmp.Or(r.request.Count, MaxCount), MaxCount), expectedPartitionCount: r.progress.partitionCount,
 	}
 	if len(r.request.Prefix) > clustermap.KeyBytesLimit {
 		r.builder.nextPartition = r.cursor.partitions.End // No key matches.

@@ -49,7 +49,7 @@ type Reader struct {
 	continuations []continuation
 }
 
-// continuation saves the next page of a round its barrier and its survey (F4).
+// continuation saves the next page of a round its survey (F5).
 type continuation struct {
 	cursor    string
 	unchanged clustermap.PartitionSet

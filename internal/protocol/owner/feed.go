@@ -7,6 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
@@ -50,6 +51,28 @@ func (shard *Shard) describeState(p *pipeline) DescribedCopy {
 		Value:    string(s.record),
 		Metadata: shard.encodeString(&recordMetadata{State: session.State{Token: session.Token{Token: stored.Token.Token}}}),
 	}}
+}
+
+func (j *job) hasDescribe() bool {
+	if j.forwarded != nil {
+		return slices.ContainsFunc(j.forwarded.Batch.Calls, func(call lookup.Call) bool { return call.IsDescribe })
+	}
+	_, isDescribe := j.task.request.Payload.(*Describe)
+	return isDescribe
+}
+
+// answerAfterFlush holds the result of j until the voters have its state, so that no later page shows an earlier one (F4).
+func (j *job) answerAfterFlush(shard *Shard, e *entry) {
+	key, held := e.key, *j
+	shard.replicator.AfterFlush(key, e.version, func() {
+		switch {
+		case !shard.beginCall() || held.isAbandoned():
+		case held.forwarded != nil:
+			held.answerBatch(shard.host, key)
+		default:
+			shard.tasks.complete(held.task, held.err)
+		}
+	})
 }
 
 func (d *Describe) decodeResult(encoded string) error {

@@ -146,8 +146,10 @@ type noTails struct{}
 func (noTails) AwaitsTail(clustermap.Incarnation, clustermap.PartitionID) bool { return false }
 func (noTails) EncodeEntries(string) string                                    { return "" }
 
-func (testReplicator) CanLog(string) bool { return false }
-func (testReplicator) Flush(string) bool  { return false }
+func (testReplicator) CanLog(string) bool                                    { return false }
+func (testReplicator) AfterFlush(_ string, _ versioned.Version, then func()) { then() }
+
+func (testReplicator) Flush(string) bool { return false }
 
 func (r testReplicator) Commit(key string, _, copied versioned.Copy, _ versioned.Source) int {
 	r.enqueue(key, copied.Version.Sequence, func() {

@@ -16,6 +16,7 @@ func TestResumeOffersKeptCopyAndThenDropsIt(t *testing.T) {
 	c.startSession(time.Minute)
 	c.execute(nodeB, record.Increment(1))
 	committed := c.stored[testKey]
+	committed.Time = 0 // Only the voters keep it (F1).
 
 	returned := c.nodes[c.rejoin(nodeA)]
 	unverified := returned.handles.unverified.byKey[testKey]

@@ -305,8 +305,12 @@ func (shard *Shard) finishJob(e *entry, j job) {
 		e.pipeline.unconfirmed = append(e.pipeline.unconfirmed, j)
 		return
 	}
+	if j.hasDescribe() {
+		j.answerAfterFlush(shard, e)
+		return
+	}
 	if j.forwarded != nil {
-		lookup.SendAnswer(shard.host, j.forwarded.Attempt, lookup.Answer{Key: e.key, AnswerKind: lookup.AnswerExecuted, BatchID: j.forwarded.Batch.ID, Outcomes: j.outcomes})
+		j.answerBatch(shard.host, e.key)
 		return
 	}
 	if j.isAcquire() && j.task == e.pipeline.acquirer {
@@ -314,6 +318,10 @@ func (shard *Shard) finishJob(e *entry, j job) {
 	}
 	e.recordAnswer(j.task)
 	shard.tasks.complete(j.task, j.err)
+}
+
+func (j *job) answerBatch(host Host, key string) {
+	lookup.SendAnswer(host, j.forwarded.Attempt, lookup.Answer{Key: key, AnswerKind: lookup.AnswerExecuted, BatchID: j.forwarded.Batch.ID, Outcomes: j.outcomes})
 }
 
 // abortPipeline fails the jobs of an entry that has been removed. The origin of a

@@ -53,6 +53,8 @@ type Replicator interface {
 	CanLog(key string) bool
 	// Flush reports whether the voters may lack a commit of key. If so, OnCommitted follows (L5).
 	Flush(key string) (isDirty bool)
+	// AfterFlush calls then once the voters have the committed version of key.
+	AfterFlush(key string, version versioned.Version, then func())
 	// Load reads no value if the voters have the version of kept, which may be nil (H26).
 	Load(key string, sequence uint64, entries string, kept *versioned.Copy)
 	Confirm(key string, sequence, id uint64)

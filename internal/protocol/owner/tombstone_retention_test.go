@@ -40,6 +40,7 @@ var (
 	fieldRetentions = map[string]fieldRetention{
 		"Copy.Header.Version.Sequence": {reason: "the home's sequences rise without it (O1)"},
 		"Copy.Header.Version.Counter":  {reason: "it starts again under each sequence"},
+		"Copy.Header.Time":             {reason: "the voters keep a tombstone for the change feed (F6)"},
 		"Copy.Header.Deadline":         derivedField,
 		"Copy.Header.Holder":           derivedField,
 		"Copy.Header.Tombstone":        derivedField,
