@@ -13,16 +13,15 @@ var pingPadding = strings.Repeat("\x00", paddingBytes)
 type bandwidthTest struct {
 	// sentAt is 0 unless a padded ping is outstanding. Its reply is late after timeout.
 	sentAt, timeout, answeredAt time.Duration
-	// wasLate is set if the last reply was late. A pause explains one such reply, but not two
-	// in a row, so delay is 0 unless the last two were.
-	wasLate bool
-	delay   time.Duration
+	// delay is 0 unless the last minLateTestCount replies were late, since a stall and a queue can explain fewer.
+	lateCount int
+	delay     time.Duration
 }
 
 // begin returns the padding of the next ping, which is empty unless a test is due.
 func (t *bandwidthTest) begin(config *Config, timeout, now time.Duration) (padding string) {
 	interval := min(bandwidthTestSpacing*max(t.delay, config.SlowRoundTrip), config.ConnectionTimeout)
-	needsRepetition := t.wasLate && t.delay == 0
+	needsRepetition := t.lateCount > 0 && t.delay == 0
 	if t.sentAt != 0 || now < t.answeredAt+interval && !needsRepetition {
 		return ""
 	}
@@ -36,9 +35,10 @@ func (t *bandwidthTest) recordReply(sentAt, now time.Duration) {
 		return
 	}
 	delay := now - t.sentAt
-	isLate := delay > t.timeout
-	if t.sentAt, t.delay = 0, 0; isLate && t.wasLate {
+	t.sentAt, t.delay, t.answeredAt = 0, 0, now
+	if delay <= t.timeout {
+		t.lateCount = 0
+	} else if t.lateCount++; t.lateCount >= minLateTestCount {
 		t.delay = delay
 	}
-	t.wasLate, t.answeredAt = isLate, now
 }

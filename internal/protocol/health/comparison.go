@@ -18,16 +18,24 @@ type FaultSignals map[clustermap.Incarnation]clustermap.Demotion
 // end of five ninths of all links. So the best observation must agree, which neither a
 // slow observer nor one bad link can raise.
 type observation struct {
-	// delays has every observer's delay, in ascending order.
-	delays []time.Duration
+	// delays has every observer's median, and peaks its longest recent round trip.
+	delays, peaks sortedDelays
 	// hasFastLink is set if some observer measures little more than its link's baseline.
 	hasFastLink bool
 }
 
-// exceeds reports whether most observers measure more than limit, and none under half of it.
+// sortedDelays has one measurement of each observer, in ascending order.
+type sortedDelays []time.Duration
+
+func (s *sortedDelays) add(delay time.Duration) {
+	index, _ := slices.BinarySearch(*s, delay)
+	*s = slices.Insert(*s, index, delay)
+}
+
+// exceed reports whether most observers measure more than limit, and none under half of it.
 // The medians of a throttled member vary, and the lowest of three is often just below limit.
-func (o observation) exceeds(limit time.Duration) bool {
-	return len(o.delays) >= minObserverCount && o.delays[(len(o.delays)-1)/2] > limit && o.delays[0] > limit/2
+func (s sortedDelays) exceed(limit time.Duration) bool {
+	return len(s) >= minObserverCount && s[(len(s)-1)/2] > limit && s[0] > limit/2
 }
 
 // CompareReports finds the slow members and disks (D2), and updates the overload signal (D4).
@@ -48,6 +56,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 	}
 	d.updateMinDurations(now)
 	d.markLoadedMembers()
+	d.updateStalls(interval, now)
 
 	signals := FaultSignals{}
 	for _, state := range d.members {
@@ -58,13 +67,14 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 			factor, signals[state.incarnation] = overloadDelayFactor, slowReasons
 		}
 		isSlow := d.hasSlowRoundTrips(state, factor, overallRoundTrip) && !d.isExplainedByZoneLoad(state)
-		if history := &state.histories[roundTripResource]; history.timer.recordSignal(&d.config, isSlow, interval, history.minDuration) {
+		roundTrips, disk := &state.histories[roundTripResource], &state.histories[diskResource]
+		if roundTrips.timer.recordSignal(isSlow, d.weighInterval(state, interval), d.config.getMaxSignalDuration()); roundTrips.isConfirmed() {
 			signals[state.incarnation] |= clustermap.Slow
 		}
 		if !state.isStable {
 			continue // It has no disk.
 		}
-		if history := &state.histories[diskResource]; history.timer.recordSignal(&d.config, d.hasSlowDisk(state, factor), interval, history.minDuration) {
+		if disk.timer.recordSignal(d.hasSlowDisk(state, factor), interval, d.config.getMaxSignalDuration()); disk.isConfirmed() {
 			signals[state.incarnation] |= clustermap.SlowDisk
 		}
 		if state.report.IsDiskFailed {
@@ -75,7 +85,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 	d.updateSaturation(interval, now, lease)
 	d.recordHandoverDelays(max(usualRoundTrip, overallRoundTrip), interval)
 	for _, state := range d.members {
-		state.lateness.recordSignal(signals[state.incarnation] != 0, now)
+		state.lateness.recordSignal(signals[state.incarnation] != 0 || state.delaysWrites(), now)
 	}
 	return signals
 }
@@ -102,7 +112,7 @@ func (d *Detector) hasSlowRoundTrips(state *memberState, factor, overallRoundTri
 	if !state.isStable {
 		compared, comparedRoundTrip = d.members, overallRoundTrip
 	}
-	return state.observed.exceeds(max(d.config.SlowRoundTrip, factor*comparedRoundTrip)) && state.observed.exceeds(factor*findUsualRoundTripWithout(state, compared))
+	return state.observed.delays.exceed(max(d.config.SlowRoundTrip, factor*comparedRoundTrip)) && state.observed.delays.exceed(factor*findUsualRoundTripWithout(state, compared))
 }
 
 func (d *Detector) hasSlowDisk(state *memberState, factor time.Duration) bool {
@@ -116,7 +126,7 @@ func (d *Detector) ListEvidence(incarnation clustermap.Incarnation) []any {
 		return nil
 	}
 	return []any{
-		"round_trips", state.observed.delays, "usual_round_trip", d.usualRoundTrip,
+		"round_trips", state.observed.delays, "usual_round_trip", d.usualRoundTrip, "peaks", state.observed.peaks,
 		"sync", state.report.SyncDelay, "usual_sync", d.usualSyncDelay, "read", state.report.ReadDelay, "usual_read", d.usualReadDelay,
 	}
 }
@@ -169,8 +179,8 @@ func (d *Detector) collectObservations() {
 		for _, roundTrip := range observer.report.RoundTrips {
 			if state := d.byIncarnation[roundTrip.Peer]; state != nil {
 				observed := &state.observed
-				observed.delays = append(observed.delays, roundTrip.Delay)
-				slices.Sort(observed.delays)
+				observed.delays.add(roundTrip.Delay)
+				observed.peaks.add(roundTrip.Peak)
 				observed.hasFastLink = observed.hasFastLink || !d.config.showsQueue(roundTrip.Delay, roundTrip.Baseline)
 			}
 		}

@@ -138,6 +138,7 @@ const (
 	// Tests are this many times SlowRoundTrip or their last delay apart, so that the six
 	// on a narrow link take under a fifth of its time.
 	bandwidthTestSpacing = 32
+	minLateTestCount     = 3
 )
 
 // Deadlines (M3, M14).

@@ -71,7 +71,10 @@ type memberState struct {
 	blockingTime time.Duration
 	saturation   saturation
 	lateness     lateness
-	histories    [resourceCount]signalHistory
+	// isStalling is set while stallTimer has reached Config.MaxTransientDuration, or half of it if the member is late (D12).
+	isStalling bool
+	stallTimer signalTimer
+	histories  [resourceCount]signalHistory
 	// hasZoneLoad is set while it has the work of many demoted members of its zone (D11).
 	hasZoneLoad bool
 	// observed is the result of the latest comparison.
@@ -97,6 +100,7 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 			}
 			if member.Demotion.Has(clustermap.Late) {
 				state.lateness.begin(d.config.LatenessHold, now)
+				state.stallTimer.duration = d.config.MaxTransientDuration // Stalls would take longer than that hold to show again.
 			}
 			if member.Demotion.Has(roundTripReasons) {
 				state.histories[roundTripResource].beginTransient(&d.config, now)

@@ -21,4 +21,4 @@ func (h *hold) begin(minDuration, now time.Duration) {
 	h.prolong(now)
 }
 
-func (h *hold) prolong(now time.Duration) { h.endsAt = now + h.duration }
+func (h *hold) prolong(now time.Duration) { h.endsAt = max(h.endsAt, now+h.duration) }

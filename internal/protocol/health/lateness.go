@@ -26,6 +26,8 @@ type lateness struct {
 	signalSince, comparedAt time.Duration
 	// overdueSince is 0 unless every renewal since then has reported an overdue sync.
 	overdueSince time.Duration
+	// isLasting is set if a signal of this demotion has lasted Config.MaxTransientDuration.
+	isLasting bool
 	hold
 }
 
@@ -41,6 +43,12 @@ func (l *lateness) recordOverdueSync(isOverdue bool, now time.Duration) {
 	}
 }
 
+// delaysWrites reports whether a member shows a signal that counts for its sets, although it may not for its other roles (D10, D12).
+func (s *memberState) delaysWrites() bool {
+	roundTrips := &s.histories[roundTripResource]
+	return roundTrips.isLate() || s.histories[diskResource].isLate() || s.saturation.timer.hasLasted(roundTrips.minDuration) || s.isStalling
+}
+
 // UpdateLateness marks the members that delay writes, those that have been silent longest first. Call it in each tick.
 func (d *Detector) UpdateLateness(now, lease time.Duration) {
 	var candidates []*memberState
@@ -48,6 +56,14 @@ func (d *Detector) UpdateLateness(now, lease time.Duration) {
 	for _, state := range d.stableMembers {
 		current := &state.lateness
 		isLate := d.showsLateness(state, countsOverdueSyncs, now, lease)
+		hasLasted := state.isStalling || state.histories[roundTripResource].timer.duration >= d.config.MaxTransientDuration
+		current.isLasting = hasLasted || current.isLasting && current.isActive(now)
+		// An overload hides the signal, just when its sets can least afford the member.
+		isLate = isLate || current.isLasting && current.isActive(now) && d.IsOverloaded(now) && d.canSpareDemotedMembers
+		// Among transient signals, a relapse would take long to count (D10).
+		if extraHold := transientHoldFactor * state.histories[roundTripResource].minDuration; isLate && extraHold > 0 && state.demotion.Has(roundTripReasons) {
+			current.endsAt = max(current.endsAt, now+d.config.LatenessHold+extraHold)
+		}
 		switch {
 		case state.demotion.Has(clustermap.Slow | clustermap.SlowDisk | clustermap.FailedDisk | clustermap.Saturated):
 			freeCount-- // It has left its sets for that reason.

@@ -138,6 +138,8 @@ type RoundTrip struct {
 	Delay time.Duration
 	// Baseline is the lowest recent round trip to that peer.
 	Baseline time.Duration
+	// Peak is the longest of the round trips of which Delay is the median (D12).
+	Peak time.Duration
 }
 
 // Code implements wire.Codable.
@@ -145,6 +147,9 @@ func (r *RoundTrip) Code(c *wire.Codec) {
 	wire.Uint(c, &r.Peer)
 	wire.Int(c, &r.Delay)
 	wire.Int(c, &r.Baseline)
+	if c.Version() >= 6 {
+		wire.Int(c, &r.Peak)
+	}
 }
 
 // Assessment is what the leader has concluded from all Reports. Each grant carries it.

@@ -106,8 +106,8 @@ func (m *Monitor) TickData(syncDelay time.Duration) {
 	if now >= m.sampler.nextSampleAt {
 		hasTestedLinks := m.needsLinkTests.Load() && current.self != 0 && m.refreshLinkSurvey(current, now)
 		m.report.Store(&Report{
-			RoundTrips: m.sampleRoundTrips(now), SyncDelay: syncDelay, ReadDelay: m.readDelay.load(), HasUntestedLinks: !hasTestedLinks,
-			Unreachable: m.links.unreachable, FailingLinkCount: m.links.counts.failing, IsInMinority: m.links.isInMinority,
+			RoundTrips: m.sampleRoundTrips(now), SyncDelay: m.overdueSync.excludePauses(syncDelay, now), ReadDelay: m.readDelay.load(),
+			HasUntestedLinks: !hasTestedLinks, Unreachable: m.links.unreachable, FailingLinkCount: m.links.counts.failing, IsInMinority: m.links.isInMinority,
 		})
 	}
 }

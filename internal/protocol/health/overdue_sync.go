@@ -12,6 +12,11 @@ type overdueSync struct {
 	isOverdue              atomic.Bool
 }
 
+// excludePauses limits the delay of a sync to the time for which the process has run.
+func (s *overdueSync) excludePauses(delay, now time.Duration) time.Duration {
+	return min(delay, now-time.Duration(s.runningSince.Load()))
+}
+
 // SetPendingSync takes the age of the sync in progress, or 0, once in each tick of the data loop.
 // Time in which the process was paused does not count, since that sync may have ended long ago.
 func (m *Monitor) SetPendingSync(age time.Duration) {
@@ -19,5 +24,5 @@ func (m *Monitor) SetPendingSync(age time.Duration) {
 	if now-time.Duration(state.tickedAt.Swap(int64(now))) > limit/2 {
 		state.runningSince.Store(int64(now))
 	}
-	state.isOverdue.Store(min(age, now-time.Duration(state.runningSince.Load())) >= limit)
+	state.isOverdue.Store(state.excludePauses(age, now) >= limit)
 }

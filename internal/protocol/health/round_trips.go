@@ -84,14 +84,14 @@ func (r *roundTrips) getBaseline() time.Duration {
 	return min(r.minimums[0], r.minimums[1])
 }
 
-// computeMedian needs a whole window, and a ping after since. Otherwise it returns the latest round trip.
+// summarizeSamples needs a whole window, and a ping after since. Otherwise median is the latest round trip.
 // An outstanding ping counts with its age, or with the latest round trip if that is longer,
 // because all samples are young if the window spans only one round trip.
-func (r *roundTrips) computeMedian(since, now time.Duration) (median time.Duration, isKnown bool) {
+func (r *roundTrips) summarizeSamples(since, now time.Duration) (median, peak time.Duration, isKnown bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.samples) < roundTripWindow || r.lastPingAt < since {
-		return r.lastDelay, false
+		return r.lastDelay, 0, false
 	}
 	var delays [roundTripWindow]time.Duration
 	for index, sample := range r.samples {
@@ -100,7 +100,7 @@ func (r *roundTrips) computeMedian(since, now time.Duration) (median time.Durati
 		}
 	}
 	slices.Sort(delays[:])
-	return delays[roundTripWindow/2], true
+	return delays[roundTripWindow/2], delays[roundTripWindow-1], true
 }
 
 // needsSample reports whether a ping is due. While no sample shows a queue, one for each PingInterval
@@ -116,10 +116,14 @@ func (r *roundTrips) needsSample(config *Config, isActive bool, now time.Duratio
 		})
 }
 
-// beginBandwidthTest returns the padding of the next ping.
+// beginBandwidthTest returns the padding of the next ping. Only a prompt reply before each test
+// shows that its size makes it late. One queue would otherwise delay several tests, whose result lasts for seconds.
 func (r *roundTrips) beginBandwidthTest(config *Config, timeout, now time.Duration) (padding string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.lastDelay > timeout {
+		return ""
+	}
 	return r.bandwidth.begin(config, timeout, now)
 }
 
@@ -186,13 +190,13 @@ func (m *Monitor) sampleRoundTrips(now time.Duration) (measured []RoundTrip) {
 	for _, peer := range sampler.observed {
 		ping, baseline := &Ping{Lane: wire.DataLane, SentAt: now}, peer.roundTrips.getBaseline()
 		isDue := peer.roundTrips.needsSample(&m.config, isActive, now)
-		delay, isKnown := peer.roundTrips.computeMedian(since, now)
+		delay, peak, isKnown := peer.roundTrips.summarizeSamples(since, now)
 		// Padding would only add to a queue. It begins before the window is full, or the first reports would show a narrow link as fast.
 		if limit := max(m.config.SlowRoundTrip, slowDelayFactor*baseline); baseline != 0 && delay <= limit && isDue {
 			ping.Padding = peer.roundTrips.beginBandwidthTest(&m.config, limit, now)
 		}
 		if isKnown {
-			measured = append(measured, RoundTrip{peer.getMember().Incarnation, max(delay, peer.roundTrips.getPaddedDelay()), baseline})
+			measured = append(measured, RoundTrip{peer.getMember().Incarnation, max(delay, peer.roundTrips.getPaddedDelay()), baseline, peak})
 		}
 		if isDue {
 			peer.roundTrips.recordPing(since, now)

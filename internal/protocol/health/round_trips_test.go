@@ -15,7 +15,7 @@ const testPingInterval, testSampleLifetime = 75 * time.Millisecond, 2 * time.Sec
 // sampleRoundTrips pings a peer that answers after delay, and returns each median that is known.
 func sampleRoundTrips(r *roundTrips, from, until, delay time.Duration) (medians []time.Duration) {
 	for now := from; now < until; now += testPingInterval {
-		if median, isKnown := r.computeMedian(now-testSampleLifetime, now); isKnown {
+		if median, _, isKnown := r.summarizeSamples(now-testSampleLifetime, now); isKnown {
 			medians = append(medians, median)
 		}
 		r.recordPing(now-testSampleLifetime, now)
@@ -79,4 +79,18 @@ func TestPingsAreRareUntilOneIsLate(t *testing.T) {
 	delay = 100 * time.Millisecond
 	n.run(time.Second, traffic)
 	require.GreaterOrEqual(t, n.nodes[0].GetReport().RoundTrips[0].Delay, delay)
+}
+
+// D2: the result of the tests of bandwidth would outlast the queue by seconds.
+func TestQueueIsNoNarrowLink(t *testing.T) {
+	for queueDuration := 300 * time.Millisecond; queueDuration < 2*time.Second; queueDuration += 100 * time.Millisecond {
+		n, traffic, delay := startTestNetwork(t, 2), flow{0, 1, wire.DataLane}, time.Duration(0)
+		n.getDelay = func(packet) time.Duration { return delay }
+		n.run(3*time.Second, traffic)
+		delay = 40 * time.Millisecond
+		n.run(queueDuration, traffic)
+		delay = 0
+		n.run(700*time.Millisecond, traffic)
+		require.Less(t, n.nodes[0].GetReport().RoundTrips[0].Delay, 40*time.Millisecond, "after a queue of %v", queueDuration)
+	}
 }

@@ -36,8 +36,9 @@ func (d *Detector) updateSaturation(interval, now, lease time.Duration) {
 	freeCount := len(d.stableMembers) / saturationDivisor
 	for _, state := range d.stableMembers {
 		current := &state.saturation
-		isShown := state.observed.exceeds(maxRoundTrip) && !d.isExplainedByZoneLoad(state)
-		if current.timer.recordSignal(&d.config, isShown, interval, state.histories[roundTripResource].minDuration) {
+		isShown := state.observed.delays.exceed(maxRoundTrip) && !d.isExplainedByZoneLoad(state)
+		current.timer.recordSignal(isShown, d.weighInterval(state, interval), d.config.getMaxSignalDuration())
+		if current.timer.hasLasted(confirmationFactor * state.histories[roundTripResource].minDuration) {
 			current.lateSince = cmp.Or(current.lateSince, now)
 		} else {
 			current.lateSince = 0

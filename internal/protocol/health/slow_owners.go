@@ -14,7 +14,7 @@ import (
 func (d *Detector) recordHandoverDelays(usualRoundTrip, interval time.Duration) {
 	limit := max(d.config.MaxRoundTrip, overloadDelayFactor*usualRoundTrip)
 	for _, state := range d.members {
-		if state.observed.exceeds(limit) {
+		if state.observed.delays.exceed(limit) {
 			state.blockingTime += interval
 		} else {
 			state.blockingTime = max(state.blockingTime-interval, 0)

@@ -122,6 +122,48 @@ func TestStutteringMemberIsDemotedAmongTransientDelays(t *testing.T) {
 	}
 }
 
+// startNoisyFleet returns 24 members after a minute of transient delays. The first answers after getRoundTrip from then on.
+func startNoisyFleet(getRoundTrip func() time.Duration) *fleetTest {
+	test, isStarted := newFleetTest(24), false
+	test.delayMembersInTurn(1)
+	getTransientRoundTrip := test.getRoundTrip
+	test.getRoundTrip = func(index int) time.Duration {
+		switch {
+		case index > 0:
+			return getTransientRoundTrip(index)
+		case isStarted:
+			return getRoundTrip()
+		default:
+			return promptRoundTrip
+		}
+	}
+	test.run(time.Minute)
+	isStarted = true
+	return test
+}
+
+// Its queue drains for a second after it has left.
+func TestMemberThatIsPromptOutsideItsSetsKeepsItsHomes(t *testing.T) {
+	roundTrip := delayedRoundTrip
+	test := startNoisyFleet(func() time.Duration { return roundTrip })
+	test.run(test.config.MaxTransientDuration + time.Second)
+	roundTrip = promptRoundTrip
+	for range 11 {
+		require.Equal(t, clustermap.Late, test.members[0].Demotion)
+		test.run(time.Second)
+	}
+	test.run(2 * time.Second)
+	require.Zero(t, test.members[0].Demotion)
+}
+
+func TestCongestedMemberLeavesItsSetsSoonerAmongTransientDelays(t *testing.T) {
+	test := startNoisyFleet(func() time.Duration { return 2 * time.Second })
+	test.run(1300 * time.Millisecond)
+	require.Equal(t, clustermap.Late, test.members[0].Demotion)
+	test.run(1200 * time.Millisecond)
+	require.Equal(t, clustermap.Saturated, test.members[0].Demotion)
+}
+
 func TestSlowZoneIsDemotedAsSoonAsOneSlowMember(t *testing.T) {
 	test := newFleetTest(24)
 	test.getRoundTrip = func(index int) time.Duration {

@@ -14,7 +14,7 @@ func (d *Detector) markLoadedMembers() {
 	for _, state := range d.stableMembers {
 		counts := byZone[state.zone]
 		if counts.total++; state.demotion.Has(roundTripReasons) {
-			if counts.demoted++; !state.histories[roundTripResource].isShown {
+			if counts.demoted++; !state.histories[roundTripResource].weakTimer.isShown && !state.isStalling {
 				counts.prompt++
 			}
 		}
@@ -28,5 +28,5 @@ func (d *Detector) markLoadedMembers() {
 
 // isExplainedByZoneLoad reports whether the work of demoted members can explain the round trips of a member.
 func (d *Detector) isExplainedByZoneLoad(state *memberState) bool {
-	return state.hasZoneLoad && !state.observed.exceeds(max(d.config.PingInterval, overloadDelayFactor*d.usualRoundTrip))
+	return state.hasZoneLoad && !state.observed.delays.exceed(max(d.config.PingInterval, overloadDelayFactor*d.usualRoundTrip))
 }

@@ -49,6 +49,6 @@ func TestSaturatedMemberShedsWorkInOverloadAndKeepsItsOtherRoles(t *testing.T) {
 func TestOnlySlowestQuarterShedsWork(t *testing.T) {
 	c := startCluster(t, 9)
 	c.reportOverload(map[*testNode]time.Duration{c.nodes[6]: 400 * time.Millisecond, c.nodes[7]: 500 * time.Millisecond, c.nodes[8]: 600 * time.Millisecond})
-	c.run(health.DefaultConfig().MaxTransientDuration)
+	c.run(2 * health.DefaultConfig().MaxTransientDuration)
 	require.Equal(t, c.nodes[7:], c.listDemotedAs(clustermap.Saturated))
 }

@@ -7,19 +7,21 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// probationFactor times Config.RebalanceDelay is how long a member gains no homes after it was slow.
+// probationFactor times Config.RebalanceDelay is how long a member gains no homes after it was slow or expelled.
 const probationFactor = 5
 
 // probations has the time from which each member may gain homes again, or never while it is demoted (D8). It may
 // only seem prompt because it has no roles, and as the member with the fewest homes it would get all of the next crash.
+// A process that rejoins after its expulsion has a backlog, and its handles to resume.
 type probations map[clustermap.Incarnation]time.Duration
 
 // update follows the members of draft.
 func (p probations) update(config *Config, draft *clustermap.Map, now time.Duration) {
 	for member := range draft.ListStableMembers() {
+		hasJustRejoined := member.JoinEpoch == draft.Epoch && member.GetProcess() != member.Incarnation
 		if member.Demotion.Has(clustermap.Slow | clustermap.Saturated | clustermap.Late) {
 			p[member.Incarnation] = never
-		} else if p[member.Incarnation] == never {
+		} else if p[member.Incarnation] == never || hasJustRejoined {
 			p[member.Incarnation] = now + probationFactor*config.RebalanceDelay
 		}
 	}

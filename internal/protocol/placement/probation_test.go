@@ -34,3 +34,14 @@ func TestMembersOnProbationGainHomesIfTheyAreMost(t *testing.T) {
 	c.expel("n3")
 	require.Equal(t, 96/3, c.measureDistribution().maxHomes)
 }
+
+func TestRejoinedProcessGainsHomesOnlyAfterProbation(t *testing.T) {
+	c := newSettledCluster(t, 6, 1, 96)
+	process := c.findIncarnations("n1")[0]
+	c.expel("n1")
+	c.apply(Input{Joiners: []Joiner{{Name: "n1", Zone: "z1", Process: process}}})
+	c.run(8 * time.Second)
+	require.False(t, c.isHome("n1"))
+	c.run(3 * time.Second)
+	require.Equal(t, 96/6, c.measureDistribution().minHomes)
+}

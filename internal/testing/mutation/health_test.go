@@ -184,7 +184,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"D2 a fast observer does not count", "membership.TestDemotionNeedsTwoObserversAndLastingFaultSignal",
-		replaceText("protocol/health", " && o.delays[0] > limit/2", ""),
+		replaceText("protocol/health", " && s[0] > limit/2", ""),
 	},
 	{
 		"D4 an overload demotes like any other time", "membership.TestOverloadDemotesOnlyExtremeOutlier",

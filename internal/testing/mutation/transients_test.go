@@ -4,7 +4,7 @@ package mutation
 var transientMutations = []mutation{
 	{
 		"D10 a transient signal demotes", "health.TestTransientDelaysDemoteOnlyTheFirstFewMembers",
-		forceTrue("protocol/health#recordSignal", "t.duration >= minDuration"),
+		forceTrue("protocol/health#hasLasted", "t.duration >= minDuration"),
 	},
 	{
 		"D10 a gap resets the time of a signal", "health.TestStutteringMemberIsDemotedAmongTransientDelays",
@@ -13,6 +13,30 @@ var transientMutations = []mutation{
 	{
 		"D10 the members of a slow zone delay each other's demotion", "health.TestSlowZoneIsDemotedAsSoonAsOneSlowMember",
 		replaceText("protocol/health", "transientCount-shownCounts[state.zone]", "transientCount"),
+	},
+	{
+		"D10 homes move as soon as the member leaves its sets", "health.TestMemberThatIsPromptOutsideItsSetsKeepsItsHomes",
+		replaceText("protocol/health", "confirmationFactor * state.histories[roundTripResource].minDuration", "state.histories[roundTripResource].minDuration"),
+	},
+	{
+		"D10 a congested member waits as long as any", "health.TestCongestedMemberLeavesItsSetsSoonerAmongTransientDelays",
+		replaceText("protocol/health", "return weight * interval", "return interval"),
+	},
+	{
+		"D10 transient signals do not prolong lateness", "health.TestMemberThatIsPromptOutsideItsSetsKeepsItsHomes",
+		forceFalse("protocol/health", "extraHold > 0"),
+	},
+	{
+		"D2 a queue counts as a narrow link", "health.TestQueueIsNoNarrowLink",
+		forceFalse("protocol/health", "r.lastDelay > timeout"),
+	},
+	{
+		"D12 a member that stalls stays in its sets", "simulator.TestStallingMemberLeavesItsSetsAndKeepsItsHomes",
+		forceFalse("protocol/health#delaysWrites", "s.isStalling"),
+	},
+	{
+		"D6 an overload restores a member that stalls", "simulator.TestStallingMemberStaysOutOfItsSetsInOverload",
+		forceFalse("protocol/health#UpdateLateness", "d.IsOverloaded(now)"),
 	},
 	{
 		"D11 demotions spread through a zone", "health.TestDemotionsDoNotSpreadThroughZone",
@@ -25,6 +49,10 @@ var transientMutations = []mutation{
 	{
 		"D8 a restored member gains homes at once", "placement.TestRestoredMemberGainsHomesOnlyAfterProbation",
 		replaceText("protocol/placement", "now + probationFactor*config.RebalanceDelay", "now"),
+	},
+	{
+		"D8 a rejoined process gains homes at once", "placement.TestRejoinedProcessGainsHomesOnlyAfterProbation",
+		replaceText("protocol/placement", " || hasJustRejoined", " || false && hasJustRejoined"),
 	},
 	{
 		"D8 few members get all homes", "placement.TestMembersOnProbationGainHomesIfTheyAreMost",
