@@ -47,7 +47,7 @@ type Config struct {
 	// MaxAcquireWait is the longest that an unconditional acquire can wait in this node
 	// without yielding to those that have arrived since (H24).
 	MaxAcquireWait time.Duration
-	// HandoverCost is the time that a draining node allows for each of its handles.
+	// HandoverCost is the time that a shard needs to hand one record over, with its share of the node's other work.
 	HandoverCost time.Duration
 	// TurnTimeout is how long one turn can hold back other requests.
 	TurnTimeout time.Duration
@@ -153,7 +153,7 @@ func DefaultConfig() Config {
 		MaxRetriesPerTick: 256,
 		HandoverTimeout:   2 * time.Second,
 		MaxAcquireWait:    200 * time.Millisecond,
-		HandoverCost:      125 * time.Microsecond,
+		HandoverCost:      25 * time.Microsecond,
 		TurnTimeout:       250 * time.Millisecond,
 		AuditInterval:     5 * time.Minute,
 

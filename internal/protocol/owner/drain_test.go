@@ -8,6 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/sharding"
 )
 
 func newAbruptDrainCluster(t *testing.T) *testCluster {
@@ -51,4 +52,12 @@ func TestAbruptDrainHandsNothingOver(t *testing.T) {
 
 	require.Zero(t, c.nodes[nodeB].Stats().MovesOut)
 	require.EqualValues(t, 2, c.execute(nodeA, record.Increment(1)).Number)
+}
+
+// The default period of a drain is at most a minute.
+func TestDefaultDrainOfMillionHandlesHandsThemOver(t *testing.T) {
+	for _, shardCount := range []int{1, 4, sharding.MaxCount} {
+		config := DefaultConfig().ForShard(sharding.Assignment{Count: shardCount})
+		require.Less(t, time.Duration(1_000_000/shardCount)*config.HandoverCost, time.Minute)
+	}
 }

@@ -113,7 +113,5 @@ func (c Config) ForShard(shard sharding.Assignment) Config {
 	for _, window := range []*int{&c.MaxLocalWrites, &c.MaxLookups, &c.MaxOtherCommits} {
 		*window = max(shard.DivideLimit(*window), *window/minWindowShare)
 	}
-	// The shards hand their records over to the same peers.
-	c.HandoverCost *= time.Duration(shard.GetCount())
 	return c
 }
