@@ -232,3 +232,28 @@ func TestMirrorStopsAtOversizedRecordAndDeletesExtraKeysInNextCopy(t *testing.T)
 	_, err = standby.Lock(ctx, "only-locked", "name", "other", time.Hour)
 	require.NoError(t, err)
 }
+
+func TestIdleTimeoutOfConnectedDeviceStartsAtPromotion(t *testing.T) {
+	const idleTimeout = 200 * time.Millisecond
+	ctx := t.Context()
+	source := serveWithUsers(t, testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0))
+	standby := serveWithUsers(t, backuptest.StartStandby(t, testcluster.Options{Nodes: 1}).Node(0))
+	handle, err := source.Acquire(ctx, "device")
+	require.NoError(t, errors.Join(err, handle.Set(ctx, "session")))
+	_, err = handle.ExpireWhenIdle(ctx, idleTimeout)
+	require.NoError(t, err)
+	stop, _ := startMirror(t, source.buildMirrorArguments("reader"), standby.buildFlags("all"))
+	standby.waitUntilCurrent()
+	stop()
+
+	time.Sleep(3 * idleTimeout)
+	internal := node.From(standby.Node)
+	page, err := internal.Scan(ctx, internal.Map().HashKey("device"), "", node.ScanOptions{IsRestore: true})
+	require.NoError(t, err)
+	require.Len(t, page.Entries, 1)
+	runTransfer(t, exitSuccess, standby.buildFlags("all"), "promote")
+	require.Eventually(t, func() bool {
+		count, err := standby.Count(ctx)
+		return err == nil && count == 0
+	}, testcluster.Timeout, testcluster.PollInterval)
+}

@@ -51,11 +51,23 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps restarting. Its log says why."
       - alert: RoamkvNodeNotReady
-        expr: roamkv_ready == 0
+        expr: roamkv_ready == 0 unless roamkv_standby == 1
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} runs but cannot serve. Its status page says why."
+      - alert: RoamkvStandbyBehind
+        expr: min by (job) (roamkv_mirror_lag_seconds) > 30
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A promotion would lose the source's writes of the last {{ $value | humanizeDuration }}. Check 'roamkv mirror'."
+      - alert: RoamkvStandbyIncomplete
+        expr: max by (job) (roamkv_mirror_complete) == 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby has no complete copy of its source. Check 'roamkv mirror'."
       - alert: RoamkvNodeExpelledWhileRunning
         expr: increase(roamkv_joins_total[30m]) > 1.5
         # increase() extrapolates the first join of a new target to more than 1.

@@ -157,3 +157,18 @@ tests:
           - exp_labels: {job: roamkv, severity: warning}
             exp_annotations:
               summary: "30 events are not being acknowledged. Their subscribers are absent, failing or too slow."
+  - name: a standby alerts for its lag, and not for refusing clients
+    interval: 1m
+    input_series:
+      - {series: 'roamkv_ready{job="roamkv", instance="a"}', values: 0x30}
+      - {series: 'roamkv_standby{job="roamkv", instance="a"}', values: 1x30}
+      - {series: 'roamkv_mirror_lag_seconds{job="roamkv", instance="a"}', values: 1x19 60x10}
+    alert_rule_test:
+      - {eval_time: 19m, alertname: RoamkvNodeNotReady}
+      - {eval_time: 19m, alertname: RoamkvStandbyBehind}
+      - eval_time: 25m
+        alertname: RoamkvStandbyBehind
+        exp_alerts:
+          - exp_labels: {job: roamkv, severity: critical}
+            exp_annotations:
+              summary: "A promotion would lose the source's writes of the last 1m 0s. Check 'roamkv mirror'."

@@ -23,20 +23,26 @@ func runWithCrashedVoters(t *testing.T, test func(t *testing.T, c *cluster, cras
 			c := newCluster(t, 1, 12, func(config *Config) { config.MaxFormatVersion = formatVersion })
 			c.startAll()
 			c.waitUntilPlacedAndStable()
-			for _, partition := range c.latestMap.Partitions {
-				voters := c.filterNodes(func(node *testNode) bool { return clustermap.HasReplica(partition.Voters, node.self) })
-				if !slices.ContainsFunc(voters, func(node *testNode) bool { return node.layer.coordinator != nil }) {
-					for _, node := range voters {
-						node.crash()
-					}
-					c.waitUntilStable()
-					test(t, c, voters, partition.CountRequiredVoters()-1)
-					return
-				}
-			}
-			t.Fatal("every partition has a coordinator among its voters")
+			crashed, partition := c.crashVotersOfPartition()
+			test(t, c, crashed, partition.CountRequiredVoters()-1)
 		})
 	}
+}
+
+// crashVotersOfPartition chooses a partition that has no coordinator among its voters.
+func (c *cluster) crashVotersOfPartition() ([]*testNode, *clustermap.Partition) {
+	for _, partition := range c.latestMap.Partitions {
+		voters := c.filterNodes(func(node *testNode) bool { return clustermap.HasReplica(partition.Voters, node.self) })
+		if !slices.ContainsFunc(voters, func(node *testNode) bool { return node.layer.coordinator != nil }) {
+			for _, node := range voters {
+				node.crash()
+			}
+			c.waitUntilStable()
+			return voters, partition
+		}
+	}
+	c.t.Fatal("every partition has a coordinator among its voters")
+	return nil, nil
 }
 
 func (c *cluster) countDeclared(nodes []*testNode) (declaredCount int) {

@@ -23,6 +23,10 @@ var standbyMutations = []mutation{
 		forceTrue("protocol/core", "!plane.shard.HasFencedWrite()"),
 	},
 	{
+		"M30 a mirror continues after a loss of data", "membership.TestLossOfDataMakesStandbyNeedFullCopy",
+		skipStatement("protocol/membership/leader", "next.RequireFullCopy()"),
+	},
+	{
 		"M31 an owner runs a mirror's write after the promotion", "simulator.TestRaceMirrorWriteReachesOwnerAfterPromotion",
 		forceFalse("protocol/owner#isFencedMirrorWrite", "settings.Standby.PromotedTerm != 0"),
 	},

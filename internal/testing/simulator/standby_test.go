@@ -24,14 +24,14 @@ func runOnStandby(t *testing.T, steps func(s *script, key string, owner, other *
 		others := s.listOthers(s.getHome(key))
 		s.beginMirrorCopy(farSourceTerm)
 		s.runFor(s.settings.leaseDuration)
-		s.await("the first write", s.startMirrorWrite(others[0], key, 1, 1))
+		s.await("the first write", s.startMirrorWrite(others[0], key, 1))
 		steps(s, key, others[0], others[1])
 	})
 }
 
-func (s *script) startMirrorWrite(n *node, key string, epoch int64, counter uint64) (isDone func() bool) {
+func (s *script) startMirrorWrite(n *node, key string, counter uint64) (isDone func() bool) {
 	hasResult := false
-	n.process.submitUnchecked(makeMirrorWrite(n.process, key, epoch, counter), func(error) { hasResult = true })
+	n.process.submitUnchecked(makeMirrorWrite(n.process, key, 1, counter), func(error) { hasResult = true })
 	return func() bool { return hasResult }
 }
 
@@ -76,7 +76,7 @@ func TestPromotionGivesOwnedRecordNewSequence(t *testing.T) {
 func TestRaceTermEndsWhileRecordOfStandbyWaitsToLeave(t *testing.T) {
 	runOnStandby(t, func(s *script, key string, first, other *node) {
 		held := s.holdMessages("replication.WriteRequest")
-		s.startMirrorWrite(first, key, 1, 2)
+		s.startMirrorWrite(first, key, 2)
 		s.promoteStandby()
 		s.runFor(s.settings.leaseDuration / 4)
 		require.False(t, first.process.core.HasFencedMirror(s.invariants.newest.Epoch))
@@ -98,7 +98,7 @@ func TestRaceMirrorWriteReachesOwnerAfterPromotion(t *testing.T) {
 	runOnStandby(t, func(s *script, key string, _, other *node) {
 		heal := s.cutBothWays([]*node{other}, []*node{s.getHome(key)})
 		held := s.holdMessages("lookup.Request")
-		isDone := s.startMirrorWrite(other, key, 1, 2)
+		isDone := s.startMirrorWrite(other, key, 2)
 		s.promoteStandby()
 		heal()
 		s.releaseMessages(held)
@@ -110,7 +110,7 @@ func TestRaceMirrorWriteReachesOwnerAfterPromotion(t *testing.T) {
 func TestCopyFencesWritesOfEarlierCopy(t *testing.T) {
 	runOnStandby(t, func(s *script, key string, first, other *node) {
 		held := s.holdMessages("replication.WriteRequest")
-		s.startMirrorWrite(first, key, 1, 2)
+		s.startMirrorWrite(first, key, 2)
 		s.beginMirrorCopy(farSourceTerm)
 		epoch := s.invariants.newest.Epoch
 		s.runFor(s.settings.leaseDuration / 4)
@@ -118,7 +118,7 @@ func TestCopyFencesWritesOfEarlierCopy(t *testing.T) {
 		s.releaseMessages(held)
 		s.await("the fence", func() bool { return s.hasFencedMirror(epoch) })
 
-		s.await("the late write", s.startMirrorWrite(other, key, 1, 3))
+		s.await("the late write", s.startMirrorWrite(other, key, 3))
 		require.Equal(t, "2", s.retryUnchecked(key, true, record.Get()).Value)
 	})
 }
