@@ -26,16 +26,20 @@ func (p *pendingView) installPending(install func(*view)) {
 	}
 }
 
-// installInShards returns once all shards have next, a later view of their incarnation. It waits only
-// for those that nobody else has locked since. The owner is first, because new homes await its reports (O8).
+// installInShards returns once all shards have next, a later view of their incarnation. The owner's begin
+// first, because new homes await their reports (O8).
 func (c *Core) installInShards(next *view) {
-	planes := make([]installingPlane, 0, len(c.shards)+len(c.voter.shards))
-	for _, plane := range c.shards {
-		planes = append(planes, plane)
-	}
-	for _, plane := range c.voter.shards {
-		planes = append(planes, plane)
-	}
+	offerView(c.shards, next)
+	// The first shard of the voter stores the disk's marks before any other writes under next (R8).
+	offerView(c.voter.shards[:1], next)
+	awaitViews(c.voter.shards[:1])
+	offerView(c.voter.shards[1:], next)
+	awaitViews(c.voter.shards[1:])
+	awaitViews(c.shards)
+}
+
+// offerView makes next pending in planes, and installs it in those that are not locked.
+func offerView[P installingPlane](planes []P, next *view) {
 	for _, plane := range planes {
 		plane.getPendingView().next.Store(next)
 	}
@@ -44,6 +48,10 @@ func (c *Core) installInShards(next *view) {
 			plane.unlock()
 		}
 	}
+}
+
+// awaitViews waits only for the planes that nobody else has locked since offerView.
+func awaitViews[P installingPlane](planes []P) {
 	for _, plane := range planes {
 		if plane.getPendingView().next.Load() != nil {
 			plane.lock()
