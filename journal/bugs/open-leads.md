@@ -24,13 +24,12 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - With counters of 5 bits in the simulator, the renewal of a home term (M24) seemed to starve while every pass of the planner changed the map. A real term has 2^27 sequences left when its renewal is due.
 - Two runs of the history checker on heavily overloaded cores missed its limit of 90 s for a recovery. They were not traced, and later runs of those sizes recovered.
 
-## Stated limits that have a fix left to try
+## Stated limits
 
-A model reviewed these limits of the manual, and found none of them impossible to remove.
+Of five limits that a model found removable, four were fixed as K1180 to K1183. These parts were not:
 
-| Limit | Fix |
-|---|---|
-| In a flood, a cancellation is noticed only at the result or the deadline (B7) | Poll the contexts, for an estimated 7% of a core for each 25,000 callers |
-| With an empty one of three coordinators, a recovery waits for every member (M29) | With five or more nodes, store the position on one more |
+- **With an empty one of three coordinators, a recovery waits for every member (M29).** Storing each position on one more node would let it do without one. That matters only after three failures at once, with three zones of which two have one node.
+  Every replica set there has both of those nodes. So if one of them is the empty one, the absent member's partitions have one current disk, and wait for it anyway (R4). The cost would be a round trip and a sync before each map, which is on the path of every failover.
+- **A proxy that delays the rest of a go-redis pipeline** needs a pause after every write, which [costs](k1181-pause-skipped-at-known-size.md) over 90% of the rate.
 
 The status does not say that a plain restart repairs a node whose log was damaged before its checkpoint. One small run of `dense-power-loss-6` on a busy machine took 40 s to become ready, which was not traced.

@@ -53,10 +53,13 @@ const (
 
 // completion lets a goroutine wait for a request without allocating.
 type completion struct {
+	// done is raised once stepCount is 0, and earlier by the cancellationPoller.
 	done   wakeup.Signal
 	onDone func(*owner.Request)
 	// stepCount is 1 for the request, plus 1 for a cancellation that refers to it.
 	stepCount atomic.Int32
+	// callCount counts the calls that have ended without watching their contexts.
+	callCount atomic.Uint32
 	callState
 }
 
@@ -129,6 +132,7 @@ func (n *Node) beginCall(ctx context.Context, request *owner.Request) *completio
 	}
 	if waiter.hasShortTimeout && n.callers.shortTimeoutCount.Add(1) >= floodCallerCount {
 		waiter.pacer, waiter.ctx = n.failures, ctx
+		n.cancellations.addCall(waiter)
 	} else {
 		waiter.contextDone = ctx.Done()
 	}
@@ -153,17 +157,21 @@ func (n *Node) postCall(request *owner.Request, waiter *completion) {
 	}
 }
 
-// waitForResult returns false if the watched context ends first.
+// waitForResult returns false if the watched context ends first, or the unwatched one is cancelled.
 func (n *Node) waitForResult(waiter *completion) bool {
-	if waiter.contextDone == nil {
-		<-waiter.done
-		return true
-	}
-	select {
-	case <-waiter.done:
-		return true
-	case <-n.sharedContexts.choose(waiter.contextDone):
-		return false
+	for {
+		if waiter.contextDone == nil {
+			<-waiter.done
+		} else {
+			select {
+			case <-waiter.done:
+			case <-n.sharedContexts.choose(waiter.contextDone):
+				return false
+			}
+		}
+		if isDone := waiter.stepCount.Load() == 0; isDone || waiter.ctx != nil && isCancelled(waiter.ctx) {
+			return isDone
+		}
 	}
 }
 
@@ -178,7 +186,9 @@ func (n *Node) abandonCall(ctx context.Context, request *owner.Request, waiter *
 	if waiter.stepCount.CompareAndSwap(1, 2) && n.postCommand(command{request: request, cancelled: waiter}) {
 		n.flushSoon()
 	}
-	<-waiter.done
+	for waiter.stepCount.Load() != 0 {
+		<-waiter.done
+	}
 	return true
 }
 
@@ -186,6 +196,9 @@ func (n *Node) abandonCall(ctx context.Context, request *owner.Request, waiter *
 func (n *Node) endCall(request *owner.Request, waiter *completion) {
 	if waiter.batch != nil {
 		waiter.batch.callers.Done()
+	}
+	if waiter.pacer != nil {
+		waiter.callCount.Add(1)
 	}
 	if waiter.hasShortTimeout {
 		n.callers.shortTimeoutCount.Add(-1)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -83,4 +84,39 @@ func TestFloodOfShortDeadlinesReportsOutcomesTruthfully(t *testing.T) {
 		})
 	}
 	require.NoError(t, callers.Wait())
+}
+
+// K1183: the core is blocked, so only the cancellation can end these calls.
+func TestCancelledCallInFloodIsWithdrawn(t *testing.T) {
+	const callerCount = 4200
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
+	unblock := blockCore(cluster.Internal(0), "key")
+	ctx, cancel := context.WithCancel(t.Context())
+	failures, startedCount := make(chan error, callerCount), new(atomic.Int32)
+	for range callerCount {
+		go func() { failures <- cluster.Node(0).Set(floodContext{ctx, startedCount}, "key", "value") }()
+	}
+	assert.Eventually(t, func() bool { return startedCount.Load() >= callerCount }, testcluster.Timeout, time.Millisecond)
+
+	cancel()
+
+	assert.Eventually(t, func() bool { return len(failures) == callerCount }, testcluster.Timeout, time.Millisecond)
+	unblock()
+	for range callerCount {
+		require.ErrorIs(t, <-failures, roamkv.ErrUnavailable)
+	}
+	stored, err := cluster.Node(0).Get(t.Context(), "key")
+	require.NoError(t, err)
+	require.False(t, stored.Exists())
+}
+
+// floodContext always has half a second left, and counts the calls that have asked for that.
+type floodContext struct {
+	context.Context
+	startedCount *atomic.Int32
+}
+
+func (c floodContext) Deadline() (time.Time, bool) {
+	c.startedCount.Add(1)
+	return time.Now().Add(500 * time.Millisecond), true
 }

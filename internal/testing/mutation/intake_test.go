@@ -82,4 +82,8 @@ var intakeMutations = []mutation{
 		"B7 failures of sleeping callers return at once", "node.TestBatchWakesSleepingCallers",
 		forceFalse("runtime/node", "c.pacer.deferWakeup(c)"),
 	},
+	{
+		"B7 a cancellation in a flood wakes nobody", "node.TestCancelledCallInFloodIsWithdrawn",
+		skipStatement("runtime/node", "n.cancellations.addCall(waiter)"),
+	},
 }
