@@ -96,7 +96,7 @@ func (m *Monitor) surveyLinks(current *directory) {
 func (m *Monitor) checkSilence(peer *Peer, sizeFactor int32, now time.Duration) {
 	switch silence := peer.dataPath.silence.Load(); {
 	case silence == 0:
-	case silence >= sizeFactor+2, peer.awaitsMarker() && now-peer.firstMarkerAt.load() > m.testTimeout.load():
+	case silence >= sizeFactor+2, peer.awaitsMarker() && now-peer.firstMarkerAt.load() > m.dataRouter.getRoundTimeout():
 		m.dataRouter.beginSearch(peer, causeSilence, now)
 	case silence >= sizeFactor:
 		peer.dataPath.silence.CompareAndSwap(silence, silence+1)

@@ -201,6 +201,16 @@ func (r *router) testRelay(peer, relay *Peer, now time.Duration) {
 	}
 }
 
+// getRoundTimeout grows with the cluster for the data lane. All members may be testing one late
+// node, and that node all of them, through the very link whose queue has made it late.
+func (r *router) getRoundTimeout() time.Duration {
+	timeout := r.monitor.testTimeout.load()
+	if r.lane != wire.ControlLane {
+		timeout *= time.Duration(r.monitor.directory.Load().sizeFactor)
+	}
+	return timeout
+}
+
 // beginRound starts the timeout of the next round. Another connection has a shorter queue,
 // so a relay would take frames around a queue that B5 must see. Where one is likely, the
 // current path therefore gets more time.
@@ -212,7 +222,7 @@ func (r *router) beginRound(peer *Peer, now time.Duration) {
 	if now < current.queueingUntil || m.expectsQueue(peer) || r.awaitsHandshake(peer) {
 		factor = maxBackoffFactor
 	}
-	s.waited, s.timeout = s.waited+s.timeout, time.Duration(factor)*m.testTimeout.load()
+	s.waited, s.timeout = s.waited+s.timeout, time.Duration(factor)*r.getRoundTimeout()
 	s.nextRoundAt = now + s.timeout
 }
 
@@ -220,7 +230,7 @@ func (r *router) beginRound(peer *Peer, now time.Duration) {
 // itself may have caused that one. A queue of handshakes grows with the cluster, and tests of relays would lengthen it.
 func (r *router) extendFirstRound(peer *Peer) bool {
 	s := &peer.getPath(r.lane).search
-	timeout := maxBackoffFactor * r.monitor.testTimeout.load() * time.Duration(r.monitor.directory.Load().sizeFactor)
+	timeout := maxBackoffFactor * r.getRoundTimeout()
 	if s.roundCount != 1 || s.timeout >= timeout || !r.awaitsHandshake(peer) {
 		return false
 	}
@@ -271,7 +281,7 @@ func (r *router) testAlternatives(peer, relay *Peer, now time.Duration) {
 	if current.answeredTestAt < current.lastTestAt {
 		current.replyCount = 0
 	}
-	current.lastTestAt, current.nextTestAt = now, now+maxBackoffFactor*r.monitor.testTimeout.load()
+	current.lastTestAt, current.nextTestAt = now, now+maxBackoffFactor*r.getRoundTimeout()
 	peer.sendPing(nil, test)
 	if relay.isReliable() {
 		return

@@ -55,7 +55,9 @@ type Barrier struct {
 	byIncarnation map[clustermap.Incarnation]*witness
 	// unsent has those for which needed may exceed requested.
 	unsent []*witness
-	stats  Stats
+	// askedCount has the witnesses that owed a recent answer at the last Tick, and those that were asked since. overdueCount is of that Tick.
+	askedCount, overdueCount int
+	stats                    Stats
 	// message is reused, because it escapes to the encoder.
 	message Exchange
 }
@@ -106,7 +108,7 @@ func (b *Barrier) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarna
 // of partition are late, or if there are none. The caller then submits its read.
 func (b *Barrier) JoinRound(partition clustermap.PartitionID, ticket Ticket) Round {
 	for _, candidate := range b.quorums.Load().listCandidates(partition) {
-		if candidate != nil && !candidate.isLate() {
+		if b.mayAsk(candidate) && !candidate.isLate() {
 			b.askWitnesses(candidate, ticket)
 			return candidate.joinRound(ticket, &b.stats)
 		}
@@ -118,7 +120,7 @@ func (b *Barrier) JoinRound(partition clustermap.PartitionID, ticket Ticket) Rou
 // The caller repeats it at each tick and after each map, until the ticket is confirmed.
 func (b *Barrier) RequestTicket(partition clustermap.PartitionID, ticket Ticket) {
 	for _, candidate := range b.quorums.Load().listCandidates(partition) {
-		if candidate == nil {
+		if !b.mayAsk(candidate) {
 			continue
 		}
 		if b.askWitnesses(candidate, ticket); !candidate.isLate() {
@@ -127,9 +129,19 @@ func (b *Barrier) RequestTicket(partition clustermap.PartitionID, ticket Ticket)
 	}
 }
 
+// mayAsk takes a candidate, which may be nil. An owner whose own link or processor is saturated sees its holders as
+// late. In a large cluster its reads would then ask hundreds of voters, and saturate it and them further (O26).
+func (b *Barrier) mayAsk(candidate *quorum) bool {
+	log := b.quorums.Load().log
+	return candidate != nil && (log == nil || candidate == log || b.askedCount < maxAskedWitnesses)
+}
+
 func (b *Barrier) askWitnesses(asked *quorum, ticket Ticket) {
 	for _, w := range asked.witnesses {
 		if w.needed = max(w.needed, ticket); w.needed > w.requested && !w.isUnsent {
+			if !w.owesAnswer() {
+				b.askedCount++
+			}
 			w.isUnsent, b.unsent = true, append(b.unsent, w)
 			b.hasUnsentRequests.Store(true)
 		}
@@ -193,11 +205,20 @@ func (b *Barrier) recordAnswer(w *witness, echo Ticket) (hasConfirmed bool) {
 
 // Tick finds the late witnesses, ends the rounds that wait for them, and repeats their requests.
 func (b *Barrier) Tick() {
-	now := b.host.Now().Monotonic
+	now, log := b.host.Now().Monotonic, b.quorums.Load().log
+	var voterSpacing time.Duration
+	if b.overdueCount > maxPromptRetries {
+		voterSpacing = time.Duration(b.overdueCount) * maxRetryInterval / maxPromptRetries
+	}
+	b.askedCount, b.overdueCount = 0, 0
 	for _, w := range b.witnesses {
+		if w.owesAnswer() && now < w.inFlight[0].sentAt+maxAskedTime {
+			b.askedCount++
+		}
 		if !w.isOverdue(now) {
 			continue
 		}
+		b.overdueCount++
 		if !w.isLate {
 			w.isLate = true
 			b.stats.LateWitnesses++
@@ -205,7 +226,7 @@ func (b *Barrier) Tick() {
 				affected.endRounds()
 			}
 		}
-		if w.isRetryDue(now) {
+		if w.isRetryDue(now) && (now >= w.requestedAt+voterSpacing || log != nil && slices.Contains(log.witnesses, w)) {
 			b.sendExchange(w.incarnation, Exchange{Request: b.startRequest(w)})
 		}
 	}

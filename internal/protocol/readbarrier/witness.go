@@ -16,6 +16,11 @@ const (
 	maxLatency       = 100 * time.Millisecond
 	// The interval between the requests to a late witness doubles up to maxRetryInterval.
 	maxRetryInterval = 200 * time.Millisecond
+	// More than maxPromptRetries overdue witnesses share the rate of that many, because their common cause is a queue.
+	maxPromptRetries = 8
+	// An owner with a log asks no further voter while maxAskedWitnesses owe an answer. One counts for at most maxAskedTime, since it may be dead.
+	maxAskedWitnesses = 64
+	maxAskedTime      = 2 * time.Second
 	// Beyond maxTimedRequests in flight, a request shares the time of the one before it.
 	maxTimedRequests = 256
 

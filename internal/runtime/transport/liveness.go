@@ -44,6 +44,8 @@ type liveness struct {
 	// silentChecks counts the checks without a read since a write, and
 	// readOnlyChecks the consecutive checks with a read but no write.
 	silentChecks, readOnlyChecks int
+	// sizeFactor is that of the last check, or 0.
+	sizeFactor int
 }
 
 // activityFlag is set by every read or write, and cleared by every check.
@@ -59,8 +61,9 @@ func (f *activityFlag) set() {
 // long silence has just ended.
 func (l *liveness) check() (frame string, isLateAnswer bool) {
 	hasRead, hasWritten := l.hasRead.Swap(false), l.hasWritten.Swap(false)
+	sizeFactor := max(l.sizeFactor, 1)
 	if hasRead {
-		isLateAnswer, l.silentChecks = l.silentChecks >= lateAnswerChecks, 0
+		isLateAnswer, l.silentChecks = l.silentChecks >= lateAnswerChecks*sizeFactor, 0
 	} else if hasWritten || l.silentChecks > 0 {
 		l.silentChecks++
 	}
@@ -71,7 +74,7 @@ func (l *liveness) check() (frame string, isLateAnswer bool) {
 	case l.readOnlyChecks >= echoAfterChecks:
 		// On a slow link, the peer's echo request waits behind the frames that are arriving.
 		return heartbeatFrame, false
-	case l.silentChecks >= echoAfterChecks:
+	case l.silentChecks >= echoAfterChecks*sizeFactor && l.silentChecks%sizeFactor == 0:
 		return echoRequestFrame, false
 	default:
 		return "", isLateAnswer
@@ -84,8 +87,9 @@ func (t *Transport) runLivenessChecks() {
 		connections := slices.DeleteFunc(t.listConnections(), func(c *connection) bool {
 			return c.link == nil || !c.liveness.isPolled.Load() || c.isRetired.Load()
 		})
-		hasLateAnswer := false
+		hasLateAnswer, sizeFactor := false, t.getSizeFactor()
 		for _, connection := range connections {
+			connection.applySizeFactor(sizeFactor)
 			// A starved poller leaves input unread for seconds. That input still shows
 			// that the connection works, and the heartbeat shows it to the peer.
 			if !connection.liveness.hasRead.Load() && connection.socket.hasUnreadInput() {
@@ -96,7 +100,7 @@ func (t *Transport) runLivenessChecks() {
 				connection.sendOwnFrame(frame)
 			}
 		}
-		t.closeSilentConnections(connections, limit.update(hasLateAnswer))
+		t.closeSilentConnections(connections, limit.update(hasLateAnswer)*sizeFactor)
 	}
 }
 

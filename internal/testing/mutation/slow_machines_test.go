@@ -91,6 +91,22 @@ var slowMachineMutations = []mutation{
 		replaceText("protocol/health", "delays = delays[1:]", "delays = delays[0:]"),
 	},
 	{
+		"O26 a saturated owner asks every voter", "readbarrier.TestOwnerWithoutAnswersAsksFewVoters",
+		forceTrue("protocol/readbarrier", "b.askedCount < maxAskedWitnesses"),
+	},
+	{
+		"O26 each late voter gets its own repetitions", "readbarrier.TestOwnerWithoutAnswersAsksFewVoters",
+		forceFalse("protocol/readbarrier", "b.overdueCount > maxPromptRetries"),
+	},
+	{
+		"O26 dead voters keep reads from the others", "readbarrier.TestDeadVotersDoNotKeepReadsFromOthers",
+		forceTrue("protocol/readbarrier", "now < w.inFlight[0].sentAt+maxAskedTime"),
+	},
+	{
+		"M15 the tests of a large cluster are as frequent", "health.TestQueueOfHandshakesGetsTimeForSizeOfCluster",
+		skipStatement("protocol/health", "timeout *= time.Duration(r.monitor.directory.Load().sizeFactor)"),
+	},
+	{
 		"H15 all members ask the oldest", "membership.TestAbsencesSpreadAlongTree",
 		replaceText("protocol/membership/member", "(index - 1) / m.Config.FanOut", "0"),
 	},

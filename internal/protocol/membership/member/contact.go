@@ -29,6 +29,21 @@ type contactPoll struct {
 	witnesses map[clustermap.Incarnation]bool
 	// nextQueryAt is 0 while the contact is recent.
 	nextQueryAt time.Duration
+	roundCount  int
+}
+
+// isAsked reports whether the present round asks the member at position. A large cluster first asks five eighths, which usually
+// suffice, then the rest, and then pauses. Without a leader all members poll, and their queries would delay its election.
+func (p *contactPoll) isAsked(position, sizeFactor int) bool {
+	const partCount, firstPartCount = 8, 5
+	switch round := p.roundCount % sizeFactor; {
+	case sizeFactor == 1:
+		return true
+	case position%partCount < firstPartCount:
+		return round == 0
+	default:
+		return round == 1
+	}
 }
 
 // HasContact reports whether the incarnation self may take data messages. It is safe for concurrent use.
@@ -70,14 +85,16 @@ func (m *Member) tickContact() {
 	case m.Now.Monotonic < poll.nextQueryAt:
 		return
 	case poll.witnesses == nil || !m.Now.Before(poll.startedAt.Add(timeout)) || m.Now.HasJumpedSince(poll.startedAt):
-		poll.startedAt, poll.witnesses = m.Now, map[clustermap.Incarnation]bool{}
+		poll.startedAt, poll.witnesses, poll.roundCount = m.Now, map[clustermap.Incarnation]bool{}, 0
 	}
 	poll.nextQueryAt = m.Now.Monotonic + timeout/pollsPerTimeout
+	position := int(m.maps.self)
 	for member := range m.maps.current.ListStableMembers() {
-		if member.Incarnation != m.maps.self && !poll.witnesses[member.Incarnation] {
+		if position++; member.Incarnation != m.maps.self && !poll.witnesses[member.Incarnation] && poll.isAsked(position, m.maps.current.GetSizeFactor()) {
 			m.Host.Send(member.Address, &messages.ContactMessage{Asker: m.maps.self, Witness: member.Incarnation, StartedAt: poll.startedAt.Monotonic})
 		}
 	}
+	poll.roundCount++
 	m.addWitness(m.maps.self)
 }
 
