@@ -19,8 +19,9 @@ const (
 	measurementWindow = 50 * time.Millisecond
 	// trialWindow replaces it when pacing begins, so that a failed trial delays few calls.
 	trialWindow = 10 * time.Millisecond
-	// minPacedRate is the frames per second from which a round finds several.
-	minPacedRate = 1000
+	// minPacedRate is the frames per second from which a round finds several. It exceeds the two
+	// acknowledgements in each round that one sequential caller gets, whose rate pacing would only lower.
+	minPacedRate = 2500
 	// minRetainedShare is the share of the frame rate that pacing must retain.
 	minRetainedShare = 0.6
 	// After maxPacedTime the pacer measures the unpaced rate again.
@@ -85,7 +86,7 @@ func (p *pacer) decidePacing(rate float64, now time.Duration) (isPacing bool) {
 		}
 		p.unpacedRate, p.switchAt = rate, now+maxPacedTime
 		return true
-	case rate < minRetainedShare*p.unpacedRate:
+	case rate < max(minRetainedShare*p.unpacedRate, minPacedRate):
 		p.switchAt = now + p.trialDelay
 		p.trialDelay = min(max(4*p.trialDelay, measurementWindow), maxTrialDelay)
 		return false

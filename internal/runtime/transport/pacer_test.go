@@ -28,4 +28,5 @@ func TestPacerPacesOnlyDenseTrafficThatKeepsItsRate(t *testing.T) {
 	require.Zero(t, measurePacedShare(0, 0), "idle")
 	require.Greater(t, measurePacedShare(5, 5), 0.98, "independent devices")
 	require.Less(t, measurePacedShare(10, 2), 0.03, "clients that wait for each reply")
+	require.Less(t, measurePacedShare(3, 2), 0.03, "one caller, which pacing slows by only a third")
 }
