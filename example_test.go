@@ -117,6 +117,24 @@ func ExampleNode_Scan() {
 	// Output: greeting hello
 }
 
+func ExampleNode_Changes() {
+	ctx, node, closeNode := openExampleNode()
+	defer closeNode()
+
+	cursor := "" // now; a program that restarts passes the last page's Cursor
+	for page, err := range node.Changes(ctx, cursor, roamkv.ChangeFilter{Prefix: "device:"}) {
+		exitOnError(err)
+		if cursor == "" {
+			exitOnError(node.Set(ctx, "device:42", "online"))
+		}
+		if cursor = page.Cursor; len(page.Changes) > 0 {
+			fmt.Println(page.Changes[0].Key, page.Changes[0].Record.Value())
+			break
+		}
+	}
+	// Output: device:42 online
+}
+
 func ExampleWithRequestID() {
 	ctx, node, closeNode := openExampleNode()
 	defer closeNode()

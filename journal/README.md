@@ -68,6 +68,7 @@ Decisions are in `design/`, series of measurements in `measurements/`, and bugs 
 - [A write sends only the changed bytes](design/patches.md): R11
 - [Scans return only committed state](design/scans.md): R16, R18
 - [Scans filter at the voters, and read many partitions at once](design/scan-filters.md): R16, B8
+- [The change feed is a scan by the time of each write](design/change-feed.md): F1 to F7, R16
 - [Partitions are placed greedily, in groups](design/placement.md): R10
 - [A slow voter leaves the quorums at once](design/slow-voter.md): R17
 - [Half of the nodes store the copies](design/voter-subset.md): R12

@@ -29,10 +29,17 @@ func (s logState) isEqual(other logState) bool {
 	return s.syncMarks == other.syncMarks && maps.Equal(s.copies, other.copies)
 }
 
+// The first untimedKeyCount keys have no write time, so a log with only those stays in the base format.
+const untimedKeyCount = 12
+
 // mutateRandomly applies one mutation to both the model and the log.
 func (s *logState) mutateRandomly(random *rand.Rand, l *Log, keyCount int) {
 	// Low keys are hot, so that compaction finds both live and dead entries.
-	target := partitionKey{random.Uint32N(testPartitionCount), fmt.Sprint("key", random.IntN(1+random.IntN(keyCount)))}
+	partition, keyIndex, writeTime := random.Uint32N(testPartitionCount), random.IntN(1+random.IntN(keyCount)), int64(0)
+	if keyIndex >= untimedKeyCount {
+		writeTime = 1_800_000_000_000 + random.Int64N(1000)
+	}
+	target := partitionKey{partition, fmt.Sprint("key", keyIndex)}
 	base, found := s.copies[target]
 	switch choice := random.IntN(20); {
 	case choice == 0:
@@ -43,7 +50,7 @@ func (s *logState) mutateRandomly(random *rand.Rand, l *Log, keyCount int) {
 		l.Remove(target.partition, target.key)
 	case choice > 11 && found:
 		copied := base
-		copied.Version.Counter++
+		copied.Version.Counter, copied.Time = base.Version.Counter+1, writeTime
 		copied.Tombstone, copied.Metadata = choice >= 18, strings.Repeat("p", random.IntN(3))
 		if copied.Log = (versioned.Log{}); choice > 13 {
 			appended := fmt.Sprint(choice)
@@ -58,7 +65,7 @@ func (s *logState) mutateRandomly(random *rand.Rand, l *Log, keyCount int) {
 		s.copies[target] = versioned.Copy{
 			Header: versioned.Header{
 				Version:  versioned.Version{Sequence: random.Uint64(), Counter: random.Uint64N(9)},
-				Deadline: random.Int64N(9) - 1, Holder: random.Uint64N(9), Tombstone: choice == 6,
+				Deadline: random.Int64N(9) - 1, Holder: random.Uint64N(9), Time: writeTime, Tombstone: choice == 6,
 			},
 			Value:    strings.Repeat(fmt.Sprint(random.IntN(10)), random.IntN(400)),
 			Metadata: strings.Repeat("m", random.IntN(3)),

@@ -1,0 +1,101 @@
+package mutation
+
+// feedMutations break the change feed.
+var feedMutations = []mutation{
+	{
+		"F1 a write has no time", "simulator.TestFeedReturnsWritesDeletionsAndExpiries",
+		skipStatement("protocol/owner", "p.sentBuffer.Time = shard.getWriteTime()"),
+	},
+	{
+		"F1 a write may have a closed time", "owner.TestWriteIsLaterThanClosedTime",
+		replaceText("protocol/owner", "max(n.now.UnixMilli(), n.closedTime+1)", "n.now.UnixMilli()"),
+	},
+	{
+		"F1 the feed is read in format 5", "simulator.TestFeedNeedsFormat6",
+		append(forceFalse("protocol/feed#checkRequest", "!current.HasWriteTimes()"), forceFalse("protocol/core#CloseTime", "!plane.view.clusterMap.HasWriteTimes()")...),
+	},
+	{
+		"F2 a time is closed while a write is in flight", "simulator.TestRaceWriteIsInFlightWhileRoundBegins",
+		forceFalse("protocol/owner#CloseTime", "p.sent.Time <= closedTime"),
+	},
+	{
+		"F2 a pending reply closes the time", "feed.TestCloseRepeatsRequestUntilEveryMemberHasClosed",
+		forceTrue("protocol/feed#HandleReply", "!reply.IsPending"),
+	},
+	{
+		"F2 a round has no barrier", "simulator.TestFeedReturnsWriteThatIsOnlyInLog",
+		replaceText("protocol/feed#handleClosure", "r.beginCall(r.surveyPartitions)", "if true { return r.surveyPartitions() }; r.beginCall(r.surveyPartitions)"),
+	},
+	{
+		"F2 a round ignores a join", "feed.TestRoundAfterJoinBeginsAtJoinFloor",
+		forceFalse("protocol/feed#beginRound", "next.LastIncarnation != r.closure.LastIncarnation"),
+	},
+	{
+		"F2 the join floor comes from a later map", "feed.TestRaceGrantIsOfLaterMapThanClose",
+		forceFalse("protocol/feed#advanceClose", "timeline.GetEpoch() > current.Epoch"),
+	},
+	{
+		"F3 a round omits deletions", "simulator.TestFeedReturnsWritesDeletionsAndExpiries",
+		forceFalse("protocol/replication#AddCommitted", "p.keepsTombstones"),
+	},
+	{
+		"F3 a round ends at its closed time", "feed.TestRoundReturnsKeyThatIsWrittenAgainAfterItsClosure",
+		replaceText("protocol/feed#scanPartitions", "maxTimeLead.Milliseconds()", "1"),
+	},
+	{
+		"F3 a closed set settles a key without a sole source", "replication.TestScanOfChangesDoubtsClosedSetWithoutSoleSource",
+		forceFalse("protocol/replication#listSettlingSets", "scanning.scan.valueSource == 0"),
+	},
+	{
+		"F3 a voter does not list a copied key", "replication.TestScanOfChangesReturnsCopyThatCameFromClosedSet",
+		skipStatement("protocol/replication", "v.partitions[task.partition].recentChanges.add(entry.Key, entry.Copy.Time)"),
+	},
+	{
+		"F3 a voter trusts a list that has dropped writes", "replication.TestWorkOfScanOfChangesFollowsWrites",
+		skipStatement("protocol/replication", "r.completeAfter = max(r.completeAfter, dropped.time)"),
+	},
+	{
+		"F4 the feed trusts a doubtful copy", "simulator.TestFeedOmitsWriteThatNeverCommits",
+		replaceText("protocol/replication#mergeScanReplies", "if slices.ContainsFunc(settlingSets,", "if keepsTombstones || slices.ContainsFunc(settlingSets,"),
+	},
+	{
+		"F4 an owner describes a record before its flush", "simulator.TestOwnerDescribesRecordAfterItsFlush",
+		forceFalse("protocol/owner#finishJob", "j.hasDescribe()"),
+	},
+	{
+		"F5 a voter that lacks writes reports no change", "replication.TestOnlyVoterWithEveryWriteReportsPartitionAsUnchanged",
+		forceTrue("protocol/replication#ListUnchangedPartitions", "configuration.IsSoleSource(v.member)"),
+	},
+	{
+		"F5 a round scans every partition", "simulator.TestFeedScansOnlyPartitionsWithChanges",
+		skipStatement("protocol/feed#surveyPartitions", "r.progress.unchanged = unchanged"),
+	},
+	{
+		"F6 a purge ignores the floor", "replication.TestPurgeStopsAtChangeFloor simulator.TestDeletionStaysInFeedForRetention",
+		forceTrue("protocol/replication", "header.Time <= changeFloor"),
+	},
+	{
+		"F6 a cursor before the floor is accepted", "simulator.TestDeletionStaysInFeedForRetention feed.TestRaceFloorPassesCursorDuringScans",
+		forceFalse("protocol/feed#checkRetention", "partition.ChangeFloor > r.cursor.after"),
+	},
+	{
+		"F7 an accepted loss keeps the cursors", "simulator.TestAcceptedDataLossIsGap",
+		forceFalse("protocol/membership/leader#updateFeed", "next.DataLoss.Epoch > current.Epoch"),
+	},
+	{
+		"F7 a loss of unsynced writes keeps the cursors", "simulator.TestCursorOutlastsRestartOfAllNodesUnlessWritesMayBeLost",
+		forceFalse("protocol/membership/leader#updateFeed", "mayLoseUnsyncedWrites(current, delta)"),
+	},
+	{
+		"F7 a step back keeps the cursors", "simulator.TestStepBackOfTimeIsGap",
+		forceTrue("protocol/membership/leader#proposeTime", "!l.awaitsFeedReset(commit)"),
+	},
+	{
+		"F7 a step back keeps the floors", "simulator.TestStepBackOfTimeIsGap",
+		skipStatement("protocol/membership/leader#updateFeed", "clearChangeFloors(current, delta)"),
+	},
+	{
+		"R16 a late copy counts for a closed set", "replication.TestRaceWriteReachesOnlyClosedMembersAfterCopy",
+		forceTrue("protocol/replication#mergeScanReplies", "lateOn&set.members == 0"),
+	},
+}
