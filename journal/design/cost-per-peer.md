@@ -51,6 +51,25 @@ After a crash of all 48 nodes on three cores, the devices' retries kept thousand
 Four nodes had no data connection 20 s after their restart, and the mesh took 56 s. A yield now adds a slot for each 16 ms that it has lasted. In two runs the mesh then took 14 and 24 s.
 The devices resumed after 38 s in one of those, and not within the run in the other: their retries still saturate such cores ([K31](../bugs/k31-slow-recovery-on-starved-cores.md)).
 
+## The first run on 125 machines
+
+`growth-crashes-1000`, then with 2 million devices and 125,000 operations/s, at 5a787430. The machines hashed from 880 to 6,775 MB/s. The cluster formed in 6 s, and loaded in 43 s, 17 of which waited for a few machines.
+It then collapsed, with two false expulsions and 926,000 unfinished operations, and no violation.
+
+A machine's tunnel sent at most 24,000 packets/s, or 13,000 on a slow one, and the steady load took 10,000: at 125 operations/s for each node nothing shares a packet, so each costs 7 frames.
+Four machines were saturated before any fault. The benchmark waited 5 s for one of them to select a node, and then released 5 s of operations at once.
+
+| Frames a second for each node | Steady | Collapsed | Cause | Change |
+|---|---|---|---|---|
+| Read barrier | 250 | 2,900 | With its holders late, every read asked three voters, and each late voter was asked five times a second | At most 64 are asked, and all share 40 repetitions a second (O26) |
+| Pings and relayed frames | 70 | 3,300 | 1,000 peers tested each late node, and it tested them all, after a quarter of a lease | Tests and markers wait by the size factor |
+| Polls for contact | 0 | 1,400 | Repeated to all silent members twice a second | Five eighths first, and one repetition in 4 s |
+| Open data connections | 999 | 326 | A queue of 2 to 3 s outlasted `TCP_USER_TIMEOUT` | It grows to 10 s, and echo requests wait by the size factor |
+
+Each of these was a constant rate for each late peer, so a node whose own link was the cause multiplied it by 1,000. The price is that a link which really breaks in such a cluster is relayed after 3 s more.
+
+`FindMember` is most of the time that a map's installation takes. It now searches only as many members as there are gaps between the incarnations: 17 ns in place of 60 among 1,000 members after three crashes.
+
 ## Not built
 
 | Option | Why not |

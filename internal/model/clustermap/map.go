@@ -176,9 +176,16 @@ func HashKey(key string, partitionCount int) PartitionID {
 
 // FindMember returns the member with the given incarnation, or nil.
 func (m *Map) FindMember(incarnation Incarnation) *Member {
+	lastIndex := len(m.Members) - 1
+	if lastIndex < 0 || incarnation < m.Members[0].Incarnation || incarnation > m.Members[lastIndex].Incarnation {
+		return nil
+	}
+	// Incarnations are distinct integers, so the range of the index is only as wide as their gaps.
+	lowest := lastIndex - int(min(m.Members[lastIndex].Incarnation-incarnation, Incarnation(lastIndex)))
+	highest := int(min(incarnation-m.Members[0].Incarnation, Incarnation(lastIndex)))
 	// slices.BinarySearchFunc would copy each Member that it visits.
-	index := sort.Search(len(m.Members), func(index int) bool { return m.Members[index].Incarnation >= incarnation })
-	if index == len(m.Members) || m.Members[index].Incarnation != incarnation {
+	index := lowest + sort.Search(highest-lowest, func(offset int) bool { return m.Members[lowest+offset].Incarnation >= incarnation })
+	if m.Members[index].Incarnation != incarnation {
 		return nil
 	}
 	return &m.Members[index]

@@ -102,3 +102,17 @@ func TestSearchesOfControlLaneReuseTheirRelays(t *testing.T) {
 	require.Greater(t, firstCount, 2)
 	require.Len(t, contacted, firstCount)
 }
+
+// B4
+func TestMarkersOfLargeClusterAreRepeatedLessOften(t *testing.T) {
+	countMarkers := func(memberCount int) (markerCount int) {
+		n := newTestNetwork(t, memberCount)
+		n.getDelay = func(packet) time.Duration { markerCount++; return 0 }
+		for range 1000 {
+			n.now += tickInterval
+			n.nodes[0].FindPeer("1").HasConsumed(n.now)
+		}
+		return markerCount
+	}
+	require.InDelta(t, countMarkers(3)/2, countMarkers(130), 2)
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"syscall"
@@ -60,6 +61,7 @@ func addRecentlyExpelled(current *clustermap.Map, expulsions []clustermap.Expuls
 			expected.Members = append(expected.Members, expulsion.Member)
 		}
 	}
+	slices.SortFunc(expected.Members, func(a, b clustermap.Member) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
 	return &expected
 }
 
