@@ -24,11 +24,12 @@ type feedHost struct{ *Core }
 func (h feedHost) CloseTime(timeout time.Duration, done func(feed.Closure, error)) {
 	plane := h.lockShardOfPartition(0)
 	defer plane.unlock()
-	if plane.logs == nil || plane.awaitsRestore() {
+	switch {
+	case plane.logs == nil || plane.awaitsRestore():
 		done(feed.Closure{}, plane.getWaitError())
-	} else if !plane.view.clusterMap.HasWriteTimes() {
+	case !plane.view.clusterMap.HasWriteTimes():
 		done(feed.Closure{}, feed.ErrUnsupported)
-	} else {
+	default:
 		plane.logs.feedPoller.CloseTime(min(timeout, clientapi.MaxDuration), done)
 	}
 }

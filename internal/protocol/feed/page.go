@@ -9,7 +9,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 	"github.com/roamkv/roamkv/internal/protocol/session"
@@ -116,17 +115,14 @@ func (b *pageBuilder) addResults(current *clustermap.Map) error {
 func (b *pageBuilder) addEntry(scan *partitionScan, entry *replication.Entry, current *clustermap.Map) error {
 	// A scan cannot start after the empty key.
 	isReturned := b.start.hasKey && scan.partition == b.start.partition && entry.Key <= b.start.lastKey
-	if isReturned || !b.scope.ContainsKey(entry.Key) {
+	// An owner describes a key that nobody has written without a time (F1).
+	if isReturned || entry.Copy.Time == 0 || !b.scope.ContainsKey(entry.Key) {
 		return nil
 	}
-	change := Change{Key: entry.Key, Record: record.Record(entry.Copy.Value), Version: entry.Copy.Version, Time: entry.Copy.Time}
 	token, err := owner.DecodeToken(entry.Copy.Metadata)
+	change := Change{Key: entry.Key, Record: record.Record(entry.Copy.Value), Version: entry.Copy.Version, Time: entry.Copy.Time, Token: token}
 	if err = cmp.Or(err, change.Record.Validate()); err != nil {
 		return err
-	}
-	// The read of an absent key may store a tombstone (O17).
-	if change.Token = token; token == 0 && !change.Record.Exists() && change.Record.Revision() == (versioned.Version{}) {
-		return nil
 	}
 	if process, _ := session.DecodeAttachment(entry.Copy.Holder); process != 0 {
 		if change.IsHeld = true; current.FindMemberByProcess(process) != nil {

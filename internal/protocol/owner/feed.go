@@ -13,18 +13,24 @@ import (
 
 // This file is the owner's part of the change feed (docs/protocol/feed.md).
 
-// getWriteTime returns the Time of a write that starts now (F1).
-func (n *shardState) getWriteTime() int64 { return max(n.now.UnixMilli(), n.closedTime+1) }
+// getWriteTime returns the Time of a write of the latest state of p that starts now (F1).
+// That is 0 for a tombstone that only a read has stored (O17), which is no change.
+func (n *shardState) getWriteTime(p *pipeline) int64 {
+	if stored := p.latest.record; !stored.Exists() && stored.Revision() == (versioned.Version{}) && p.latest.getMetadata().Token.Token == 0 {
+		return 0
+	}
+	return max(n.now.UnixMilli(), n.closedTime+1)
+}
 
 // CloseTime gives all later writes a time after closedTime, and reports whether no write up to it is in flight (F2).
 func (shard *Shard) CloseTime(closedTime int64) (isClosed bool) {
 	shard.closedTime = max(shard.closedTime, closedTime)
-	return !slices.ContainsFunc(shard.pipelines, func(p *pipeline) bool { return p.sent != nil && p.sent.Time <= closedTime })
+	return !slices.ContainsFunc(shard.pipelines, func(p *pipeline) bool { return p.sent != nil && p.sent.Time != 0 && p.sent.Time <= closedTime })
 }
 
 // Describe reads the committed state of a record for the change feed, and does not move it (F4).
 type Describe struct {
-	// Result has no request log, and of the metadata only the token. Its Time is that of the read.
+	// Result has no request log, and of the metadata only the token. Its Time is that which a write would get.
 	Result DescribedCopy
 }
 
@@ -47,7 +53,7 @@ func (shard *Shard) describeState(p *pipeline) DescribedCopy {
 		stored = decodeMetadata(s.metadata)
 	}
 	return DescribedCopy{versioned.Copy{
-		Header:   versioned.Header{Version: s.version, Holder: s.holder, Time: shard.getWriteTime(), Tombstone: !s.record.Exists()},
+		Header:   versioned.Header{Version: s.version, Holder: s.holder, Time: shard.getWriteTime(p), Tombstone: !s.record.Exists()},
 		Value:    string(s.record),
 		Metadata: shard.encodeString(&recordMetadata{State: session.State{Token: session.Token{Token: stored.Token.Token}}}),
 	}}

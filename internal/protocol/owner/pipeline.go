@@ -266,7 +266,7 @@ func (shard *Shard) advancePipeline(e *entry) {
 	p.awaitsTime = !shard.now.IsSynchronized()
 	if p.isDirty && p.sent == nil && !p.awaitsTime && shard.admitter.admitCommit(e) {
 		p.sentBuffer = shard.encodeState(p)
-		p.sentBuffer.Time = shard.getWriteTime()
+		p.sentBuffer.Time = shard.getWriteTime(p)
 		p.sent, p.isDirty, p.processedBytes = &p.sentBuffer, false, 0
 		p.committing, p.uncommitted = p.uncommitted, p.committing
 		p.outsideChanges.markSent()

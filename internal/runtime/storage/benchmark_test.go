@@ -23,7 +23,7 @@ func readHeapBytes() float64 {
 }
 
 func BenchmarkLog(b *testing.B) {
-	path, copied := b.TempDir(), versioned.Copy{Value: strings.Repeat("v", 1024)}
+	path, copied := b.TempDir(), versioned.Copy{Header: versioned.Header{Time: 1_800_000_000_000}, Value: strings.Repeat("v", 1024)}
 	keys := make([]string, benchmarkKeyCount)
 	for index := range keys {
 		keys[index] = fmt.Sprintf("device:%07d", index)

@@ -4,11 +4,15 @@ package mutation
 var feedMutations = []mutation{
 	{
 		"F1 a write has no time", "simulator.TestFeedReturnsWritesDeletionsAndExpiries",
-		skipStatement("protocol/owner", "p.sentBuffer.Time = shard.getWriteTime()"),
+		skipStatement("protocol/owner", "p.sentBuffer.Time = shard.getWriteTime(p)"),
 	},
 	{
 		"F1 a write may have a closed time", "owner.TestWriteIsLaterThanClosedTime",
 		replaceText("protocol/owner", "max(n.now.UnixMilli(), n.closedTime+1)", "n.now.UnixMilli()"),
+	},
+	{
+		"F1 the tombstone of a read has a time", "simulator.TestFeedReturnsWritesDeletionsAndExpiries",
+		forceFalse("protocol/owner#getWriteTime", "p.latest.getMetadata().Token.Token == 0"),
 	},
 	{
 		"F1 the feed is read in format 5", "simulator.TestFeedNeedsFormat6",

@@ -75,7 +75,9 @@ func TestFeedReturnsWritesDeletionsAndExpiries(t *testing.T) {
 			s.execute(writer, &operation{key: key, action: actionIncrement})
 		}
 		s.execute(writer, &operation{key: "expiring", action: actionSetExpiring, timeToLive: 10 * lease})
-		s.execute(writer, &operation{key: "absent"})
+		for range 3 {
+			s.execute(writer, &operation{key: "absent"})
+		}
 		require.NotZero(t, r.readValue("expiring"))
 		require.EqualValues(t, 1, r.readValue("deleted"))
 		require.Len(t, r.changes, 4)
