@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/support/prefetch"
 )
 
 // HotKey is a record and its traffic on this node.
@@ -16,61 +16,87 @@ type HotKey struct {
 	IsContended bool
 	// useCount counts the uses since the record arrived.
 	useCount uint32
+	entry    *entry
 }
 
-// maxSampledEntriesPerCall bounds the time for which a call keeps the shard from its requests.
-const maxSampledEntriesPerCall = 1024
+// EntryList has the records that a shard owned at one time, by partition. Only making it needs the
+// shard's lock, and that visits no record, so a measurement does not delay requests.
+type EntryList [][]*entry
+
+// ListEntries copies 8 bytes for each record.
+func (shard *Shard) ListEntries() EntryList {
+	list, buffer := make(EntryList, len(shard.entries.byPartition)), make([]*entry, 0, shard.entries.count)
+	for partition, entries := range shard.entries.byPartition {
+		buffer = append(buffer, entries...)
+		list[partition] = buffer[len(buffer)-len(entries):]
+	}
+	return list
+}
+
+func (l EntryList) getPartition(partition int) []*entry {
+	if partition >= len(l) {
+		return nil
+	}
+	return l[partition]
+}
 
 // UseSample measures the traffic of a shard's records. The zero value is empty.
 type UseSample struct {
-	partitions []partitionSample
-	// rankedCount is the number of partitions that Hottest covers.
-	rankedCount int
+	takenAt time.Duration
+	entries EntryList
+	// counts has the use count of each of entries, in their order.
+	counts []uint32
 	// Hottest has the records with the most operations since the sample, also
 	// those that have left meanwhile. Idle records follow, by their earlier uses.
 	Hottest []HotKey
 }
 
-// partitionSample holds the use count of every record of one partition at one time.
-type partitionSample struct {
-	takenAt time.Duration
-	entries []*entry
-	counts  []uint32
-}
-
-// SampleUses adds some partitions to sample, and reports whether it has all. That begins their interval.
-func (shard *Shard) SampleUses(sample *UseSample) (isComplete bool) {
-	now, partitionCount := shard.host.Now().Monotonic, len(shard.clusterMap.Partitions)
-	for entryCount := 0; len(sample.partitions) < partitionCount && entryCount < maxSampledEntriesPerCall; {
-		entries := slices.Clone(shard.entries.listPartition(clustermap.PartitionID(len(sample.partitions))))
-		counts := make([]uint32, len(entries))
-		for index, e := range entries {
-			counts[index] = e.useCount.Load()
-		}
-		sample.partitions = append(sample.partitions, partitionSample{now, entries, counts})
+// NewUseSample begins an interval at the monotonic time now. It needs no lock.
+func NewUseSample(list EntryList, now time.Duration) UseSample {
+	entryCount := 0
+	for _, entries := range list {
 		entryCount += len(entries)
 	}
-	return len(sample.partitions) >= partitionCount
+	sample := UseSample{takenAt: now, entries: list, counts: make([]uint32, 0, entryCount)}
+	for _, entries := range list {
+		for _, e := range entries {
+			sample.counts = append(sample.counts, e.useCount.Load())
+		}
+	}
+	return sample
 }
 
-// RankUses ends the interval of some partitions of sample, and reports whether sample.Hottest covers all. That has up to limit keys.
-func (shard *Shard) RankUses(sample *UseSample, limit int) (isComplete bool) {
-	now := shard.host.Now().Monotonic
-	for entryCount := 0; sample.rankedCount < len(sample.partitions) && entryCount < maxSampledEntriesPerCall; sample.rankedCount++ {
-		sampled, current := &sample.partitions[sample.rankedCount], shard.entries.listPartition(clustermap.PartitionID(sample.rankedCount))
-		rankEntry := func(e *entry, sampledCount uint32) {
-			useCount, seconds := e.useCount.Load(), max(now-sampled.takenAt, time.Millisecond).Seconds()
-			sample.insertKey(HotKey{e.key, float64(useCount-sampledCount) / seconds, e.getRecentMoves() >= shard.config.Damping.FreeMoves, useCount}, limit)
+// RankUses ends the interval, and sets Hottest to up to limit keys. It needs no lock.
+func (s *UseSample) RankUses(current EntryList, now time.Duration, limit int) {
+	counts, seconds := s.counts, max(now-s.takenAt, time.Millisecond).Seconds()
+	rankEntry := func(e *entry, sampledCount uint32) {
+		useCount := e.useCount.Load()
+		s.insertKey(HotKey{OperationsPerSecond: float64(useCount-sampledCount) / seconds, useCount: useCount, entry: e}, limit)
+	}
+	for partition := range max(len(s.entries), len(current)) {
+		sampled := s.entries.getPartition(partition)
+		for _, e := range sampled {
+			prefetch.Object(&e.useCount)
 		}
-		for index, e := range sampled.entries {
-			rankEntry(e, sampled.counts[index])
+		for index, e := range sampled {
+			rankEntry(e, counts[index])
 		}
-		for _, e := range listArrivals(sampled.entries, current) {
+		counts = counts[len(sampled):]
+		for _, e := range listArrivals(sampled, current.getPartition(partition)) {
 			rankEntry(e, 1) // addEntry counts the arrival as a use
 		}
-		entryCount += max(len(sampled.entries), len(current))
 	}
-	return sample.rankedCount == len(sample.partitions)
+	for index := range s.Hottest {
+		s.Hottest[index].Key = s.Hottest[index].entry.key
+	}
+}
+
+// MarkContendedKeys completes Hottest. It requires the lock of the shard.
+func (s *UseSample) MarkContendedKeys() {
+	for index := range s.Hottest {
+		e := s.Hottest[index].entry
+		s.Hottest[index].IsContended = e.getRecentMoves() >= e.shard.config.Damping.FreeMoves
+	}
 }
 
 func (s *UseSample) insertKey(candidate HotKey, limit int) {

@@ -114,13 +114,12 @@ func TestHotKeysHaveTheRatesOfTheSampledInterval(t *testing.T) {
 	c.runFor(20 * time.Second)
 	readKey("formerly hot", 10_000)
 
-	var sample UseSample
-	require.True(t, c.nodes[nodeA].SampleUses(&sample))
+	sample := NewUseSample(c.nodes[nodeA].ListEntries(), c.now.Monotonic)
 	c.call(nodeA, Request{Key: "new", Payload: &Acquire{}})
 	readKey("old", 400)
 	readKey("new", 160)
 	c.runFor(2 * time.Second)
-	require.True(t, c.nodes[nodeA].RankUses(&sample, 3))
+	sample.RankUses(c.nodes[nodeA].ListEntries(), c.now.Monotonic, 3)
 	hottest := sample.Hottest
 
 	require.Len(t, hottest, 3)
