@@ -64,6 +64,8 @@ type pipeline struct {
 	// sent is the write in flight, or nil. It points to sentBuffer.
 	sent       *versioned.Copy
 	sentBuffer versioned.Copy
+	// nextSent belongs to commitOrder.
+	nextSent *pipeline
 	// loaded is the result of the load, if there was one. It points to loadedBuffer.
 	loaded       *versioned.Copy
 	loadedBuffer versioned.Copy
@@ -271,6 +273,7 @@ func (shard *Shard) advancePipeline(e *entry) {
 		p.committing, p.uncommitted = p.uncommitted, p.committing
 		p.outsideChanges.markSent()
 		shard.stats.Commits++
+		shard.commitOrder.recordSend(p)
 		p.slot.SetBytes(shard.replicator.Commit(e.key, p.getBase(), *p.sent, p.getBaseSource()))
 	}
 	if len(p.unconfirmed) > 0 && len(p.confirming) == 0 {
@@ -390,6 +393,7 @@ func (shard *Shard) writeBackLoad(p *pipeline, copied *versioned.Copy, found boo
 
 // OnCommitted publishes the write in flight, and returns its jobs' results.
 func (shard *Shard) OnCommitted(key string, version versioned.Version) {
+	shard.entries.setRecent(shard.commitOrder.guessEntry())
 	p := shard.findPipeline(key)
 	if p != nil && p.sent == nil && p.isLeaving {
 		shard.advancePipeline(p.entry) // The record waited for this flush (L5).
@@ -399,6 +403,7 @@ func (shard *Shard) OnCommitted(key string, version versioned.Version) {
 	if p == nil || p.sent == nil || p.sent.Version != version {
 		return
 	}
+	shard.commitOrder.recordCommit(p)
 	shard.setCommitted(p.entry, p.sent)
 	// The first replies after a pause may be older than an expulsion.
 	if shard.isProbablyMember() {

@@ -96,6 +96,7 @@ type Shard struct {
 	uses           useCounter
 	pipelines      collections.IndexedSet[*pipeline]
 	freePipelines  []*pipeline
+	commitOrder    commitOrder
 	pipelineTimers collections.TimerQueue[*pipeline]
 	// awaitsTime is set if that of any pipeline may be.
 	awaitsTime bool

@@ -8,6 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/support/prefetch"
 )
 
 // A node has a Voter for each shard. They share the store, and each gets only the messages of its partitions.
@@ -77,7 +78,10 @@ func PeekKey(frame []byte) (key string, found bool) {
 func (v *Voter) Prefetch(keys []string) {
 	v.prefetched = v.prefetched[:0]
 	for _, key := range keys {
-		v.prefetched = append(v.prefetched, uint32(v.clusterMap.HashKey(key)))
+		partition := v.clusterMap.HashKey(key)
+		v.prefetched = append(v.prefetched, uint32(partition))
+		prefetch.Object(&v.partitions[partition])
+		prefetch.Object(v.clusterMap.Partitions[partition])
 	}
 	v.store.Prefetch(v.prefetched, keys)
 }
