@@ -50,8 +50,14 @@ func (c *Core) HasHolderWrite() (hasData, isAwaited bool) {
 // CanHolderWriteWait reports whether an awaited write will probably cover more batches if it
 // is taken a little later. That holds only while this node's own batches are paced. It takes no lock.
 func (c *Core) CanHolderWriteWait() bool {
-	writeAt, sequencer := time.Duration(c.holder.writeAt.Load()), c.sequencer.Load()
-	return writeAt != 0 && sequencer != nil && sequencer.IsPacing() && c.host.Now().Monotonic < writeAt
+	writeAt := time.Duration(c.holder.writeAt.Load())
+	return writeAt != 0 && c.IsLogPacing() && c.host.Now().Monotonic < writeAt
+}
+
+// IsLogPacing reports whether the batches of this node's log wait for further writes (L3). It takes no lock.
+func (c *Core) IsLogPacing() bool {
+	sequencer := c.sequencer.Load()
+	return sequencer != nil && sequencer.IsPacing()
 }
 
 // TakeHolderWrite returns the next write of the file of owner logs. The caller makes it

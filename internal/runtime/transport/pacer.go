@@ -42,6 +42,8 @@ type pacer struct {
 	origin   time.Time
 	period   atomic.Int64 // a time.Duration
 	isPacing atomic.Bool
+	// skipsTrials is set while the traffic is known to come from many independent callers.
+	skipsTrials atomic.Bool
 	// isFlushPending is set while a caller of FlushSoon is about to flush.
 	isFlushPending atomic.Bool
 	// flushCount counts the calls of FlushSoon since the last round.
@@ -80,6 +82,9 @@ func (p *pacer) decidePacing(rate float64, now time.Duration) (isPacing bool) {
 	switch {
 	case p.getPeriod() == 0:
 		return false
+	case p.skipsTrials.Load() && rate >= minPacedRate:
+		p.trialDelay = 0
+		return true
 	case !p.isPacing.Load():
 		if rate < minPacedRate || now < p.switchAt {
 			return false
@@ -104,8 +109,11 @@ func (p *pacer) getPeriod() time.Duration { return time.Duration(p.period.Load()
 func (t *Transport) IsPacing() bool { return t.pacer.isPacing.Load() }
 
 // AllowPacing lets a busy data lane be polled only once in each period. With 0,
-// the initial value, each packet is handled as it arrives.
-func (t *Transport) AllowPacing(period time.Duration) { t.pacer.period.Store(int64(period)) }
+// the initial value, each packet is handled as it arrives. With skipsTrials, a drop of the rate does not end the pacing.
+func (t *Transport) AllowPacing(period time.Duration, skipsTrials bool) {
+	t.pacer.period.Store(int64(period))
+	t.pacer.skipsTrials.Store(skipsTrials)
+}
 
 // FlushSoon is Flush for callers that each send little. The first few calls
 // between two polls write at once. Later ones share a write: the next poll's

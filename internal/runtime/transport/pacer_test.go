@@ -30,3 +30,13 @@ func TestPacerPacesOnlyDenseTrafficThatKeepsItsRate(t *testing.T) {
 	require.Less(t, measurePacedShare(10, 2), 0.03, "clients that wait for each reply")
 	require.Less(t, measurePacedShare(3, 2), 0.03, "one caller, which pacing slows by only a third")
 }
+
+func TestPacerThatSkipsTrialsIgnoresDropOfRate(t *testing.T) {
+	var p pacer
+	p.period.Store(int64(time.Millisecond))
+	p.unpacedRate = 100 * minPacedRate
+	p.isPacing.Store(true)
+	p.skipsTrials.Store(true)
+	require.True(t, p.decidePacing(2*minPacedRate, time.Minute))
+	require.False(t, p.decidePacing(minPacedRate/2, time.Minute))
+}
