@@ -1,6 +1,9 @@
 package health
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // This file tells a slow member from one with a transient delay (D10). In a busy cluster, a garbage collection, a burst or a
 // hypervisor delays now one member and now another. A demotion would come after that delay, and pass its work to the next.
@@ -8,9 +11,9 @@ import "time"
 const (
 	// A transient signal is remembered for transientMemoryFactor times Config.MaxTransientDuration.
 	transientMemoryFactor = 8
-	// A signal must last all of Config.MaxTransientDuration once one in transientDivisor
-	// members, and at least minTransientCount, have had transient ones.
-	transientDivisor, minTransientCount = 8, 3
+	// A signal must last all of Config.MaxTransientDuration once the square root of the
+	// member count, and at least minTransientCount, have had transient ones.
+	minTransientCount = 3
 	// The time of a signal counts once for each Config.PingInterval in the round trip, up to maxSignalWeight times.
 	maxSignalWeight = 4
 	// A member loses more than its sets only once its signal has lasted confirmationFactor times as long,
@@ -107,7 +110,7 @@ func (d *Detector) updateMinDurations(now time.Duration) {
 				}
 			}
 		}
-		fullCount := max(minTransientCount, len(d.stableMembers)/transientDivisor)
+		fullCount := max(minTransientCount, int(math.Sqrt(float64(len(d.stableMembers)))))
 		for _, state := range d.members {
 			history, otherCount := &state.histories[kind], transientCount-shownCounts[state.zone]
 			if state.isStable && isTransient(state) && !history.weakTimer.isShown {

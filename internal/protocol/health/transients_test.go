@@ -90,13 +90,13 @@ func (f *fleetTest) delayMembersInTurn(seed uint64) {
 }
 
 func TestTransientDelaysDemoteOnlyTheFirstFewMembers(t *testing.T) {
-	for _, memberCount := range []int{6, 24, 48} {
+	for _, memberCount := range []int{6, 24, 48, 240} {
 		for seed := range uint64(5) {
 			test := newFleetTest(memberCount)
 			test.delayMembersInTurn(seed)
 			test.run(30 * time.Second)
 			firstCount := test.countDemotions()
-			require.LessOrEqual(t, firstCount, 3, "%d members, seed %d", memberCount, seed)
+			require.LessOrEqual(t, firstCount, max(3, memberCount/48), "%d members, seed %d", memberCount, seed)
 			test.run(5 * time.Minute)
 			require.Equal(t, firstCount, test.countDemotions(), "%d members, seed %d", memberCount, seed)
 		}
