@@ -55,7 +55,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		d.recordWeakSignal(state, diskResource, d.hasSlowDisk(state, slowDelayFactor) || state.report.IsSyncOverdue, interval, now)
 	}
 	d.updateMinDurations(now)
-	d.markLoadedMembers()
+	d.markLoadedMembers(now)
 	d.updateStalls(interval, now)
 
 	signals := FaultSignals{}

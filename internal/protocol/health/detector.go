@@ -33,6 +33,7 @@ type Detector struct {
 	overloadedUntil, comparedAt time.Duration
 	// These are what two thirds of the stable members achieve (D2).
 	usualRoundTrip, usualSyncDelay, usualReadDelay time.Duration
+	departures                                     []departure
 	// connectedAt estimates when the members that have joined will have connected to each other.
 	connectedAt time.Duration
 	// canSpareDemotedMembers is set if the others can form full replica sets, in as many zones as all can.
@@ -87,8 +88,8 @@ func NewDetector(config Config) *Detector { return &Detector{config: config} }
 // SetMembers follows the map. A member that is new to the detector is silent from
 // gracePeriod after now. With a gracePeriod, it has just joined.
 func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time.Duration) {
-	previous := d.byIncarnation
-	d.members, d.stableMembers, d.byIncarnation = d.members[:0], d.stableMembers[:0], make(map[clustermap.Incarnation]*memberState, len(members))
+	previous, previousStable := d.byIncarnation, d.stableMembers
+	d.members, d.stableMembers, d.byIncarnation = d.members[:0], nil, make(map[clustermap.Incarnation]*memberState, len(members))
 	for index := range members {
 		member := &members[index]
 		state := previous[member.Incarnation]
@@ -118,6 +119,7 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 			d.stableMembers = append(d.stableMembers, state)
 		}
 	}
+	d.recordDepartures(previousStable, now)
 	d.canSpareDemotedMembers = canSpareDemotedMembers(members)
 }
 

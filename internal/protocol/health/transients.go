@@ -97,8 +97,8 @@ func (d *Detector) recordWeakSignal(state *memberState, kind resource, isShown b
 	}
 }
 
-// updateMinDurations gives each member a time in proportion to the other members with transient signals. Those of its
-// own zone do not count while they still show, because they may have one cause.
+// updateMinDurations gives each member a time in proportion to the other members with transient signals, apart from
+// one, which may be a second fault. Those of its own zone do not count while they still show, because they may have one cause.
 func (d *Detector) updateMinDurations(now time.Duration) {
 	for kind := range resourceCount {
 		isTransient := func(state *memberState) bool { return now < state.histories[kind].transientUntil }
@@ -116,7 +116,7 @@ func (d *Detector) updateMinDurations(now time.Duration) {
 			if state.isStable && isTransient(state) && !history.weakTimer.isShown {
 				otherCount--
 			}
-			history.minDuration = d.config.MaxTransientDuration * time.Duration(min(otherCount, fullCount)) / time.Duration(fullCount)
+			history.minDuration = d.config.MaxTransientDuration * time.Duration(min(max(otherCount-1, 0), fullCount-1)) / time.Duration(fullCount-1)
 		}
 	}
 }

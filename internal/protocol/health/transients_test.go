@@ -96,7 +96,7 @@ func TestTransientDelaysDemoteOnlyTheFirstFewMembers(t *testing.T) {
 			test.delayMembersInTurn(seed)
 			test.run(30 * time.Second)
 			firstCount := test.countDemotions()
-			require.LessOrEqual(t, firstCount, max(3, memberCount/48), "%d members, seed %d", memberCount, seed)
+			require.LessOrEqual(t, firstCount, min(memberCount/2, 6), "%d members, seed %d", memberCount, seed)
 			test.run(5 * time.Minute)
 			require.Equal(t, firstCount, test.countDemotions(), "%d members, seed %d", memberCount, seed)
 		}
@@ -194,5 +194,26 @@ func TestDemotionsDoNotSpreadThroughZone(t *testing.T) {
 		}
 		test.run(9 * time.Second)
 		require.Equal(t, expectsSpread, test.demotionCounts[3] > 0, "the next member answers after %v", loadedRoundTrip)
+	}
+}
+
+// D11: it takes all writes and copies of its zone, and a move of its homes would stop the recovery.
+func TestLossOfMemberDoesNotDemoteRestOfItsZone(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		test := newFleetTest(6)
+		if test.members[5].Incarnation = 7; !isReplaced {
+			test.members = test.members[:5]
+		}
+		test.SetMembers(test.members, test.now, 0)
+		test.getRoundTrip = func(index int) time.Duration {
+			if index == 4 {
+				return 400 * time.Millisecond
+			}
+			return 15 * time.Millisecond
+		}
+		test.run(30 * time.Second)
+		require.Equal(t, isReplaced, test.countDemotions() > 0)
+		test.run(3 * time.Second)
+		require.Equal(t, 1, test.countDemotions())
 	}
 }

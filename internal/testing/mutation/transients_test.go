@@ -43,6 +43,10 @@ var transientMutations = []mutation{
 		forceFalse("protocol/health#isExplainedByZoneLoad", "state.hasZoneLoad"),
 	},
 	{
+		"D11 a crash demotes the rest of its zone", "health.TestLossOfMemberDoesNotDemoteRestOfItsZone",
+		forceTrue("protocol/health", "now >= left.forgottenAt"),
+	},
+	{
 		"D11 the load of a zone explains any round trip", "health.TestDemotionsDoNotSpreadThroughZone",
 		replaceText("protocol/health", "max(d.config.PingInterval, overloadDelayFactor*d.usualRoundTrip)", "d.config.MaxSilence"),
 	},
