@@ -16,6 +16,8 @@ const (
 	// From minQueuedFramesPerTick, batches with prefetch gain more than it costs to wake a goroutine for the voter.
 	minQueuedFramesPerTick = 150
 	minQueueProcessorCount = 4
+	// The queue then stays enabled for queuedTickCount ticks, because flushes arrive in bursts.
+	queuedTickCount = 10
 	// bytesPerFrameCost of a large frame take about as long as a small frame.
 	bytesPerFrameCost = 4 << 10
 	// costPerWorker is the backlog, in small frames, that is worth waking one more worker.
@@ -36,6 +38,8 @@ type voterQueue struct {
 	// wakeups has an element for each worker that counts as awake, and has yet to start.
 	wakeups   chan struct{}
 	isEnabled atomic.Bool
+	// remainingTicks belongs to measureRate.
+	remainingTicks int
 
 	_ cpu.CacheLinePad
 	// offeredCost is reset by each tick. pendingCost includes the frames being delivered.
@@ -81,7 +85,11 @@ func newVoterQueue(shardCount int, getIndex func([]byte) (int, bool), receive fu
 
 // measureRate must be called once a tick.
 func (q *voterQueue) measureRate() {
-	q.isEnabled.Store(q.offeredCost.Swap(0) >= minQueuedFramesPerTick && runtime.GOMAXPROCS(0) >= minQueueProcessorCount)
+	q.remainingTicks = max(q.remainingTicks-1, 0)
+	if q.offeredCost.Swap(0) >= minQueuedFramesPerTick {
+		q.remainingTicks = queuedTickCount
+	}
+	q.isEnabled.Store(q.remainingTicks > 0 && runtime.GOMAXPROCS(0) >= minQueueProcessorCount)
 }
 
 // offer copies frame to the queue, or returns false if the caller should handle it.

@@ -42,6 +42,9 @@ func TestVoterQueueNeedsHighRateAndSpareProcessors(t *testing.T) {
 	}
 	require.False(t, isEnabledAfter(minQueuedFramesPerTick, 1, minQueueProcessorCount-1))
 	require.True(t, isEnabledAfter(minQueuedFramesPerTick, 1, minQueueProcessorCount))
+	for range queuedTickCount - 1 {
+		require.True(t, isEnabledAfter(0, 1, minQueueProcessorCount))
+	}
 	require.False(t, isEnabledAfter(minQueuedFramesPerTick-1, 1, minQueueProcessorCount))
 	require.True(t, isEnabledAfter(minQueuedFramesPerTick/2, bytesPerFrameCost, minQueueProcessorCount))
 }

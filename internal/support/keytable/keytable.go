@@ -10,8 +10,6 @@ import (
 	"math/bits"
 	"slices"
 	"unsafe"
-
-	"github.com/roamkv/roamkv/internal/support/prefetch"
 )
 
 // Rows are consecutive in one array, and each is a multiple of rowAlignment.
@@ -90,28 +88,30 @@ func (t *Table) Get(key string) (row Row, found bool) {
 	return tail[1:], true
 }
 
-// PrefetchSlot starts the first cache miss of a lookup of key, and PrefetchRow, some time later, the second.
-func (t *Table) PrefetchSlot(key string) {
-	if t.keyCount > 0 {
-		slot, _ := t.hashKey(key)
-		prefetch.Object(&t.slots[slot])
+// LocateSlot returns the memory of the first cache miss of a lookup of key, and LocateRow that of the second.
+// Either may be empty, and is only for a prefetch.
+func (t *Table) LocateSlot(key string) []byte {
+	if t.keyCount == 0 {
+		return nil
 	}
+	slot, _ := t.hashKey(key)
+	return unsafe.Slice((*byte)(unsafe.Pointer(&t.slots[slot])), unsafe.Sizeof(t.slots[slot]))
 }
 
-// PrefetchRow follows PrefetchSlot.
-func (t *Table) PrefetchRow(key string) {
+// LocateRow reads the result of LocateSlot.
+func (t *Table) LocateRow(key string) []byte {
 	if t.keyCount == 0 {
-		return
+		return nil
 	}
-	const typicalFieldBytes = 32
+	const typicalFieldBytes = 40
 	slot, tag := t.hashKey(key)
 	for offsetMask := t.getOffsetMask(); t.slots[slot] != 0; slot = (slot + 1) & (len(t.slots) - 1) {
 		if t.slots[slot]&^offsetMask == tag {
 			rows := t.getRowsFrom(slot)
-			prefetch.Slice(rows[:min(len(rows), len(key)+typicalFieldBytes)])
-			return
+			return rows[:min(len(rows), len(key)+typicalFieldBytes)]
 		}
 	}
+	return nil
 }
 
 // Put sets the fields of key, of which there are at most MaxFieldCount. It copies key.
