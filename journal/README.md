@@ -128,6 +128,7 @@ The [write path](design/write-path.md) found that syncs and wake-ups dominate th
 - [The slow log](design/slow-log.md)
 - [A backup is a scan, and a restore excludes clients](design/backup-and-restore.md): M10
 - [A standby stores its mirror's state, and a promotion begins new terms](design/standby.md): M30, M31
+- [A continuous backup has a manifest, and an overwrite has a stamp](design/continuous-backup.md): Q5, Q6
 - [An import sizes its reads and verifies its source](design/import-safety.md)
 - [The age of a connection's input](design/input-age.md)
 - [Resends of go-redis](design/go-redis-resends.md)

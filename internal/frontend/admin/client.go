@@ -160,7 +160,7 @@ func callNode[T any](ctx context.Context, c *Client, base *url.URL, method, path
 	target := base.JoinPath(path)
 	target.RawQuery = query.Encode()
 	_, hasPayloads := any(&result).(payloadHolder)
-	response, content, err := c.sendRequest(ctx, method, target.String(), body, hasPayloads)
+	reply, err := c.sendRequest(ctx, method, target.String(), body, hasPayloads)
 	if err != nil {
 		if wrapper, found := errors.AsType[*url.Error](err); found {
 			err = wrapper.Err // without the URL, which repeats the key
@@ -175,20 +175,25 @@ func callNode[T any](ctx context.Context, c *Client, base *url.URL, method, path
 		failure.IsUnanswered = errors.Is(ctx.Err(), context.DeadlineExceeded)
 		return result, failure
 	}
-	if response.StatusCode == http.StatusOK && decodeReply(content, response.Header.Get("Content-Type"), &result) == nil {
+	if reply.statusCode == http.StatusOK && decodeReply(reply.content, reply.contentType, &result) == nil {
 		return result, nil
 	}
-	if failure := new(Error); json.Unmarshal(content, failure) == nil && failure.Code != "" {
+	if failure := new(Error); json.Unmarshal(reply.content, failure) == nil && failure.Code != "" {
 		return result, failure
 	}
-	return result, newError(CodeInternal, "unexpected reply from %s: HTTP %d: %.200q", base, response.StatusCode, content)
+	return result, newError(CodeInternal, "unexpected reply from %s: HTTP %d: %.200q", base, reply.statusCode, reply.content)
 }
 
-// sendRequest returns a response whose body it has read and closed.
-func (c *Client) sendRequest(ctx context.Context, method, target, body string, acceptsPayloads bool) (*http.Response, []byte, error) {
+type rawReply struct {
+	statusCode  int
+	contentType string
+	content     []byte
+}
+
+func (c *Client) sendRequest(ctx context.Context, method, target, body string, acceptsPayloads bool) (rawReply, error) {
 	request, err := http.NewRequestWithContext(ctx, method, target, strings.NewReader(body))
 	if err != nil {
-		return nil, nil, err
+		return rawReply{}, err
 	}
 	if maps.Copy(request.Header, c.header); acceptsPayloads {
 		request.Header.Set("Accept", payloadsContentType)
@@ -198,10 +203,10 @@ func (c *Client) sendRequest(ctx context.Context, method, target, body string, a
 	}
 	response, err := c.http.Do(request)
 	if err != nil {
-		return nil, nil, err
+		return rawReply{}, err
 	}
 	defer response.Body.Close()
 	content := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxResponseBytes)+bytes.MinRead))
 	_, err = content.ReadFrom(io.LimitReader(response.Body, maxResponseBytes))
-	return response, content.Bytes(), err
+	return rawReply{response.StatusCode, response.Header.Get("Content-Type"), content.Bytes()}, err
 }

@@ -26,7 +26,7 @@ func SplitChanges(changes []Change) (batches []*ChangeBatch) {
 // Code implements wire.Codable.
 func (b *ChangeBatch) Code(c *wire.Codec) {
 	wire.Slice(c, &b.Changes, func(c *wire.Codec, change *Change) {
-		change.Entry.Code(c)
+		wire.Struct(c, &change.Entry)
 		change.Version.Code(c)
 		wire.Int(c, &change.Time)
 	})
