@@ -33,6 +33,8 @@ With owner logs a barrier forces a flush. Rounds therefore begin at the multiple
 
 Write-backs are not filtered, although most repeat a state. Nothing records whether the loaded version had committed, and so whether any reader has had it.
 
+The tombstone of a mere read at first had a time too, which kept it for an hour and made rounds scan its partition. It now has none.
+
 The retention of tombstones is a floor in the map, and not part of their deadline. A reader can then be told exactly whether a purge may have passed it.
 
 ## Measurements
@@ -46,3 +48,12 @@ The retention of tombstones is a floor in the map, and not part of their deadlin
 | 3 | 23,751 | 0.99, 1.71, 1.90 s | 10.38, 11.51 (+10.9%) | 14.0, 15.4 ms |
 
 The reader's process took 0.3 to 0.4 cores. In the nodes, the largest part is the voters' reads of the values from their disks, at about 0.3 cores.
+
+Without a reader, e6b5cc52 against 560c59ee, in operations per CPU-second:
+
+| Workload | Change in each pair of runs |
+|---|---|
+| `steady-24` for 15 s, alternately on those 32 cores | +7.9%, −2.8%, −4.3%. The host's speed drifted by 36% meanwhile |
+| The same mix on 3 nodes at 8,000 operations a second, both builds at once on four busy cores | −0.4%, +3.0%, −2.3%, +0.4%, −1.0% |
+
+Neither resolves a cost of 2%. The second, in which every write goes to three voters, has a mean of −0.1%.
