@@ -10,7 +10,10 @@ const (
 	// maxGoroutineCount limits the operations in flight in one pool. Further ones
 	// wait in its backlog, and that wait counts as latency.
 	maxGoroutineCount = 1 << 17
-	maxIdleCount      = 1024
+	// The generator goes on until connectedBacklogFactor times as many wait for the connected devices'
+	// pool. It also issues the reconnects, which a real server would not hold behind those.
+	connectedBacklogFactor = 8
+	maxIdleCount           = 1024
 	// yieldInterval keeps a generator that is behind from filling the run queue
 	// with new goroutines, in front of the store's own.
 	yieldInterval = 128
@@ -26,7 +29,7 @@ type callers struct {
 
 // newCallers returns callers whose pools each run up to goroutineLimit operations at once.
 func newCallers(goroutineLimit int, run func(*operation)) *callers {
-	c := new(callers)
+	c := &callers{connected: pool{maxBacklog: connectedBacklogFactor * goroutineLimit}}
 	for _, p := range c.listPools() {
 		p.run, p.goroutineLimit, p.goroutines, p.hasNoBacklog.L = run, goroutineLimit, &c.goroutines, &p.mutex
 	}
@@ -62,7 +65,8 @@ type pool struct {
 	run            func(*operation)
 	goroutineLimit int
 	goroutines     *sync.WaitGroup
-	// hasBacklog lets waitForBacklog skip the mutex.
+	// waitForBacklog waits while the backlog exceeds maxBacklog. hasBacklog lets it skip the mutex.
+	maxBacklog int
 	hasBacklog atomic.Bool
 
 	mutex          sync.Mutex
@@ -92,7 +96,7 @@ func (p *pool) submit(op *operation) {
 	}
 	if p.goroutineCount == p.goroutineLimit {
 		p.backlog = append(p.backlog, *op)
-		p.hasBacklog.Store(true)
+		p.hasBacklog.Store(len(p.backlog) > p.maxBacklog)
 		p.mutex.Unlock()
 		return
 	}
@@ -129,6 +133,8 @@ func (p *pool) waitForOperation(c *caller) bool {
 	if len(p.backlog) > 0 {
 		if c.op, p.backlog = p.backlog[0], p.backlog[1:]; len(p.backlog) == 0 {
 			p.backlog = nil
+		}
+		if len(p.backlog) == p.maxBacklog {
 			p.hasBacklog.Store(false)
 			p.hasNoBacklog.Broadcast()
 		}
@@ -146,14 +152,14 @@ func (p *pool) waitForOperation(c *caller) bool {
 	return isOpen
 }
 
-// waitForBacklog waits until every submitted operation has a goroutine.
+// waitForBacklog waits until at most maxBacklog operations lack a goroutine.
 func (p *pool) waitForBacklog() {
 	if !p.hasBacklog.Load() {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for len(p.backlog) > 0 {
+	for len(p.backlog) > p.maxBacklog {
 		p.hasNoBacklog.Wait()
 	}
 }

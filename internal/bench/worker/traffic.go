@@ -156,7 +156,7 @@ func (g *generator) issueArrivals(ctx context.Context, limit time.Duration) erro
 	}
 }
 
-// waitUntil also waits while the connected devices have all their goroutines, which bounds the memory of an overload.
+// waitUntil also waits while the connected devices' backlog is full, which bounds the memory of an overload.
 func (g *generator) waitUntil(ctx context.Context, at time.Duration) error {
 	g.callers.connected.waitForBacklog()
 	for g.elapsed < at {
