@@ -34,7 +34,7 @@ const (
 type Config struct {
 	// Limits has the slots of each class, before any narrowing.
 	Limits [classCount]int
-	// MaxGrowth is the largest factor by which a long round trip widens a window. 0 and 1 prevent that.
+	// MaxGrowth is the largest factor by which a long round trip or a large cluster widens a window. 0 and 1 prevent that.
 	MaxGrowth int
 	// These bound the time after which slow work leaves its window.
 	MinSlotTimeout, MaxSlotTimeout time.Duration
@@ -88,6 +88,8 @@ const (
 	// while its median latency is at most distanceMargin times what the round trip explains.
 	baseRoundTrip  = 4 * time.Millisecond
 	distanceMargin = 2
+	// A window may grow by its own size for each membersPerGrowth members, up to maxPeerGrowth times.
+	membersPerGrowth, maxPeerGrowth = 8, 4
 	// roundTripPeriod is the time over which the fastest commit measures the round trip.
 	roundTripPeriod = 10 * time.Second
 

@@ -50,6 +50,13 @@ func NewScheduler(config Config, start StartFunc) *Scheduler {
 	return s
 }
 
+// SetMemberCount lets the windows of a large cluster grow.
+func (s *Scheduler) SetMemberCount(memberCount int) {
+	for class := range classCount {
+		s.classes[class].peerGrowth = min(memberCount/membersPerGrowth, maxPeerGrowth, s.config.MaxGrowth)
+	}
+}
+
 // CountFreeSlots returns how much new work of class may start without waiting.
 func (s *Scheduler) CountFreeSlots(class Class) int {
 	switch c := &s.classes[class]; {

@@ -35,3 +35,24 @@ func TestSlowPeersDoNotLimitTheRate(t *testing.T) {
 	inOverload := measureThroughput(limit, func(int) time.Duration { return slow })
 	require.Less(t, inOverload, limit/2)
 }
+
+func TestWindowOfLargeClusterGrowsWhileWorkIsPrompt(t *testing.T) {
+	const limit = 256
+	for _, test := range []struct {
+		memberCount   int
+		latency       time.Duration
+		expectedLimit int
+	}{
+		{12, targetLatency / 16, limit},
+		{24, targetLatency / 16, 3 * limit},
+		{240, targetLatency / 16, 4 * limit},
+		{240, targetLatency / 4, 2 * limit},
+		{240, targetLatency, limit},
+		{240, 2 * targetLatency, limit / 2},
+	} {
+		s := newTestScheduler(limit)
+		s.config.MaxGrowth, s.classes[Writes].promptLatency = 16, test.latency
+		s.SetMemberCount(test.memberCount)
+		require.Equal(t, test.expectedLimit, s.CountFreeSlots(Writes), "%+v", test)
+	}
+}

@@ -17,6 +17,8 @@ type window struct {
 	limit, heldWeight int
 	distance          *distance
 	recovery          recovery
+	// peerGrowth is the largest factor by which the size of the cluster widens the window.
+	peerGrowth int
 	// competitor, if not nil, is a class whose backlog makes all work slow. This window then
 	// follows that class's, because each gets throughput in proportion to its slots.
 	competitor *classState
@@ -49,7 +51,17 @@ func (w *window) getLimit() int {
 	if c := w.competitor; c != nil && len(c.groups) > 0 {
 		limit = max(limit, w.narrowLimit(min(competitorSlotRatio*c.getLimit(), c.limit), 0))
 	}
-	return max(limit, w.getLimitForDistance())
+	return max(limit, w.getLimitForDistance(), w.getLimitForPeers())
+}
+
+// getLimitForPeers returns the slots that a large cluster needs, or 0. Some of its members are always slow, and their
+// work holds slots until these expire. The added slots vanish as the prompt latency nears half of the target.
+func (w *window) getLimitForPeers() int {
+	target := w.limitTarget(policies[w.class].getTarget()) / 2
+	if w.peerGrowth <= 1 || policies[w.class].roundTripCount == 0 || w.promptLatency == 0 || w.promptLatency >= target {
+		return 0
+	}
+	return min(w.limit*w.peerGrowth, int(time.Duration(w.limit)*target/w.promptLatency))
 }
 
 // getLimitForDistance returns the slots that a long round trip needs, or 0. They vanish
@@ -75,13 +87,18 @@ func (w *window) getExplainedLatency() time.Duration {
 // its callers' timeouts allow. On a node with little capacity, a whole window would
 // queue for seconds in its peers' sockets.
 func (w *window) narrowLimit(limit int, target time.Duration) int {
-	if allowed := w.medianTimeout / timeoutMargin; allowed != 0 {
-		target = min(cmp.Or(target, allowed), allowed)
-	}
-	if target == 0 || w.promptLatency <= target {
+	if target = w.limitTarget(target); target == 0 || w.promptLatency <= target {
 		return limit
 	}
 	return max(int(time.Duration(limit)*target/w.promptLatency), w.limit/maxNarrowing, 1)
+}
+
+// limitTarget lowers target, which is 0 if there is none, to what the callers' timeouts allow.
+func (w *window) limitTarget(target time.Duration) time.Duration {
+	if allowed := w.medianTimeout / timeoutMargin; allowed != 0 {
+		return min(cmp.Or(target, allowed), allowed)
+	}
+	return target
 }
 
 func (w *window) acquireSlot(s *Slot, now time.Duration) {

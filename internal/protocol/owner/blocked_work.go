@@ -16,6 +16,7 @@ func (shard *Shard) expireSlots() {
 	if timeline.HasBlockedLog() {
 		shard.scheduler.ResetBackOff()
 	}
+	shard.scheduler.SetMemberCount(len(shard.clusterMap.Members))
 	shard.scheduler.ExpireSlots(shard.now.Monotonic)
 }
 

@@ -96,7 +96,7 @@ type Config struct {
 	MaxLocalWrites  int
 	MaxLookups      int
 	MaxOtherCommits int
-	// MaxWindowGrowth is the largest factor by which a long round trip widens them.
+	// MaxWindowGrowth is the largest factor by which a long round trip or a large cluster widens them.
 	MaxWindowGrowth int
 	// MaxPendingBytes bounds the acquires of clients that have not completed, and likewise their other requests (B15).
 	MaxPendingBytes int64

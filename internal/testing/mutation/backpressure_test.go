@@ -35,6 +35,10 @@ var backPressureMutations = []mutation{
 		forceTrue("protocol/admission", "w.promptLatency <= target"),
 	},
 	{
+		"B2 the windows of a large cluster do not grow", "admission.TestWindowOfLargeClusterGrowsWhileWorkIsPrompt",
+		forceTrue("protocol/admission", "w.peerGrowth <= 1"),
+	},
+	{
 		"B2 slots expire by the median latency", "admission.TestSlowPeersDoNotLimitTheRate",
 		replaceText("protocol/admission", "slotTimeoutMargin*w.promptLatency", "slotTimeoutMargin*w.medianLatency"),
 	},
