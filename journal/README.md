@@ -72,6 +72,10 @@ Decisions are in `design/`, series of measurements in `measurements/`, and bugs 
 - [Partitions are placed greedily, in groups](design/placement.md): R10
 - [A slow voter leaves the quorums at once](design/slow-voter.md): R17
 - [Half of the nodes store the copies](design/voter-subset.md): R12
+- [A holder's file continues without its live batches](design/holder-continuations.md)
+- [A busy lane has several pollers](design/several-pollers.md)
+- [A node with many peers spaces its writes](design/write-spacing.md)
+- [Slow peers do not set a node's windows](design/slow-peers-and-windows.md)
 - [Triples of voters, and the proxied writes that owner logs replaced](design/proxied-writes.md): R13, R15
 - [Writes commit in the log of their owner](design/owner-log.md): L1 to L14
 - [What that log costs, and what it replaces](measurements/owner-log-costs.md): L2
