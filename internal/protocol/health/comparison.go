@@ -32,10 +32,18 @@ func (s *sortedDelays) add(delay time.Duration) {
 	*s = slices.Insert(*s, index, delay)
 }
 
+// getMedian returns the lower of two, and 0 for none.
+func (s sortedDelays) getMedian() time.Duration {
+	if len(s) == 0 {
+		return 0
+	}
+	return s[(len(s)-1)/2]
+}
+
 // exceed reports whether most observers measure more than limit, and none under half of it.
 // The medians of a throttled member vary, and the lowest of three is often just below limit.
 func (s sortedDelays) exceed(limit time.Duration) bool {
-	return len(s) >= minObserverCount && s[(len(s)-1)/2] > limit && s[0] > limit/2
+	return len(s) >= minObserverCount && s.getMedian() > limit && s[0] > limit/2
 }
 
 // CompareReports finds the slow members and disks (D2), and updates the overload signal (D4).
@@ -51,10 +59,12 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 	}
 	d.updateUsualDiskDelays()
 	for _, state := range d.stableMembers {
-		d.recordWeakSignal(state, roundTripResource, d.hasSlowRoundTrips(state, slowDelayFactor, overallRoundTrip), interval, now)
-		d.recordWeakSignal(state, diskResource, d.hasSlowDisk(state, slowDelayFactor) || state.report.IsSyncOverdue, interval, now)
+		d.recordWeakSignal(state, roundTripResource, d.hasSlowRoundTrips(state, slowDelayFactor, overallRoundTrip), state.observed.delays.getMedian(), interval, now)
+		diskDelay := max(state.report.SyncDelay, state.report.ReadDelay)
+		d.recordWeakSignal(state, diskResource, d.hasSlowDisk(state, slowDelayFactor) || state.report.IsSyncOverdue, diskDelay, interval, now)
 	}
-	d.updateMinDurations(now)
+	d.updateMinDurations(roundTripResource, now)
+	d.updateMinDurations(diskResource, now)
 	d.markLoadedMembers(now)
 	d.updateStalls(interval, now)
 
@@ -68,7 +78,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		}
 		isSlow := d.hasSlowRoundTrips(state, factor, overallRoundTrip) && !d.isExplainedByZoneLoad(state)
 		roundTrips, disk := &state.histories[roundTripResource], &state.histories[diskResource]
-		if roundTrips.timer.recordSignal(isSlow, d.weighInterval(state, interval), d.config.getMaxSignalDuration()); roundTrips.isConfirmed() {
+		if roundTrips.timer.recordSignal(isSlow, interval, d.config.getMaxSignalDuration()); roundTrips.isConfirmed() {
 			signals[state.incarnation] |= clustermap.Slow
 		}
 		if !state.isStable {

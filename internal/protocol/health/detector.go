@@ -105,6 +105,7 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 			}
 			if member.Demotion.Has(roundTripReasons) {
 				state.histories[roundTripResource].beginTransient(&d.config, now)
+				state.histories[roundTripResource].maxDelay = d.config.PingInterval // The earlier leader had the measurement.
 			}
 			if gracePeriod > 0 {
 				// A node whose round trip exceeds a lease would otherwise be expelled after every join.

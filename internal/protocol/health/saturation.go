@@ -37,7 +37,7 @@ func (d *Detector) updateSaturation(interval, now, lease time.Duration) {
 	for _, state := range d.stableMembers {
 		current := &state.saturation
 		isShown := state.observed.delays.exceed(maxRoundTrip) && !d.isExplainedByZoneLoad(state)
-		current.timer.recordSignal(isShown, d.weighInterval(state, interval), d.config.getMaxSignalDuration())
+		current.timer.recordSignal(isShown, interval, d.config.getMaxSignalDuration())
 		if current.timer.hasLasted(confirmationFactor * state.histories[roundTripResource].minDuration) {
 			current.lateSince = cmp.Or(current.lateSince, now)
 		} else {

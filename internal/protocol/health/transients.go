@@ -2,6 +2,7 @@ package health
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -14,8 +15,6 @@ const (
 	// A signal must last all of Config.MaxTransientDuration once the square root of the
 	// member count, and at least minTransientCount, have had transient ones.
 	minTransientCount = 3
-	// The time of a signal counts once for each Config.PingInterval in the round trip, up to maxSignalWeight times.
-	maxSignalWeight = 4
 	// A member loses more than its sets only once its signal has lasted confirmationFactor times as long,
 	// since leaving them may be enough, and each move of a home costs a rebuild.
 	confirmationFactor = 2
@@ -62,11 +61,16 @@ type signalHistory struct {
 	weakTimer, timer signalTimer
 	// transientUntil ends the memory of the last signal that began while the member had its roles. It is 0 once that has proved lasting.
 	transientUntil time.Duration
+	// delay is the latest measurement, and maxDelay the highest of the transient signals that are remembered.
+	delay, maxDelay time.Duration
 	// minDuration is how long a signal must last before it counts.
 	minDuration time.Duration
 }
 
 func (h *signalHistory) beginTransient(config *Config, now time.Duration) {
+	if now >= h.transientUntil {
+		h.maxDelay = 0
+	}
 	h.transientUntil = now + transientMemoryFactor*config.MaxTransientDuration
 }
 
@@ -76,20 +80,14 @@ func (h *signalHistory) isConfirmed() bool {
 	return h.timer.hasLasted(confirmationFactor * h.minDuration)
 }
 
-// weighInterval lets the signal of a congested member (B5) count sooner, since its sets commit almost nothing meanwhile.
-func (d *Detector) weighInterval(state *memberState, interval time.Duration) time.Duration {
-	weight := time.Duration(1)
-	for weight < maxSignalWeight && state.observed.delays.exceed((weight+1)*d.config.PingInterval) {
-		weight++
-	}
-	return weight * interval
-}
-
-// recordWeakSignal takes the result of each comparison by the lowest limits.
-func (d *Detector) recordWeakSignal(state *memberState, kind resource, isShown bool, interval, now time.Duration) {
+// recordWeakSignal takes the result of each comparison by the lowest limits, and the delay that it compared.
+func (d *Detector) recordWeakSignal(state *memberState, kind resource, isShown bool, delay, interval, now time.Duration) {
 	history := &state.histories[kind]
 	if isShown && !history.weakTimer.isShown && !state.demotion.ExcludesSets() {
 		history.beginTransient(&d.config, now)
+	}
+	if history.delay = delay; isShown {
+		history.maxDelay = max(history.maxDelay, delay)
 	}
 	history.weakTimer.recordSignal(isShown, interval, d.config.getMaxSignalDuration())
 	if history.weakTimer.hasLasted(d.config.MaxTransientDuration) {
@@ -97,26 +95,22 @@ func (d *Detector) recordWeakSignal(state *memberState, kind resource, isShown b
 	}
 }
 
-// updateMinDurations gives each member a time in proportion to the other members with transient signals, apart from
-// one, which may be a second fault. Those of its own zone do not count while they still show, because they may have one cause.
-func (d *Detector) updateMinDurations(now time.Duration) {
-	for kind := range resourceCount {
-		isTransient := func(state *memberState) bool { return now < state.histories[kind].transientUntil }
-		transientCount, shownCounts := 0, map[string]int{}
-		for _, state := range d.stableMembers {
-			if isTransient(state) {
-				if transientCount++; state.histories[kind].weakTimer.isShown {
-					shownCounts[state.zone]++
+// updateMinDurations gives each member a time in proportion to the others with similar transient signals, apart from one, which may be a second fault.
+func (d *Detector) updateMinDurations(kind resource, now time.Duration) {
+	transients := slices.DeleteFunc(slices.Clone(d.stableMembers), func(state *memberState) bool { return now >= state.histories[kind].transientUntil })
+	fullCount := max(minTransientCount, int(math.Sqrt(float64(len(d.stableMembers)))))
+	for _, state := range d.members {
+		history, similarCount := &state.histories[kind], 0
+		for _, other := range transients {
+			// The signals of one zone may have one cause, while they still show.
+			transient := &other.histories[kind]
+			isSeparate := other != state && (other.zone != state.zone || !transient.weakTimer.isShown)
+			if isSeparate && slowDelayFactor*transient.maxDelay >= history.delay {
+				if similarCount++; similarCount == fullCount {
+					break
 				}
 			}
 		}
-		fullCount := max(minTransientCount, int(math.Sqrt(float64(len(d.stableMembers)))))
-		for _, state := range d.members {
-			history, otherCount := &state.histories[kind], transientCount-shownCounts[state.zone]
-			if state.isStable && isTransient(state) && !history.weakTimer.isShown {
-				otherCount--
-			}
-			history.minDuration = d.config.MaxTransientDuration * time.Duration(min(max(otherCount-1, 0), fullCount-1)) / time.Duration(fullCount-1)
-		}
+		history.minDuration = d.config.MaxTransientDuration * time.Duration(max(similarCount-1, 0)) / time.Duration(fullCount-1)
 	}
 }

@@ -156,11 +156,9 @@ func TestMemberThatIsPromptOutsideItsSetsKeepsItsHomes(t *testing.T) {
 	require.Zero(t, test.members[0].Demotion)
 }
 
-func TestCongestedMemberLeavesItsSetsSoonerAmongTransientDelays(t *testing.T) {
-	test := startNoisyFleet(func() time.Duration { return 2 * time.Second })
-	test.run(1300 * time.Millisecond)
-	require.Equal(t, clustermap.Late, test.members[0].Demotion)
-	test.run(1200 * time.Millisecond)
+func TestDelayFarAboveTransientOnesCountsAtOnce(t *testing.T) {
+	test := startNoisyFleet(func() time.Duration { return 5 * delayedRoundTrip })
+	test.run(testLease)
 	require.Equal(t, clustermap.Saturated, test.members[0].Demotion)
 }
 

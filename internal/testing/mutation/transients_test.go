@@ -12,15 +12,15 @@ var transientMutations = []mutation{
 	},
 	{
 		"D10 the members of a slow zone delay each other's demotion", "health.TestSlowZoneIsDemotedAsSoonAsOneSlowMember",
-		replaceText("protocol/health", "transientCount-shownCounts[state.zone]", "transientCount"),
+		forceTrue("protocol/health", "other.zone != state.zone"),
 	},
 	{
 		"D10 homes move as soon as the member leaves its sets", "health.TestMemberThatIsPromptOutsideItsSetsKeepsItsHomes",
 		replaceText("protocol/health", "confirmationFactor * state.histories[roundTripResource].minDuration", "state.histories[roundTripResource].minDuration"),
 	},
 	{
-		"D10 a congested member waits as long as any", "health.TestCongestedMemberLeavesItsSetsSoonerAmongTransientDelays",
-		replaceText("protocol/health", "return weight * interval", "return interval"),
+		"D10 far shorter delays postpone a demotion", "health.TestDelayFarAboveTransientOnesCountsAtOnce",
+		forceTrue("protocol/health", "slowDelayFactor*transient.maxDelay >= history.delay"),
 	},
 	{
 		"D10 transient signals do not prolong lateness", "health.TestMemberThatIsPromptOutsideItsSetsKeepsItsHomes",
