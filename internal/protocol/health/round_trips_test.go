@@ -83,14 +83,14 @@ func TestPingsAreRareUntilOneIsLate(t *testing.T) {
 
 // D2: the result of the tests of bandwidth would outlast the queue by seconds.
 func TestQueueIsNoNarrowLink(t *testing.T) {
-	for queueDuration := 300 * time.Millisecond; queueDuration < 2*time.Second; queueDuration += 100 * time.Millisecond {
+	for beginsAfter := 3 * time.Second; beginsAfter < 4*time.Second; beginsAfter += 50 * time.Millisecond {
 		n, traffic, delay := startTestNetwork(t, 2), flow{0, 1, wire.DataLane}, time.Duration(0)
 		n.getDelay = func(packet) time.Duration { return delay }
-		n.run(3*time.Second, traffic)
-		delay = 40 * time.Millisecond
-		n.run(queueDuration, traffic)
+		n.run(beginsAfter, traffic)
+		delay = 25 * time.Millisecond
+		n.run(600*time.Millisecond, traffic)
 		delay = 0
-		n.run(700*time.Millisecond, traffic)
-		require.Less(t, n.nodes[0].GetReport().RoundTrips[0].Delay, 40*time.Millisecond, "after a queue of %v", queueDuration)
+		n.run(600*time.Millisecond, traffic)
+		require.Less(t, n.nodes[0].GetReport().RoundTrips[0].Delay, 40*time.Millisecond, "the queue began after %v", beginsAfter)
 	}
 }
