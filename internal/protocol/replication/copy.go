@@ -295,6 +295,7 @@ func (v *Voter) handleFetchReply(from clustermap.Incarnation, reply *FetchReply)
 	}
 	task.overdue = overdueExchanges{}
 	v.copies.pace.recordFetch(reply)
+	byteCount := 0
 	for index := range reply.Entries {
 		entry, fetched := &reply.Entries[index], task.page.fetches[index]
 		// Both the source and this node may have accepted writes since the comparison.
@@ -307,10 +308,13 @@ func (v *Voter) handleFetchReply(from clustermap.Incarnation, reply *FetchReply)
 			v.partitions[task.partition].recentChanges.add(entry.Key, entry.Copy.Time)
 			v.unsettled.recordSequence(task.partition, entry.Key, entry.Copy.Version.Sequence, !found)
 		}
+		byteCount += entry.countBytes()
 		v.stats.FetchedCopies++
 		v.stats.FetchedBytes += uint64(entry.countBytes())
 		v.copies.budget.spend(mutationCost + entry.countBytes()/bytesPerUnit)
 	}
+	v.copies.fetched.addPage(v.store.Position(), byteCount)
+	v.copies.fetched.removeUpTo(v.syncedPosition)
 	task.exchangeID, task.page.fetches = 0, task.page.fetches[len(reply.Entries):]
 	v.advanceCopies()
 }

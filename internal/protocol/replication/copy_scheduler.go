@@ -18,6 +18,7 @@ type copyScheduler struct {
 	// indexes serve this node's own copies, and those for which it is a source.
 	indexes map[clustermap.PartitionID]*hashIndex
 	pace    copyPace
+	fetched unsyncedCopies
 }
 
 type unsyncedMark struct {
@@ -66,7 +67,7 @@ func (v *Voter) canCommit(configuration *clustermap.Partition) bool {
 // is spent or the disk is backlogged.
 func (v *Voter) advanceCopies() {
 	copies := &v.copies
-	for len(copies.active)+len(copies.waiting) > 0 && !copies.budget.isExhausted() && !v.store.IsBacklogged() {
+	for len(copies.active)+len(copies.waiting) > 0 && !copies.budget.isExhausted() && !v.store.IsBacklogged() && !v.awaitsSyncOfCopies() {
 		index := slices.IndexFunc(copies.active, func(task *copyTask) bool { return task.exchangeID == 0 })
 		switch {
 		case index >= 0:

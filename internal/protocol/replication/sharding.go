@@ -20,7 +20,7 @@ const minShardCopyWindow = 2
 func (c Config) ForVoterShard(shard sharding.Assignment) Config {
 	c.voterShard = shard
 	c.CopyWindow = max(shard.DivideLimit(c.CopyWindow), min(c.CopyWindow, minShardCopyWindow))
-	for _, limit := range []*int{&c.MaxPendingAcknowledgements, &c.MaxPendingLoads, &c.MaxPendingPages, &c.MaxTrackedMisses, &c.WorkPerTick, &c.MaxExpiryHintsPerTick} {
+	for _, limit := range []*int{&c.MaxPendingAcknowledgements, &c.MaxPendingLoads, &c.MaxPendingPages, &c.MaxTrackedMisses, &c.WorkPerTick, &c.MaxUnsyncedCopyBytes, &c.MaxExpiryHintsPerTick} {
 		*limit = shard.DivideLimit(*limit)
 	}
 	return c

@@ -23,6 +23,10 @@ var takeoverMutations = []mutation{
 		skipStatement("protocol/replication", "outstanding.sentWhole = predictMissingBases(outstanding, configuration)"),
 	},
 	{
+		"B12 copies fill each sync", "replication.TestCopyAddsBoundedBytesToEachSync",
+		forceTrue("protocol/replication", "!v.awaitsSyncOfCopies()"),
+	},
+	{
 		"B12 copies ignore takeovers", "replication.TestCopyYieldsForAsLongAsItsSourcesServeTakeovers",
 		skipStatement("protocol/replication", "v.copies.pace.recordLoad(held, v.config.voterShard)"),
 	},

@@ -186,6 +186,7 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	placement.RetirementDelay = drawOne(random, placement.RetirementDelay, 2*lease, lease/4)
 
 	replication := &config.Replication
+	replication.MaxUnsyncedCopyBytes = drawOne(random, replication.MaxUnsyncedCopyBytes, 256)
 	replication.CopyWindow = drawOne(random, replication.CopyWindow, 1)
 	replication.KeysPerDigest = drawOne(random, replication.KeysPerDigest, 1)
 	replication.MaxFetchKeys = drawOne(random, replication.MaxFetchKeys, 1)
