@@ -165,7 +165,7 @@ func DefaultConfig() Config {
 		MaxHintDelay:     10 * time.Second,
 		MaxSweepResumes:  128,
 		MaxHints:         128,
-		MaxReclaimedKeys: 4096,
+		MaxReclaimedKeys: 16384,
 
 		RetryWindow:            40 * time.Second,
 		BatchWindow:            10 * time.Second,

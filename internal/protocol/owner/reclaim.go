@@ -8,6 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/support/collections"
+	"github.com/roamkv/roamkv/internal/support/prefetch"
 )
 
 // This file takes back the held records that nobody has owned since an expulsion, a partition
@@ -155,6 +156,7 @@ func (r *reclaimer) handleAnswer(message *lookup.ReclaimAnswer) {
 	r.progressAt = r.now.Monotonic
 	// The node's report to a later home has not listed these records (O8).
 	isValid := len(message.Sequences) == len(page.entries) && page.term == r.clusterMap.Partitions[page.id].HomeTerm
+	prefetchEntries(page.entries)
 	for index, e := range page.entries {
 		switch {
 		case e.handle == nil:
@@ -167,6 +169,20 @@ func (r *reclaimer) handleAnswer(message *lookup.ReclaimAnswer) {
 	if r.sendReclaims(); !r.isActive() {
 		r.config.Logger.Info("handles reclaimed", "shard", r.config.Shard.Index, "count", r.stats.ReclaimedHandles,
 			"unverified_count", r.handles.unverified.count(), "duration", r.now.Monotonic-r.startedAt)
+	}
+}
+
+// prefetchEntries overlaps the cache misses of restoreEntry, which are most of its cost.
+func prefetchEntries(entries []*entry) {
+	for _, e := range entries {
+		prefetch.Object(e)
+	}
+	for _, e := range entries {
+		if e.handle != nil {
+			prefetch.Object(e.handle)
+			prefetch.String(e.key, len(e.key))
+			prefetch.String(string(e.readable.get()), 1)
+		}
 	}
 }
 
