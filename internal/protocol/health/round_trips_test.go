@@ -87,10 +87,10 @@ func TestQueueIsNoNarrowLink(t *testing.T) {
 		n, traffic, delay := startTestNetwork(t, 2), flow{0, 1, wire.DataLane}, time.Duration(0)
 		n.getDelay = func(packet) time.Duration { return delay }
 		n.run(beginsAfter, traffic)
-		delay = 25 * time.Millisecond
-		n.run(600*time.Millisecond, traffic)
+		delay = 45 * time.Millisecond
+		n.run(800*time.Millisecond, traffic)
 		delay = 0
-		n.run(600*time.Millisecond, traffic)
+		n.run(800*time.Millisecond, traffic)
 		require.Less(t, n.nodes[0].GetReport().RoundTrips[0].Delay, 40*time.Millisecond, "the queue began after %v", beginsAfter)
 	}
 }
