@@ -70,6 +70,19 @@ Each of these was a constant rate for each late peer, so a node whose own link w
 
 `FindMember` is most of the time that a map's installation takes. It now searches only as many members as there are gaps between the incarnations: 17 ns in place of 60 among 1,000 members after three crashes.
 
+## The second run
+
+At 4df1c2a6, with 1 million devices and 62,500 operations/s, on machines that hashed from 3,468 to 6,613 MB/s. No operation failed. All devices resumed 0.42 s after a node's crash, 0.68 s after the leader's, and 3.38 s after that of 20 nodes without their watchers.
+
+| The rack's 3.38 s | s |
+|---|---|
+| Leases end, in four maps | 1.1 to 1.3 |
+| Most rebuilds end | 2.0 |
+| The last ends, after the report of a node on a slow machine | 2.7 |
+| That node's own last takeover | 3.4 |
+
+A map's installation took 14 ms on the median node and 111 ms at p99, and the pings of observers rose from 57 to 195 a second because each member had gained peers. So such removals now share a map, and the peers share the former rate.
+
 ## Not built
 
 | Option | Why not |

@@ -2,11 +2,13 @@ package health
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -115,4 +117,29 @@ func TestMarkersOfLargeClusterAreRepeatedLessOften(t *testing.T) {
 		return markerCount
 	}
 	require.InDelta(t, countMarkers(3)/2, countMarkers(130), 2)
+}
+
+// D2
+func TestFormerPeersAddNoPingsInLargeCluster(t *testing.T) {
+	n := newTestNetwork(t, 140)
+	for _, other := range n.nodes[1:] {
+		other.isPaused = true // So each sample is due.
+	}
+	countSamples := func() (sampleCount int) {
+		n.getDelay = func(sent packet) time.Duration {
+			var ping Ping
+			if header, body, _ := wire.SplitFrame(sent.frame); !IsEnvelope(sent.frame) && header.Decode(body, &ping) == nil && ping.SentAt != 0 {
+				sampleCount++
+			}
+			return 0
+		}
+		n.run(2 * time.Second)
+		return sampleCount
+	}
+	steadyCount := countSamples()
+	n.changeMap(func(next *clustermap.Map) {
+		next.Members = slices.DeleteFunc(next.Members, func(member clustermap.Member) bool { return member.Zone == "2" && member.Incarnation > 105 })
+	})
+	require.InDelta(t, steadyCount, countSamples(), float64(steadyCount/5))
+	require.Greater(t, len(n.nodes[0].sampler.observed), 4)
 }

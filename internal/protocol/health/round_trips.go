@@ -182,11 +182,16 @@ func (s *roundTripSampler) updateObservedPeers(current *directory, since, now ti
 func (m *Monitor) sampleRoundTrips(now time.Duration) (measured []RoundTrip) {
 	sampler := &m.sampler
 	sampler.phase = math.Mod(sampler.phase+math.Phi, 1)
-	sampler.nextSampleAt = now + time.Duration((1+sampler.phase)*float64(m.config.PingInterval/5))
 	current, since := m.directory.Load(), now-m.config.PeerTimeout
 	// An idle cluster must still show whether a slow member has recovered.
 	isActive := m.hasTraffic.Swap(false) || current.hasSlowMember
 	sampler.updateObservedPeers(current, now-formerObservationFactor*m.config.PeerTimeout, now)
+	interval := m.config.PingInterval / 5
+	if current.sizeFactor > 1 && len(current.observed) > 0 {
+		// A crash gives every member further peers. In a large cluster no ping shares a packet, so their rate must not grow during its recovery.
+		interval = interval * time.Duration(len(sampler.observed)) / time.Duration(len(current.observed))
+	}
+	sampler.nextSampleAt = now + time.Duration((1+sampler.phase)*float64(interval))
 	for _, peer := range sampler.observed {
 		ping, baseline := &Ping{Lane: wire.DataLane, SentAt: now}, peer.roundTrips.getBaseline()
 		isDue := peer.roundTrips.needsSample(&m.config, isActive, now)

@@ -110,3 +110,24 @@ func TestPollOfLargeClusterUsesDataLane(t *testing.T) {
 	require.Equal(t, wire.ControlLane, ChooseLane(newMapOfSize(24), new(messages.ContactMessage)))
 	require.Equal(t, wire.ControlLane, ChooseLane(nil, new(messages.AbsenceRequest)))
 }
+
+// M3
+func TestLargeClusterExpelsRackInOneChange(t *testing.T) {
+	const nodeCount, rackSize = 135, 8
+	c := newCluster(t, 1, nodeCount, nil)
+	c.startAll()
+	c.waitUntilStable()
+	c.run(10 * time.Second) // So many joins excuse a silence until then (M16).
+	lease := c.nodes[0].newConfig().LeaseDuration
+	rack := c.listPlainMembers()[:rackSize]
+	for index, node := range rack {
+		node.pause(lease / 5 * time.Duration(index) / rackSize) // This spreads their renewals.
+	}
+	c.run(2 * lease)
+	for _, node := range rack {
+		node.crash()
+	}
+	elapsed := c.waitUntil("a member is expelled", func() bool { return len(c.latestMap.Members) < nodeCount })
+	require.Len(t, c.latestMap.Members, nodeCount-rackSize)
+	require.Less(t, elapsed, 3*lease/2)
+}

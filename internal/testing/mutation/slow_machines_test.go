@@ -107,6 +107,14 @@ var slowMachineMutations = []mutation{
 		skipStatement("protocol/health", "timeout *= time.Duration(r.monitor.directory.Load().sizeFactor)"),
 	},
 	{
+		"M3 each expiry in a large cluster makes a map", "membership.TestLargeClusterExpelsRackInOneChange",
+		forceTrue("protocol/membership/leader", "l.getMap().GetSizeFactor() == 1"),
+	},
+	{
+		"D2 former peers add to the pings of a large cluster", "health.TestFormerPeersAddNoPingsInLargeCluster",
+		forceFalse("protocol/health", "current.sizeFactor > 1"),
+	},
+	{
 		"H15 all members ask the oldest", "membership.TestAbsencesSpreadAlongTree",
 		replaceText("protocol/membership/member", "(index - 1) / m.Config.FanOut", "0"),
 	},

@@ -210,13 +210,31 @@ func (l *Leader) getExpiryCutoff() time.Duration {
 	return l.getTableTime() - time.Duration(float64(l.getLeaseDuration())*(1+l.member.Config.MaxClockDrift))
 }
 
+// awaitsFurtherExpiries reports whether a large cluster postpones the removals that are due, because others follow within
+// a renewal's interval, as after the loss of a rack. Each map costs every member milliseconds, and no rebuild could end before the last (M3).
+func (l *Leader) awaitsFurtherExpiries(cutoff time.Duration) bool {
+	if l.getMap().GetSizeFactor() == 1 {
+		return false
+	}
+	firstExpired, firstRemaining := cutoff, l.getTableTime()
+	for _, entry := range l.leases.members {
+		if entry.renewedAt > cutoff {
+			firstRemaining = min(firstRemaining, entry.renewedAt)
+		} else if entry.removalReason != 0 {
+			firstExpired = min(firstExpired, entry.renewedAt)
+		}
+	}
+	return firstRemaining <= firstExpired+l.getLeaseDuration()/(member.RenewalsPerLease-1)
+}
+
 // listDepartures returns the members that may be removed, because they can hold
 // no lease (M3, M9), and those that have begun to drain.
 func (l *Leader) listDepartures() (removed, draining, decommissioning []clustermap.Incarnation) {
 	cutoff := l.getExpiryCutoff()
+	isPostponed := l.awaitsFurtherExpiries(cutoff)
 	for _, member := range l.getMap().Members {
 		switch entry := l.leases.members[member.Incarnation]; {
-		case entry.relinquished || entry.removalReason != 0 && entry.renewedAt <= cutoff:
+		case entry.relinquished || entry.removalReason != 0 && entry.renewedAt <= cutoff && !isPostponed:
 			removed = append(removed, member.Incarnation)
 		case entry.draining && entry.decommissioning && !member.Decommissioning:
 			draining, decommissioning = append(draining, member.Incarnation), append(decommissioning, member.Incarnation)
