@@ -1,6 +1,7 @@
 package ownerlog
 
 import (
+	"math"
 	"slices"
 	"unsafe"
 )
@@ -9,6 +10,8 @@ const (
 	// A new chunk is as large as the live payloads over chunkDivisor, up to maxChunkBytes.
 	chunkDivisor  = 8
 	maxChunkBytes = 512 << 10
+	// Each release multiplies the peak by peakDecay. The live payloads rise and fall with the owner's flushes.
+	peakDecay = 0.98
 )
 
 // payloadArena stores the payloads of one copy, and reuses the memory of obsolete ones.
@@ -17,6 +20,8 @@ type payloadArena struct {
 	// used is in order of allocation.
 	used []arenaChunk
 	free [][]byte
+	// peakCount is the highest recent length of used.
+	peakCount float64
 }
 
 type arenaChunk struct {
@@ -44,17 +49,18 @@ func (a *payloadArena) allocateChunk(minBytes, liveBytes int) (data []byte) {
 	return make([]byte, 0, max(minBytes, min(liveBytes/chunkDivisor, maxChunkBytes)))
 }
 
-// releaseBefore frees the chunks that have no payload from start on. It drops half of those
-// that have stayed free since the last time, so that the memory of a burst is collected.
+// releaseBefore frees the chunks that have no payload from start on. It keeps no more
+// chunks than were recently in use at once, so that the memory of a burst is collected.
 func (a *payloadArena) releaseBefore(start uint64) {
 	count := slices.IndexFunc(a.used, func(chunk arenaChunk) bool { return chunk.maxPosition >= start })
 	if count < 0 {
 		*a = payloadArena{}
 	} else if count > 0 {
-		a.free = slices.Delete(a.free, 0, len(a.free)/2)
+		a.peakCount = max(peakDecay*a.peakCount, float64(len(a.used)))
 		for _, chunk := range a.used[:count] {
 			a.free = append(a.free, chunk.data[:0])
 		}
 		a.used = slices.Delete(a.used, 0, count)
+		a.free = slices.Delete(a.free, 0, max(len(a.free)+len(a.used)-int(math.Ceil(a.peakCount)), 0))
 	}
 }
