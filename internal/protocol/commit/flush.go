@@ -103,7 +103,12 @@ func prefetchRecords(records []*dirtyRecord) {
 	}
 	if len(records) > valueDistance {
 		record := records[valueDistance]
-		for _, text := range [...]string{record.Key, record.sent.Value, record.GetLogged().Value, record.GetLogged().Metadata} {
+		logged := record.GetLogged()
+		texts := []string{record.Key, logged.Metadata, string(record.patch.Edits), record.sent.Value, logged.Value}
+		if patch := record.findPatch(logged.Version); !patch.IsZero() {
+			texts = texts[:3]
+		}
+		for _, text := range texts {
 			prefetch.String(text, maxValueBytes)
 		}
 	}
@@ -122,12 +127,12 @@ func (r *Router) flushRecord(record *dirtyRecord, state sendState) (sentBytes in
 
 func (r *Router) sendToVoters(record *dirtyRecord, copied *versioned.Copy, state sendState) (sentBytes int) {
 	options := replication.WriteOptions{IsLazy: state == sendingLazily, NeedsSync: true}
-	base := record.sent
+	base, patch := record.sent, record.findPatch(copied.Version)
 	if record.state, record.sent = state, *copied; base.Version == copied.Version {
 		r.client.Expedite(record.Key)
 		return 0
 	}
-	return r.client.Overwrite(record.Key, base, *copied, options)
+	return r.client.OverwriteWithPatch(record.Key, &base, copied, patch, options)
 }
 
 // OnCommitted implements replication.Listener.
@@ -152,7 +157,7 @@ func (r *Router) releaseEntries(record *dirtyRecord, flushed versioned.Version) 
 		return
 	}
 	// Its batches still refer to it.
-	record.sent = versioned.Copy{}
+	record.sent, record.patch = versioned.Copy{}, versioned.Patch{}
 	delete(r.records, record.Key)
 }
 

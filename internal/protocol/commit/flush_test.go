@@ -1,9 +1,12 @@
 package commit
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
 func TestOwnerLearnsOfFlushThatItAwaitsOrThatCommitsFirst(t *testing.T) {
@@ -31,4 +34,16 @@ func TestOwnerLearnsOfFlushThatItAwaitsOrThatCommitsFirst(t *testing.T) {
 			require.False(t, n.router.Flush("key"))
 		})
 	}
+}
+
+func TestFlushReusesLoggedPatchOnlyBetweenItsOwnVersions(t *testing.T) {
+	n, padding := newOutageNode(), strings.Repeat("x", 500)
+	n.latest["key"] = versioned.Copy{Header: versioned.Header{Version: versioned.Version{Sequence: 1, Counter: 1}}, Value: padding + "1"}
+	n.writeValue("key", padding+"2")
+	record, second := n.router.records["key"], n.latest["key"].Version
+	require.NotZero(t, record.findPatch(second))
+	require.Zero(t, record.findPatch(versioned.Version{Sequence: 1, Counter: 3}), "a direct write follows the logged one")
+
+	n.writeValue("key", padding+"3")
+	require.Zero(t, record.findPatch(n.latest["key"].Version), "the voters lack the base of the last patch")
 }

@@ -19,8 +19,11 @@ const (
 type dirtyRecord struct {
 	ownerlog.Record
 	// sent is the last copy that the voters were given.
-	sent  versioned.Copy
-	state sendState
+	sent versioned.Copy
+	// patch, if not zero, leads to the version patched.
+	patch   versioned.Patch
+	patched versioned.Version
+	state   sendState
 	// isScheduled is set while the record is in a flushGroup.
 	isScheduled bool
 	// isAwaited is set once Flush has promised a call of OnCommitted.
@@ -48,6 +51,14 @@ func (r *Router) addDirtyRecord(key string, sent versioned.Copy) *dirtyRecord {
 	record := &dirtyRecord{Record: ownerlog.Record{Key: key, Partition: r.clusterMap.HashKey(key)}, sent: sent}
 	r.records[key] = record
 	return record
+}
+
+// findPatch returns the logged patch from sent to version, or the zero Patch. Most records have one write between two flushes.
+func (d *dirtyRecord) findPatch(version versioned.Version) versioned.Patch {
+	if d.patch.Base != d.sent.Version || d.patched != version {
+		return versioned.Patch{}
+	}
+	return d.patch
 }
 
 // countBytes returns the size of the entries of d, which may be nil.

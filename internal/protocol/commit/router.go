@@ -150,6 +150,7 @@ func (r *Router) appendWrite(record *dirtyRecord, base, copied *versioned.Copy, 
 	if mayPatch {
 		patch = versioned.MakePatch(base, copied, r.config.AlignValues, copied.CountBytes()/2)
 	}
+	record.patch, record.patched = patch, copied.Version
 	now := r.host.Now().Monotonic
 	r.scheduleFlush(record, now)
 	return r.appender.AppendWrite(&record.Record, copied, &patch, now)

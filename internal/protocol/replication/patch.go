@@ -12,8 +12,8 @@ import (
 // value, so a replica that holds the base stores the same copy either way. Any
 // other asks for the whole value. See journal/design/patches.md.
 
-// makePatch returns the zero Patch if copied should be sent whole.
-func (c *Client) makePatch(base, copied *versioned.Copy) versioned.Patch {
+// makePatch returns the zero Patch if copied should be sent whole. It compares the values only if patch is zero.
+func (c *Client) makePatch(base, copied *versioned.Copy, patch versioned.Patch) versioned.Patch {
 	keptLogBytes := copied.Log.CountKeptBytes(&base.Log)
 	if base.Version == (versioned.Version{}) || copied.Tombstone && keptLogBytes == 0 {
 		return versioned.Patch{}
@@ -23,7 +23,9 @@ func (c *Client) makePatch(base, copied *versioned.Copy) versioned.Patch {
 		allowedCost = max(allowedCost, versioned.CostScale)
 	}
 	maxEditBytes := (len(copied.Value) + keptLogBytes) * allowedCost / (versioned.WholeValueCost * versioned.CostScale)
-	patch := versioned.MakePatch(base, copied, c.config.AlignValues, maxEditBytes)
+	if patch.IsZero() {
+		patch = versioned.MakePatch(base, copied, c.config.AlignValues, maxEditBytes)
+	}
 	if sent := patch.TrimCopy(*copied); patch.ComputeCost(&sent) > allowedCost {
 		return versioned.Patch{}
 	}

@@ -106,7 +106,7 @@ func TestOwnerEndsChainsBeforeStoresRefuseThem(t *testing.T) {
 		contents, costs := strings.Repeat("v", valueBytes), []int{0}
 		for counter := range uint64(2000) {
 			base, copied := makeCopy(7, counter, fmt.Sprint(counter)+contents), makeCopy(7, counter+1, fmt.Sprint(counter+1)+contents)
-			if patch := client.makePatch(&base, &copied); patch.IsZero() {
+			if patch := client.makePatch(&base, &copied, versioned.Patch{}); patch.IsZero() {
 				costs = append(costs, 0)
 			} else {
 				costs[len(costs)-1] += patch.ComputeCost(&copied) / versioned.CostScale
@@ -132,7 +132,7 @@ func makeLogCopy(counter uint64) versioned.Copy {
 func TestOwnerDoesNotResendLongLog(t *testing.T) {
 	client := newCluster(t, DefaultConfig()).getNode("o").client
 	for counter := uint64(1); counter < 500; counter++ {
-		require.NotZero(t, client.makePatch(new(makeLogCopy(counter)), new(makeLogCopy(counter+1))))
+		require.NotZero(t, client.makePatch(new(makeLogCopy(counter)), new(makeLogCopy(counter+1)), versioned.Patch{}))
 	}
 }
 
