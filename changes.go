@@ -36,7 +36,8 @@ type RecordChange struct {
 	Token uint64
 	// IsHeld is set from an acquire until its handle ends, or until its grace period runs out after a crash.
 	IsHeld bool
-	// Holder is the name of the node that holds the record, or empty if there is none or it has left the cluster.
+	// Holder is the name of the node that holds the record, even if that has failed.
+	// It is empty if there is none, or if it had left the cluster before this node joined.
 	Holder string
 }
 

@@ -29,6 +29,8 @@ With owner logs a barrier forces a flush. Rounds therefore begin at the multiple
   Such a copy now counts for the open set, which helps ordinary scans too.
 - **A page that was read again could go back.** The first read got a logged version from the owner, and the second the voters' earlier one. A barrier for each page on another node did not cover a repeat on the same node.
   The owner now flushes before it answers.
+- **A holder's name stayed empty** if its record was read while that node was paused, since its return writes nothing. The fault test found that, and the simulator checked no names.
+  Nodes now remember the names of absent processes. A name in the record would be exact, but long ones would make every write decode the metadata.
 - **The command line took 70 µs for each change**, and fell behind 24,000 changes a second. A binary reply, cheaper JSON and reading the next page meanwhile made it 14 µs.
 
 Write-backs are not filtered, although most repeat a state. Nothing records whether the loaded version had committed, and so whether any reader has had it.

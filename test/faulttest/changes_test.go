@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -84,9 +83,9 @@ func (r *feedReader) catchUp() {
 	})
 }
 
-// collectChanges catches up until the feed itself has shown every expiry, and the end of every crashed holder's session.
+// collectChanges catches up until the feed itself has shown every expiry.
 func (c *cluster) collectChanges(readers ...*feedReader) (last map[string]admin.Change, copied contents) {
-	c.waitUntil("the feed shows all expiries and detachments", func() bool {
+	c.waitUntil("the feed shows all expiries", func() bool {
 		last, copied = map[string]admin.Change{}, contents{}
 		for _, reader := range readers {
 			reader.catchUp()
@@ -96,7 +95,7 @@ func (c *cluster) collectChanges(readers ...*feedReader) (last map[string]admin.
 				copied.applyChange(change)
 			}
 		}
-		return !copied.hasPendingExpiry() && !slices.ContainsFunc(slices.Collect(maps.Values(last)), func(change admin.Change) bool { return change.IsHeld && change.Holder == "" })
+		return !copied.hasPendingExpiry()
 	})
 	return last, copied
 }
@@ -119,7 +118,7 @@ func (c *cluster) hasLocatedHolders(last map[string]admin.Change) bool {
 			continue
 		}
 		located, err := c.pickNode().process.Load().admin.LocateRecord(c.t.Context(), key)
-		if err != nil || located.Holder != change.Holder || change.IsHeld && located.Token != change.Token {
+		if err != nil || located.Holder != change.Holder || change.IsHeld != (located.Holder != "") || change.IsHeld && located.Token != change.Token {
 			c.logEvent("%s is at %+v (%v), and the feed has %+v", key, located, err, change)
 			return false
 		}
@@ -192,7 +191,7 @@ func (c *cluster) checkFeedConvergence() {
 	expected := c.readContents()
 	c.requireEqualContents(expected, followed, "the readers that followed")
 	c.requireEqualContents(expected, replayed, "the reader that began last")
-	c.waitUntil("the feed has the holders", func() bool {
+	c.waitUntil("the feed has the holders, and the end of each crashed holder's sessions", func() bool {
 		last, _ := c.collectChanges(parts...)
 		return c.hasLocatedHolders(last)
 	})

@@ -11,7 +11,7 @@ type Change struct {
 	Time int64
 	// Token is the record's last token, live or not, or 0 if it was never acquired.
 	Token uint64
-	// IsHeld is set while Token is attached to a node. Holder is that node's name, unless it has left.
+	// IsHeld is set while Token is attached to a node. Holder is that node's name, unless it had left before the serving node joined.
 	IsHeld bool
 	Holder string
 }

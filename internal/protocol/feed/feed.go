@@ -61,7 +61,7 @@ type Change struct {
 	Time int64
 	// Token is the record's last token, even if that has ended, or 0.
 	Token uint64
-	// IsHeld is set while Token is attached to a process. Holder is the name of its node, unless that has left.
+	// IsHeld is set while Token is attached to a process. Holder is the name of its node, unless that had left before this one joined.
 	IsHeld bool
 	Holder string
 }

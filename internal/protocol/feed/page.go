@@ -37,6 +37,7 @@ type partitionScan struct {
 // pageBuilder scans many partitions at once, and returns a prefix of their changes, so that one position continues it.
 type pageBuilder struct {
 	start     *cursor
+	names     *holderNames
 	scope     clientapi.KeyScope
 	unchanged clustermap.PartitionSet
 	maxCount  int
@@ -125,9 +126,7 @@ func (b *pageBuilder) addEntry(scan *partitionScan, entry *replication.Entry, cu
 		return err
 	}
 	if process, _ := session.DecodeAttachment(entry.Copy.Holder); process != 0 {
-		if change.IsHeld = true; current.FindMemberByProcess(process) != nil {
-			change.Holder = current.FindMemberByProcess(process).Name
-		}
+		change.IsHeld, change.Holder = true, b.names.findName(process, current)
 	}
 	scan.changes, scan.byteCount = append(scan.changes, change), scan.byteCount+change.countBytes()
 	return nil

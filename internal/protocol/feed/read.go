@@ -156,7 +156,7 @@ func (r *Read) surveyPartitions() error {
 
 func (r *Read) beginPage() error {
 	r.builder = pageBuilder{
-		start: &r.cursor, scope: r.request.Scope, unchanged: r.progress.unchanged, nextPartition: r.cursor.partition,
+		start: &r.cursor, names: &r.reader.names, scope: r.request.Scope, unchanged: r.progress.unchanged, nextPartition: r.cursor.partition,
 		maxCount: min(cmp.Or(r.request.Count, MaxCount), MaxCount), expectedPartitionCount: r.progress.partitionCount,
 	}
 	if len(r.request.Prefix) > clustermap.KeyBytesLimit {

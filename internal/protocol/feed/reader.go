@@ -41,7 +41,8 @@ type Stats struct {
 
 // Reader serves the change feed on one node. It is safe for concurrent use.
 type Reader struct {
-	host Host
+	host  Host
+	names holderNames
 
 	mutex sync.Mutex
 	stats Stats
@@ -59,6 +60,9 @@ type continuation struct {
 
 // NewReader returns the Reader of host.
 func NewReader(host Host) *Reader { return &Reader{host: host} }
+
+// InstallMap must be called with each map that the node installs.
+func (r *Reader) InstallMap(next *clustermap.Map) { r.names.installMap(next) }
 
 // Stats returns the current counters.
 func (r *Reader) Stats() Stats {

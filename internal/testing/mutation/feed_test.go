@@ -67,6 +67,10 @@ var feedMutations = []mutation{
 		forceFalse("protocol/owner#finishJob", "j.hasDescribe()"),
 	},
 	{
+		"F4 an absent holder has no name", "simulator.TestFeedNamesHolderThatIsPaused",
+		forceFalse("protocol/feed#installMap", "!next.IsMember(member.Incarnation)"),
+	},
+	{
 		"F5 a voter that lacks writes reports no change", "replication.TestOnlyVoterWithEveryWriteReportsPartitionAsUnchanged",
 		forceTrue("protocol/replication#ListUnchangedPartitions", "configuration.IsSoleSource(v.member)"),
 	},

@@ -103,6 +103,21 @@ func TestFeedReportsSessionThatEndsWithItsProcess(t *testing.T) {
 	})
 }
 
+// F4: the holder's return writes nothing, so the key does not change again.
+func TestFeedNamesHolderThatIsPaused(t *testing.T) {
+	chosen := withLongRetention(newStaticSettings(5))
+	chosen.config.Ownership.GracePeriod = time.Minute
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		holder, r := s.listOthers()[0], s.openFeed(s.findLeader())
+		s.acquireAndIncrement(holder, "key")
+		holder.process.beginStall(&holder.process.paused)
+		s.awaitExpulsion(holder)
+
+		require.EqualValues(t, 1, r.readValue("key"))
+		require.Equal(t, holder.name, r.changes["key"].Holder)
+	})
+}
+
 // F2: the write has a time within the first round, but no voter has it when that round begins.
 func TestRaceWriteIsInFlightWhileRoundBegins(t *testing.T) {
 	runOnHealthyCluster(t, withLongRetention(newStaticSettings(5)), func(s *script) {
