@@ -40,7 +40,14 @@ Records had 1 KB, and the writes followed a Zipf distribution of 0.6. The standb
 | 24 nodes with owner logs, 40,000 records | 0 | 0.83 s | 1.13 s | 0.16 | 0.01 |
 | | 2,000 | 1.52 s | 2.18 s | 0.34 | 0.03 |
 
-The first copy of 60,000 records took 5.0 s. The 25,000 writes a second of `steady-24` do not fit on three cores, and have not been measured.
-By the rows above they would take about 3 cores of the standby and 0.6 of the mirror. With owner logs, most of the lag is the feed's round of one second and the flush that precedes it.
+The writes of `steady-24` were then measured on an idle guest with 32 cores, at 6ae9df19: 24 source nodes, 600,000 records, and 27,000 increments a second through the Redis port, for its 25,000 writes and 2,000 moves.
+That load has no reads and no takeovers. The two sizes of the standby alternated, three runs each.
+
+| Standby | Median lag | Highest lag | Cores: standby | Cores: mirror | First copy |
+|---|---|---|---|---|---|
+| 3 nodes | 1.87, 1.83, 1.79 s | 2.81, 2.52, 2.52 s | 2.2 to 2.6 | 0.18 to 0.24 | 15.8 to 17.7 s |
+| 6 nodes | 1.72, 1.72, 1.69 s | 2.58, 2.63, 2.36 s | 2.9 | 0.19 | 16.1 to 16.6 s |
+
+The target of 3 s holds, with a margin of 0.2 s in the worst run. A larger standby gains little, and 2,000 writes a second already had a median of 1.5 s. So the lag is mostly that of the feed, whose rounds take a second with owner logs.
 
 Each change costs the standby a lookup, a load and a write, since it keeps no record in memory. Keeping them would save the first two, but needs the source's memory and a fixed node for each key. It was not built.
