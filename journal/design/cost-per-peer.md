@@ -82,6 +82,7 @@ At 4df1c2a6, with 1 million devices and 62,500 operations/s, on machines that ha
 | That node's own last takeover | 3.4 |
 
 A map's installation took 14 ms on the median node and 111 ms at p99, and the pings of observers rose from 57 to 195 a second because each member had gained peers. So such removals now share a map, and the peers share the former rate.
+Twice that load, at which the first run had collapsed, was also clean, with 0.64, 1.41 and 4.10 s. Its machines were more even, and no selection held its traffic, so it does not show which change was needed.
 
 ## Not built
 
