@@ -163,6 +163,7 @@ Each file `bugs/kN-TITLE.md` has one bug that was known at 54dce99 or found late
 - [Refusals, locks and request ids need a cause in the history](design/benchmark-can-fail.md)
 - [The targets for one machine, and what was measured](measurements/measurements.md)
 - [Where the time goes in the dense fleet's crash](measurements/where-the-time-goes.md)
+- [The CPU of a dense node goes to cache misses](measurements/cache-misses.md)
 - [Why the dense fleet waited with idle cores](measurements/dense-fleet-waiting.md)
 - [The figures that the second release published](measurements/second-release-figures.md)
 - [The third release against the second, on one machine](measurements/third-release-figures.md)

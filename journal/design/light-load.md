@@ -57,4 +57,4 @@ The hypervisor withheld up to 3 cores in the last two columns, more of them befo
 - **The previous release still does 3% to 6% more for each CPU-second.** The last row of the options gained another 4%, for 3 ms of the p99.
 - **A read's p50 stays above 2 ms.** Polls 0.7 ms apart cost 9% more CPU.
 - **1.5 times Valkey's operations per CPU-second** would be 6.8 cores. The [roofline](../measurements/many-processors.md#roofline) with 8 processors is about 9.
-- **One sequential caller** has the same path in the profiles of both releases. The owner's own sync runs beside the other two, and the write waits for the slowest of three instead of two.
+- **One sequential caller** has the same path in the profiles of both releases. The owner's own sync runs beside the other two, and the write waits for the slowest of three instead of two. It was also [paced by mistake](pacing.md#one-sequential-caller-is-not-paced).

@@ -80,6 +80,12 @@ A call on a hot key waits for its origin's previous batch and its owner's previo
 therefore does not pace. With 50 nodes on one record, that took p99 from 10.8 to 9.6 ms by itself on a busy guest, and from 12.1 to 8.1 ms with blocking syncs on an idle one.
 At first the batches of all keys counted. A dense node forwards that many without any hot key, so it lost its pacing at its peak, and spent 21% of its CPU on socket writes. Now only the busiest key counts.
 
+## One sequential caller is not paced
+
+Since a write waits for all three copies, its owner receives two acknowledgements in each round. That passed the former threshold, and the trial kept the pacing, which held one caller at about 950 writes/s.
+Pacing now needs 2,500 frames a second, both to begin and to continue. The caller then made 1,493 to 1,670 writes/s, against 1,730 to 2,032 with two copies awaited.
+The rest is the third copy: a C loop that waits for three concurrent syncs on that one disk makes 0.69 to 0.77 times the rounds of one that waits for two.
+
 ## Wrong guesses
 
 - With three voters for 24 nodes, p99 was 13.6 ms even without pacing, and a blocking `pwrite` was blamed again. It was compaction (`overload.md`).
