@@ -49,7 +49,21 @@ In the simulator, a member that stalls for 10 to 200 ms at a time, and for 30 to
 
 The first run before lost much time to its hypervisor. The copies take longer where nobody is demoted, probably because the lost node's only neighbour then receives all of them.
 
-RESULTS
+These ran on three cores of a busy machine, in three alternating runs. `slow-zone-12` had half of its load, and `slow-disk-12` a sixth.
+
+| Workload | Figure | Before | After |
+|---|---|---|---|
+| `slow-voter-6` | Resume, s | 0.52, 0.30, 0.71 | 0.38, 0.28, 0.78 |
+| `slow-disk-12` | Slowest operation, s | 0.21, 0.27, 4.06 | 0.25, 0.34, 0.76 |
+| `slow-zone-12` | Others' p99 beside a slow node, s | 0.74, 0.68, 0.71 | 0.70, 0.82, 0.83 |
+| | Beside a slow zone | 1.4, 1.5, 5.2 | 1.5, 1.5, 5.0 |
+| `uneven-9` | Changes of demotion | 19, 13, 12 | 10, 10, 11 |
+| | 99% of the lost devices resume, s | 39, 7.8, 39 | 38, 39, 5.7 |
+| | Goodput in the burst, thousands/s | 15.2, 15.5, 15.1 | 15.6, 15.2, 16.6 |
+
+The machine was overloaded in the third runs of the slow disk and the slow zone. The slow disk left its sets after 0.2 s in every run after.
+
+Two later runs on 48 machines logged 73 and 79 changes. They were shorter than the first, and had other changes too. Most of the members demoted in their traffic lost over 12% to the hypervisor, and all but two had round trips above 300 ms.
 
 ## What failed
 
@@ -70,5 +84,7 @@ RESULTS
 
 - The first two or three signals of a quiet cluster still demote, since nothing tells them from a fault. A new leader remembers only the members that are demoted.
 - Among transient signals, a slow member stays in its sets for up to 4 s longer, and keeps its homes for up to 8 s longer.
+- In those two runs, homes still moved in 10 and 16 epochs of the traffic, mostly from members with round trips of 1 to 3 s. Whether that pays during a recovery was not measured.
+- At 240 and 1,000 nodes on shared machines, runs still log 250 to 670 changes. In the one that was examined, nearly all concerned machines that lost over 10%.
 - A machine that becomes slow during an overload is demoted only at eight times the usual round trip.
 - No demotion takes an owner out of the takeovers and forwarded requests of its own records, or out of a rebuild.
