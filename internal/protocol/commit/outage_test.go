@@ -53,9 +53,11 @@ func (n *outageNode) changeHolders() {
 	n.router.InstallMap(&next)
 }
 
-// L2, L7: the records take 29 MiB, and their writes outpace the repetition of the closed log.
+// L2, L7: the records take 1.8 times MaxLogBytes, and their writes outpace the repetition of the closed log.
 func TestWritesLeaveCapacityForEntriesOfClosedLog(t *testing.T) {
-	const recordCount, valueBytes, writesPerTick = 3000, 10_000, 50
+	const valueBytes, writesPerTick = 10_000, 50
+	recordCount := ownerlog.DefaultConfig().MaxLogBytes * 18 / 10 / valueBytes
+	passTickCount := recordCount / writesPerTick
 	n, writeCount := newOutageNode(), 0
 	runWrites := func(tickCount, maxWriteCount int) {
 		for range tickCount {
@@ -68,13 +70,13 @@ func TestWritesLeaveCapacityForEntriesOfClosedLog(t *testing.T) {
 			n.runTick()
 		}
 	}
-	runWrites(200, recordCount)
+	runWrites(3*passTickCount, recordCount)
 	require.Equal(t, recordCount, writeCount)
 
 	n.changeHolders()
-	runWrites(100, 2*recordCount)
+	runWrites(2*passTickCount, 2*recordCount)
 	require.Greater(t, writeCount, recordCount, "the new log takes writes at once")
-	runWrites(1000, 0)
+	runWrites(16*passTickCount, 0)
 
 	require.Len(t, n.router.ListObsoleteLogs(), 1)
 	require.True(t, n.router.CanLog("0"), "the log has %d bytes", n.router.Stats().Bytes)

@@ -48,9 +48,10 @@ func TestContinuationsKeepLiveBatchesAndRepeatOnlyOldOnes(t *testing.T) {
 		payload, snapshotIndex, continuationCount := strings.Repeat("x", minWriteBytes), 0, 0
 		for position := uint64(lag); position < 3*stalledFrom; position++ {
 			n.Receive(self, &Append{Log: log.ID, Start: position - lag, Batch: Batch{Position: position, Payload: payload}})
-			if position == stalledFrom {
+			switch position {
+			case stalledFrom:
 				n.Receive(self, &Append{Log: other.ID, Batch: Batch{Position: 1, Payload: payload}})
-			} else if position == stalledUntil {
+			case stalledUntil:
 				n.Receive(self, &Append{Log: other.ID, Start: 2})
 			}
 			write := n.TakeWrite()
