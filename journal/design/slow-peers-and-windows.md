@@ -12,5 +12,6 @@ The voters' mean latency had the same flaw: it extended the time before a late h
 | **The lower quartile in place of the median** | Chosen. Queues delay all work, so in an overload the two are close |
 | **More slots in a large cluster while that quartile is low** | Chosen. A dense node needs 4,400 forwards and up to 11,000 acquires a second, and slow work still holds a slot for eight times the quartile |
 
-In the unit test, three fifths of the work take 1 s and the rest 20 ms. The quartile gives over three windows a second, and the median under one.
+In the unit test, three fifths of the work take about 1 s and the rest 20 ms, and a backlog waits. The quartile completes 1,007 a second and the median 849, where 2,400 were expected.
+A window that is full of slow work gets no prompt samples, so any estimate rises. Ignoring the work that others have overtaken would fix that, but could lock onto one fast path in a real overload, and was not built.
 Neither was measured alone on real machines, whose speeds differed more between runs than any such gain.
