@@ -35,7 +35,7 @@ func (p *barrierPlane) unlock() {
 	hasConfirmed := p.hasConfirmed
 	p.hasConfirmed = false
 	if p.mutex.Unlock(); hasConfirmed {
-		p.core.visitConfirmingShards((*ownerPlane).finishConfirmations)
+		p.core.visitConfirmingShards(finishVisit)
 	}
 }
 
@@ -53,7 +53,7 @@ func (c *Core) tickBarrier() {
 	c.barrier.mutex.Lock()
 	c.barrier.layer.Tick()
 	c.barrier.mutex.Unlock()
-	c.visitConfirmingShards((*ownerPlane).renewConfirmations)
+	c.visitConfirmingShards(renewVisit)
 }
 
 // barrierHost implements readbarrier.Host under the barrier's mutex.
@@ -131,6 +131,8 @@ type shardConfirmations struct {
 	queue readbarrier.Queue
 	// isAwaiting is set before a ticket is taken, so that its confirmation visits the shard.
 	isAwaiting atomic.Bool
+	// postedVisits has the kinds of visit that wait in the shard's queue.
+	postedVisits atomic.Uint32
 	confirmed  []readbarrier.Confirmation
 }
 
@@ -155,11 +157,27 @@ func (r barrierReplicator) Confirm(key string, sequence, id uint64) {
 	barrier.layer.RequestTicket(partition, ticket)
 }
 
-func (c *Core) visitConfirmingShards(visit func(*ownerPlane)) {
+// The kinds of visit.
+const (
+	finishVisit = 1 << iota
+	renewVisit
+)
+
+// visitConfirmingShards posts no visit to a shard in whose queue one waits. A visit checks every partition that has
+// confirmations, so one for each echo would take a busy shard seconds, while its other messages stayed in the sockets.
+func (c *Core) visitConfirmingShards(kind uint32) {
 	for _, plane := range c.shards {
-		if plane.confirmations.isAwaiting.Load() {
-			c.postToShard(plane.index, visit)
+		if waiting := &plane.confirmations; waiting.isAwaiting.Load() && waiting.postedVisits.Or(kind) == 0 {
+			c.postToShard(plane.index, (*ownerPlane).runPostedVisits)
 		}
+	}
+}
+
+func (p *ownerPlane) runPostedVisits() {
+	if p.confirmations.postedVisits.Swap(0)&renewVisit != 0 {
+		p.renewConfirmations()
+	} else {
+		p.finishConfirmations()
 	}
 }
 

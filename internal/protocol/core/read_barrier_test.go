@@ -1,0 +1,25 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEchoesShareOneVisitOfBusyShard(t *testing.T) {
+	n := newTestNode(t)
+	n.runUntil(t, func() bool { return n.core.HasLease() })
+	n.handleQueues()
+	plane := n.core.shards[0]
+	n.core.isBusy.Store(true)
+	for range 2 {
+		plane.confirmations.isAwaiting.Store(true)
+		for range 100 {
+			n.core.visitConfirmingShards(finishVisit)
+			n.core.visitConfirmingShards(renewVisit)
+		}
+		require.EqualValues(t, deliveryOverheadBytes, plane.queue.pendingBytes.Load())
+		n.handleQueues()
+		require.False(t, plane.confirmations.isAwaiting.Load(), "the visit has run")
+	}
+}
