@@ -133,7 +133,7 @@ type shardConfirmations struct {
 	isAwaiting atomic.Bool
 	// postedVisits has the kinds of visit that wait in the shard's queue.
 	postedVisits atomic.Uint32
-	confirmed  []readbarrier.Confirmation
+	confirmed    []readbarrier.Confirmation
 }
 
 // barrierReplicator is the owner.Replicator of a shard. It leaves to the Router only the confirmations of format 5.

@@ -8,15 +8,15 @@ import (
 
 func TestEchoesShareOneVisitOfBusyShard(t *testing.T) {
 	n := newTestNode(t)
-	n.runUntil(t, func() bool { return n.core.HasLease() })
+	n.runUntil(t, func() bool { return n.HasLease() })
 	n.handleQueues()
-	plane := n.core.shards[0]
-	n.core.isBusy.Store(true)
+	plane := n.shards[0]
+	n.isBusy.Store(true)
 	for range 2 {
 		plane.confirmations.isAwaiting.Store(true)
 		for range 100 {
-			n.core.visitConfirmingShards(finishVisit)
-			n.core.visitConfirmingShards(renewVisit)
+			n.visitConfirmingShards(finishVisit)
+			n.visitConfirmingShards(renewVisit)
 		}
 		require.EqualValues(t, deliveryOverheadBytes, plane.queue.pendingBytes.Load())
 		n.handleQueues()

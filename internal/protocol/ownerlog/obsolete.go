@@ -17,7 +17,7 @@ func (a *Appender) RepeatOldEntries(now time.Duration) {
 	budget := a.config.Shard.DivideLimit(a.config.MaxMessageBytes)
 	for _, log := range a.logs {
 		maxAge := a.config.FlushInterval + a.voterDelay
-		if log == a.current {
+		if log == a.current && !log.isRetainedByFewEntries(a.config.MaxLogBytes/2) {
 			maxAge *= repeatFlushCount
 		}
 		for _, batch := range log.retained[log.obsoleteCount:] {
@@ -37,6 +37,19 @@ func (a *Appender) RepeatOldEntries(now time.Duration) {
 			}
 		}
 	}
+}
+
+// isRetainedByFewEntries reports whether the log has minBytes, although most of its entries are obsolete.
+// A late voter does that. Repeating its entries costs less than a full log, whose writes would all be direct.
+func (l *ownedLog) isRetainedByFewEntries(minBytes int) bool {
+	if l.countBytes() < minBytes {
+		return false
+	}
+	liveCount, totalCount := 0, 0
+	for _, batch := range l.retained[l.obsoleteCount:] {
+		liveCount, totalCount = liveCount+batch.liveCount, totalCount+len(batch.writes)
+	}
+	return 2*liveCount < totalCount
 }
 
 // ListObsoleteLogs returns the closed logs that the leader may remove (L7).

@@ -175,6 +175,14 @@ var ownerLogMutations = []mutation{
 		replaceText("model/clustermap", "len(current) > 0 && !awaitsMember", "len(current) > 0 && (!awaitsMember || true)"),
 	},
 	{
+		"L6 a late voter fills the log", "commit.TestOneLateVoterDoesNotFillBusyLog",
+		forceFalse("protocol/ownerlog", "2*liveCount < totalCount"),
+	},
+	{
+		"L6 an overload repeats all entries early", "commit.TestOneLateVoterDoesNotFillBusyLog",
+		forceTrue("protocol/ownerlog", "2*liveCount < totalCount"),
+	},
+	{
 		"L17 a continuation omits the batches of the half that it replaces", "ownerlog.TestContinuationsKeepLiveBatchesAndRepeatOnlyOldOnes",
 		forceFalse("protocol/ownerlog", "batch.Position < held.snapshotEnd"),
 	},
