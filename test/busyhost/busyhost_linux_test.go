@@ -8,12 +8,14 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -23,7 +25,6 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/runtime/node"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -87,9 +88,7 @@ func TestBurstOfHandshakes(t *testing.T) {
 	// Only on a slow machine does the burst outlast the time for which a starved node may stay.
 	require.GreaterOrEqual(t, expelled.loadDuration, minStarvedDuration, "the node was expelled after %v", expelled.delay)
 	require.Positive(t, expelled.delay, "no departure of the node was recorded")
-	knownissue.AllowFailure(t, "K1120", func(t knownissue.T) {
-		require.GreaterOrEqual(t, expelled.delay, minStarvedDuration, "the node was expelled too early")
-	})
+	require.GreaterOrEqual(t, expelled.delay, minStarvedDuration, "the node was expelled too early")
 }
 
 // runInHost starts a cluster, and repeats the test in a child process that joins it and runs load.
@@ -167,7 +166,14 @@ func requireHandlesOutlast(t *testing.T, config roamkv.Config, load func()) {
 	incarnation, times := node.From(host).Self(), loadTimes{StartedAt: time.Now()}
 	load()
 	times.EndedAt = time.Now()
-	runTogether(len(handles), func(index int) { assert.NoError(t, handles[index].Set(t.Context(), "value")) })
+	runTogether(len(handles), func(index int) {
+		err := handles[index].Set(t.Context(), "value")
+		// A write that is in flight at an expulsion has an unknown outcome (H8). The parent judges that expulsion.
+		if errors.Is(err, roamkv.ErrOutcomeUnknown) && strings.Contains(err.Error(), "has left the cluster") {
+			err = handles[index].Set(t.Context(), "value")
+		}
+		assert.NoError(t, err)
+	})
 	if node.From(host).Self() != incarnation {
 		encoded, err := json.Marshal(times)
 		require.NoError(t, err)

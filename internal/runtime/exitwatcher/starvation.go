@@ -20,6 +20,8 @@ const (
 	pollInterval = 60 * time.Millisecond
 	// starvedPollCount polls outlast the interval between the ticks of an idle node.
 	starvedPollCount = 2
+	// A process is busy if it uses a busyDivisor-th of a processor.
+	busyDivisor = 5
 )
 
 // RecordTick shows the watcher that membership has run and has sent its messages. isStarved
@@ -50,18 +52,27 @@ type starvationDetector struct {
 	cpuTime          unix.Timespec
 	stalledPollCount int
 	heartbeatAt      time.Time
+	// wasStarved lasts from a starvation notice until the node ticks without an overdue grant.
+	wasStarved bool
 }
 
 // selectNotice returns the frame to send at this poll, or nil. Heartbeats tell the leader
 // that a silence of the watcher means a lost machine. So a watcher that could not report
 // a starvation sends none.
 func (d *starvationDetector) selectNotice(current *plan, shared *page) []byte {
+	previousCPUTime := d.cpuTime
 	if d.isStarved(current.Process, shared.tickCount.Load()) {
+		d.wasStarved = true
 		return current.StarvationNotice
 	}
 	rate := health.HeartbeatRate(shared.heartbeatRate.Load())
+	isGrantOverdue := rate != health.RareHeartbeats
+	d.wasStarved = d.wasStarved && (isGrantOverdue || d.stalledPollCount > 0)
+	// The readers of a busy process can wait for seconds after its control loop and its probe run again.
+	mayBeStarved := shared.isStarved.Load() || d.wasStarved && d.cpuTime.Nano()-previousCPUTime.Nano() >= int64(pollInterval/busyDivisor)
 	// After one poll without a tick, the process may be frozen. The next poll shows whether it uses the CPU.
-	if isGrantOverdue := rate != health.RareHeartbeats; isGrantOverdue && shared.isStarved.Load() && d.stalledPollCount < starvedPollCount && current.Process.isVisible() {
+	if isGrantOverdue && mayBeStarved && d.stalledPollCount < starvedPollCount && current.Process.isVisible() {
+		d.wasStarved = true
 		return current.StarvationNotice
 	}
 	isDue := rate == health.FrequentHeartbeats || rate == health.RareHeartbeats && time.Since(d.heartbeatAt) >= health.HeartbeatInterval
@@ -74,14 +85,14 @@ func (d *starvationDetector) selectNotice(current *plan, shared *page) []byte {
 
 // isStarved reports whether the process uses the CPU but has stopped ticking.
 func (d *starvationDetector) isStarved(process processID, tickCount uint64) bool {
-	if tickCount != d.tickCount || !process.isVisible() {
+	previous, isVisible := d.cpuTime, process.isVisible()
+	hasCPUTime := isVisible && unix.ClockGettime(getCPUClockID(process.PID), &d.cpuTime) == nil
+	if tickCount != d.tickCount || !isVisible {
 		d.tickCount, d.stalledPollCount = tickCount, 0
 		return false
 	}
-	previous := d.cpuTime
-	err := unix.ClockGettime(getCPUClockID(process.PID), &d.cpuTime)
 	d.stalledPollCount++
-	return err == nil && d.stalledPollCount >= starvedPollCount && d.cpuTime != previous
+	return hasCPUTime && d.stalledPollCount >= starvedPollCount && d.cpuTime != previous
 }
 
 // getCPUClockID is clock_getcpuclockid(3) on Linux.

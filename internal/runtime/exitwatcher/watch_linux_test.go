@@ -377,6 +377,26 @@ func TestStarvedNodeThatTicksGetsNoticesWhileItsGrantIsOverdue(t *testing.T) {
 	}
 }
 
+// K1120.
+func TestStarvedNodeGetsNoticesWhileItStaysBusyWithoutGrant(t *testing.T) {
+	var detector starvationDetector
+	link := &Link{page: new(page)}
+	current := &plan{ExitPlan: membership.ExitPlan{Heartbeat: []byte("heartbeat"), StarvationNotice: []byte("starved")}, Process: getOwnProcessID()}
+	selectAfterTick := func(rate health.HeartbeatRate, isStarved bool, usedTime time.Duration) []byte {
+		link.RecordTick(rate, isStarved)
+		detector.cpuTime = unix.NsecToTimespec(detector.cpuTime.Nano() - int64(usedTime))
+		return detector.selectNotice(current, link.page)
+	}
+	const busyTime, idleTime = pollInterval, -time.Hour
+
+	require.Nil(t, selectAfterTick(health.NoHeartbeats, false, busyTime))
+	require.Equal(t, current.StarvationNotice, selectAfterTick(health.NoHeartbeats, true, busyTime))
+	require.Equal(t, current.StarvationNotice, selectAfterTick(health.NoHeartbeats, false, busyTime))
+	require.Nil(t, selectAfterTick(health.NoHeartbeats, false, idleTime))
+	require.Equal(t, current.Heartbeat, selectAfterTick(health.RareHeartbeats, false, busyTime))
+	require.Nil(t, selectAfterTick(health.NoHeartbeats, false, busyTime))
+}
+
 func TestForeignFileIsRefusedAndUnchanged(t *testing.T) {
 	for _, content := range []string{"text", strings.Repeat("x", pageBytes)} {
 		path := filepath.Join(t.TempDir(), "file")

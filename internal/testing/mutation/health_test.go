@@ -39,6 +39,10 @@ var healthMutations = []mutation{
 		replaceText("protocol/health", "MaxSilence\n\t\td.excuseSilence(state, now)", "MaxSilence"),
 	},
 	{
+		"M14 the notices end with the last slow probe", "exitwatcher.TestStarvedNodeGetsNoticesWhileItStaysBusyWithoutGrant",
+		forceFalse("runtime/exitwatcher", "d.cpuTime.Nano()-previousCPUTime.Nano() >= int64(pollInterval/busyDivisor)"),
+	},
+	{
 		"M14 a heartbeat always excuses", "membership.TestHeartbeatsExcuseNoSilenceWithoutOverload",
 		forceTrue("protocol/health", "d.expectsDelays(now) || state.isSlow"),
 	},
