@@ -49,6 +49,9 @@ type Options struct {
 
 // Cluster is a set of nodes, each in a zone of its own. Its methods fail the
 // test on any error, so call them only from the test's goroutine.
+//
+// However slow the machine is, a running node is neither expelled nor demoted unless
+// it or the leader is isolated. A benchmark gets no such protection.
 type Cluster struct {
 	t         testing.TB
 	options   Options
@@ -57,6 +60,7 @@ type Cluster struct {
 	configs   []roamkv.Config
 	// nodes has nil for each node that is stopped.
 	nodes []*roamkv.Node
+	group node.Group
 }
 
 // Start returns a settled cluster, and closes it when the test ends.
@@ -175,6 +179,9 @@ func (c *Cluster) StartNodes(indexes ...int) {
 		started, err := roamkv.Start(c.configs[index])
 		requireNoError(c.t, err)
 		c.nodes[index] = started
+		if _, isBenchmark := c.t.(*testing.B); !isBenchmark {
+			c.group.Add(node.From(started))
+		}
 	}
 }
 

@@ -24,6 +24,19 @@ One run of CI failed seven tests that pass elsewhere, and its log had the cause 
 - **Six tests under the race detector** did not fail again: neither on oversubscribed cores, nor with pauses of the test binary of up to 3 s. The guess is a disk that stalled behind the compilers.
   So the concurrent jobs keep their nodes' data in memory, and the raced packages are compiled beforehand. That is unproven, and at most a part of the cause: one of the six, `TestLimitsApplyOnEveryNode`, later failed with its data in memory, because a stalled node was expelled. It now has a long lease. `.ci/run` now ends with the failed assertions.
 
+## Expulsions and demotions that are not a test's subject
+
+Most later failures on stalled hosts were of this kind. Tests had answered it one by one, with long leases, repeats and new clusters.
+
+| Option | Result |
+|---|---|
+| A long lease for every test | Not built. Every crash and election would take that long, and demotions would remain |
+| Starvation notices from the test | Not built. Their goroutine starves with the nodes, and they excuse no slowness |
+| **The leader asks whether a member runs in its own process without an injected fault** | Chosen, as `node.Group`, for every cluster of `roamkvtest` outside benchmarks |
+
+With the test binary stopped for half of the time on one core, twelve runs of four tests then expelled and demoted only the nodes that they had stopped. Elections and late renewals remain, so two of those tests repeat a call whose error advises that.
+These tests no longer notice work that starves a node's own renewals. The fault suite and `busyhost` still do.
+
 ## Faults in the product
 
 | Fault | Fix |

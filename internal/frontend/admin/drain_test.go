@@ -21,9 +21,8 @@ func TestDrainAwaitsThirdCopiesAfterStopOfAnotherNode(t *testing.T) {
 	require.NoError(t, c.Node(5).Drain(t.Context()))
 	c.Stop(5)
 
-	result, err := c.getClient(2).DrainNode(t.Context(), "", false)
+	result := callUntilAvailable(t, func() (admin.DrainResult, error) { return c.getClient(2).DrainNode(t.Context(), "", false) })
 
-	require.NoError(t, err)
 	require.Equal(t, 3, result.Copies)
 }
 

@@ -3,6 +3,7 @@ package admin_test
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 	"github.com/stretchr/testify/require"
@@ -65,6 +67,20 @@ func requireCode(t *testing.T, expected admin.Code, err error) {
 	var reply *admin.Error
 	require.ErrorAs(t, err, &reply)
 	require.Equal(t, expected, reply.Code, reply.Message)
+}
+
+// callUntilAvailable repeats an idempotent call that an election or a late renewal has failed, as its error advises.
+func callUntilAvailable[T any](t *testing.T, call func() (T, error)) T {
+	t.Helper()
+	for deadline := time.Now().Add(2 * testcluster.Timeout); ; time.Sleep(testcluster.PollInterval) {
+		result, err := call()
+		reply, isReply := errors.AsType[*admin.Error](err)
+		if !isReply || reply.Code != admin.CodeUnavailable && reply.Code != admin.CodeOutcomeUnknown || time.Now().After(deadline) {
+			require.NoError(t, err)
+			return result
+		}
+		t.Log("repeating a call:", err)
+	}
 }
 
 var changingRequests = []string{"PUT /v1/record?key=a", "DELETE /v1/record?key=a", "POST /v1/drain", "POST /v1/remove?node=node-0&disk_lost=true"}

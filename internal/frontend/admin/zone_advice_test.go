@@ -31,8 +31,9 @@ func TestAdviceForLostZoneRestoresWrites(t *testing.T) {
 	require.NotEqual(t, -1, index)
 
 	for _, match := range regexp.MustCompile(`'roamkv remove (\S+) --disk-lost'`).FindAllStringSubmatch(status.Health.Warnings[index], -1) {
-		_, err := client.RemoveNode(t.Context(), match[1], clientapi.DeclareDiskLost)
-		require.NoError(t, err)
+		callUntilAvailable(t, func() (admin.Action, error) {
+			return client.RemoveNode(t.Context(), match[1], clientapi.DeclareDiskLost)
+		})
 	}
 
 	waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateHealthy && len(status.Absent) == 0 })

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"regexp"
-	"slices"
 	"testing"
 	"time"
 
@@ -56,17 +55,15 @@ func TestStatusIsDegradedUntilEveryZoneHasCopies(t *testing.T) {
 var lateAnswerPattern = regexp.MustCompile(`has no lease|map is older|not answering`)
 
 // checkUntilUndisturbed repeats check only on evidence of a disturbance, so that a single wrong verdict is returned.
-// isDemoted is set if a demotion has outlasted the timeout, as it does after a relapse (D3).
-func checkUntilUndisturbed(t *testing.T, cluster *testcluster.Cluster, check func(context.Context, []string) (admin.Safety, error), index int) (_ admin.Safety, isDemoted bool) {
+func checkUntilUndisturbed(t *testing.T, cluster *testcluster.Cluster, check func(context.Context, []string) (admin.Safety, error), index int) admin.Safety {
 	for deadline := time.Now().Add(testcluster.Timeout); ; time.Sleep(testcluster.PollInterval) {
 		cluster.WaitUntilSettled()
 		before := cluster.Internal(0).Map()
 		safety, err := check(t.Context(), []string{cluster.Config(index).Name})
 		require.NoError(t, err)
-		isDemoted = slices.ContainsFunc(before.Members, func(member clustermap.Member) bool { return member.Demotion != 0 })
-		isDisturbed := isDemoted || cluster.Internal(0).Map().Epoch != before.Epoch || lateAnswerPattern.MatchString(safety.Reason)
+		isDisturbed := cluster.Internal(0).Map().Epoch != before.Epoch || lateAnswerPattern.MatchString(safety.Reason)
 		if !isDisturbed || time.Now().After(deadline) {
-			return safety, isDemoted
+			return safety
 		}
 	}
 }
@@ -74,27 +71,10 @@ func checkUntilUndisturbed(t *testing.T, cluster *testcluster.Cluster, check fun
 func TestClusterOfTwoZonesCanStopEachNode(t *testing.T) {
 	t.Parallel()
 	cluster, client := startZonedCluster(t, "abab")
-	var stops []admin.Safety
-	for replacementCount := 0; len(stops) < cluster.Len(); {
-		stop, isDemoted := checkUntilUndisturbed(t, cluster, client.CheckSafeToStop, len(stops))
-		var restart admin.Safety
-		if !isDemoted {
-			restart, isDemoted = checkUntilUndisturbed(t, cluster, client.CheckSafeToRestart, len(stops))
-		}
-		if isDemoted {
-			// The demotion can last for 256 s, in which a refusal is correct. All checks begin again on a new cluster.
-			replacementCount++
-			t.Logf("a member stayed demoted in cluster %d", replacementCount)
-			require.LessOrEqual(t, replacementCount, 3, "a member of every cluster stayed demoted")
-			cluster.StopAll()
-			cluster, client = startZonedCluster(t, "abab")
-			stops = nil
-			continue
-		}
-		require.True(t, restart.IsSafe, restart.Reason)
-		stops = append(stops, stop)
-	}
-	for _, stop := range stops {
+	for index := range cluster.Len() {
+		stop := checkUntilUndisturbed(t, cluster, client.CheckSafeToStop, index)
 		require.True(t, stop.IsSafe, stop.Reason)
+		restart := checkUntilUndisturbed(t, cluster, client.CheckSafeToRestart, index)
+		require.True(t, restart.IsSafe, restart.Reason)
 	}
 }

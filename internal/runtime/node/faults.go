@@ -6,11 +6,13 @@ import "time"
 
 // SetFilter drops frames to and from other nodes. See transport.Transport.SetFilter.
 func (n *Node) SetFilter(filter func(address string, outbound bool) bool) {
+	n.hasFilter.Store(filter != nil)
 	n.transport.SetFilter(filter)
 }
 
 // SetBandwidthLimit slows the node's link. See transport.Transport.SetBandwidthLimit.
 func (n *Node) SetBandwidthLimit(bytesPerSecond float64) {
+	n.hasBandwidthLimit.Store(bytesPerSecond > 0)
 	n.transport.SetBandwidthLimit(bytesPerSecond)
 }
 

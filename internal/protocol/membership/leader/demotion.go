@@ -289,6 +289,9 @@ func (l *Leader) listDemotionChanges() (changes map[clustermap.Incarnation]clust
 		if current.HasReplicaSets() && !reasons.ExcludesSets() && l.leases.detector.IsLate(member.Incarnation, now) {
 			reasons |= clustermap.Late
 		}
+		if reasons.Has(DetectorReasons) && l.isKnownHealthy(member.Incarnation) {
+			reasons &^= DetectorReasons
+		}
 		if reasons != member.Demotion {
 			if changes == nil {
 				changes = map[clustermap.Incarnation]clustermap.Demotion{}

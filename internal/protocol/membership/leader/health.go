@@ -21,9 +21,15 @@ func (l *Leader) selectFailedMembers() {
 	now := l.getTableTime()
 	isLeaving := func(incarnation clustermap.Incarnation) bool { return l.leases.members[incarnation].removalReason != 0 }
 	for _, failure := range l.leases.detector.ListFailures(now, now-l.getExpiryCutoff(), isLeaving) {
-		entry := l.leases.members[failure.Incarnation]
-		entry.removalReason, entry.hasFailedWithOthers = failure.Reason, failure.IsWidespread
+		if failure.Reason == clustermap.ReasonUnreachable || !l.isKnownHealthy(failure.Incarnation) {
+			entry := l.leases.members[failure.Incarnation]
+			entry.removalReason, entry.hasFailedWithOthers = failure.Reason, failure.IsWidespread
+		}
 	}
+}
+
+func (l *Leader) isKnownHealthy(incarnation clustermap.Incarnation) bool {
+	return l.member.Config.IsKnownHealthy != nil && l.member.Config.IsKnownHealthy(incarnation)
 }
 
 // withdrawsResignation reports whether the links of a member work again while its lease runs out (M8).
@@ -37,6 +43,11 @@ func (l *Leader) IsOverloaded() bool { return l.leases.detector.IsOverloaded(l.g
 
 func (l *Leader) compareReports() health.FaultSignals {
 	signals := l.leases.detector.CompareReports(l.getTableTime(), l.getLeaseDuration())
+	for incarnation := range signals {
+		if l.isKnownHealthy(incarnation) {
+			signals[incarnation] &^= slowReasons
+		}
+	}
 	if isOverloaded := l.IsOverloaded(); isOverloaded != l.demotions.wasOverloaded {
 		l.demotions.wasOverloaded = isOverloaded
 		l.member.Logger.Warn("overload of the cluster changed", "is_overloaded", isOverloaded)

@@ -85,6 +85,9 @@ type Config struct {
 	// IsRefused, if not nil, reports whether the last connection to address was refused, which
 	// suggests that no process listens there (M18). It must not block.
 	IsRefused func(address string) bool
+	// IsKnownHealthy, if not nil, reports whether a test runs the member in this process without a fault.
+	// Its silence and its slowness then do not count. It must not block.
+	IsKnownHealthy func(clustermap.Incarnation) bool
 	// HasExitWatcher is set if this node has an exit watcher, and so expects that of the others (M18).
 	HasExitWatcher bool
 	// IsWallClockSynchronized, if not nil, reports whether a time daemon has synchronized the wall clock (T6).
