@@ -17,15 +17,16 @@ func TestClientThatWritesBeforeItReadsGetsEveryReply(t *testing.T) {
 	const readCount, writeCount = 100, 150
 	store, value := testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0), strings.Repeat("x", 100_000)
 	resptest.ConnectClient(t, serveStore(t, store)).RequireReply("SET large "+value, resptest.OKReply)
+	// Behind a slow disk, the calls in progress reach their own limit. All replies together would exceed this one.
+	const maxOwnBytes = maxPipelineBytes + 4<<20
 	for name, test := range map[string]struct {
-		config  Config
-		isNamed bool
-		// heldBytes is the input that the node may hold until the pipeline has arrived, since the client may be go-redis.
-		heldBytes int
+		config       Config
+		isNamed      bool
+		maxPeakBytes int64
 	}{
-		"own limit":          {config: Config{MaxOutputBytes: 1 << 20}, isNamed: true},
-		"own limit, unnamed": {config: Config{MaxOutputBytes: 1 << 20}, heldBytes: writeCount * len(value)},
-		"share":              {config: Config{MaxMemoryBytes: 8 << 20, StallTimeout: longStallTimeout}},
+		"own limit":          {Config{MaxOutputBytes: 1 << 20}, true, maxOwnBytes},
+		"own limit, unnamed": {Config{MaxOutputBytes: 1 << 20}, false, maxOwnBytes},
+		"share":              {Config{MaxMemoryBytes: 8 << 20, StallTimeout: longStallTimeout}, false, 8 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -38,7 +39,7 @@ func TestClientThatWritesBeforeItReadsGetsEveryReply(t *testing.T) {
 
 				client.SendRaw(strings.Repeat(resptest.EncodeCommand("GET", "large"), readCount) + strings.Repeat(transaction, writeCount))
 
-				require.Less(t, stopWatching(), int64(writeCount*len(value)+test.heldBytes))
+				require.Less(t, stopWatching(), test.maxPeakBytes)
 				refusal, appliedCount := resptest.ErrorReply(codec.FormatError(errOutputBlocked)), int64(0)
 				for _, reply := range client.ReceiveElements(readCount) {
 					require.True(t, reply == value || reply == refusal)
