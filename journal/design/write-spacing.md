@@ -15,3 +15,5 @@ A fixed spacing would slow the reads of a quiet node, so it follows the rate of 
 
 At first single nodes still made 25,000 writes a second for seconds. Their flushes come in bursts, so the pacer's trial of 10 ms saw the rate fall, and backed off.
 The owner log has already found out whether callers are independent, so the pacer now makes no trials while the log paces. The most in the next run was 15,000.
+
+With 48 machines, a limit of 4 ms still left 13,300 packets a second at the peak, and the probe's round trip through the tunnel rose from 5 to 13 ms. With 8 ms, on other machines, they were 10,200 and 9 ms, and the steady load's p50 was 25 ms against 22 and 25.

@@ -11,7 +11,7 @@ import (
 // See journal/design/write-spacing.md.
 const (
 	maxWriteRate                      = 7000
-	writeSpacingStep, maxWriteSpacing = 500 * time.Microsecond, 4 * time.Millisecond
+	writeSpacingStep, maxWriteSpacing = 500 * time.Microsecond, 8 * time.Millisecond
 	// A queue of maxSpacedBytes is worth its own write.
 	maxSpacedBytes = 16 << 10
 )
