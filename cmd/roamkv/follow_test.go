@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -166,6 +168,12 @@ func TestFollowAndUntilRefuseWrongArguments(t *testing.T) {
 		runTransfer(t, exitUsage, flags, arguments...)
 	}
 	require.Contains(t, runTransfer(t, exitFailure, flags, "restore", filepath.Dir(path)), "MANIFEST is missing")
+}
+
+func TestFollowNamesEarlierReleaseAsCauseOfMissingEndpoint(t *testing.T) {
+	earlier := httptest.NewServer(http.NotFoundHandler())
+	defer earlier.Close()
+	require.Contains(t, runTransfer(t, exitFailure, nil, "backup", "--follow", t.TempDir(), "--address", earlier.URL), "may run an earlier release")
 }
 
 func TestParseTime(t *testing.T) {

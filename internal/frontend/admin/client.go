@@ -181,6 +181,9 @@ func callNode[T any](ctx context.Context, c *Client, base *url.URL, method, path
 	if failure := new(Error); json.Unmarshal(reply.content, failure) == nil && failure.Code != "" {
 		return result, failure
 	}
+	if reply.statusCode == http.StatusNotFound {
+		return result, newError(CodeInternal, "unexpected reply from %s: HTTP 404 for %s; the node may run an earlier release than this command", base, path)
+	}
 	return result, newError(CodeInternal, "unexpected reply from %s: HTTP %d: %.200q", base, reply.statusCode, reply.content)
 }
 
