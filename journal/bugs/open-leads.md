@@ -26,10 +26,12 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## Stated limits
 
-Of five limits that a model found removable, four were fixed as K1180 to K1183. These parts were not:
+Of five limits that a model found removable, four were fixed as K1180 to K1183. These limits remain:
 
 - **With an empty one of three coordinators, a recovery waits for every member (M29).** Storing each position on one more node would let it do without one. That matters only after three failures at once, with three zones of which two have one node.
   Every replica set there has both of those nodes. So if one of them is the empty one, the absent member's partitions have one current disk, and wait for it anyway (R4). The cost would be a round trip and a sync before each map, which is on the path of every failover.
+- **In format 5, two failed acquires can cause the first one's loss event (H25).** Two simulated schedules showed that during the rise of the format. The first acquire's node lost the record before it could discard its token, and the second loaded that token and took it for delivered.
+  The record cannot say otherwise in format 5, and a discard that arrives after the rise cannot hold up the event. The simulator allows this only for an acquire of format 5 whose record was loaded again.
 - **A proxy that delays the rest of a go-redis pipeline** needs a pause after every write, which [costs](k1181-pause-skipped-at-known-size.md) over 90% of the rate.
 
 The status does not say that a plain restart repairs a node whose log was damaged before its checkpoint. One small run of `dense-power-loss-6` on a busy machine took 40 s to become ready, which was not traced.

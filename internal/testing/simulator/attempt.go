@@ -37,6 +37,8 @@ type attempt struct {
 	endIndex int64
 	// incarnation is the one that runs an acquire.
 	incarnation clustermap.Incarnation
+	// beganInFormat5 is set unless the process had a map of a later format.
+	beganInFormat5 bool
 	// then runs after the attempt, outside the core's mutex.
 	then func()
 }
@@ -46,6 +48,7 @@ type attempt struct {
 func (h *history) submit(p *process, o *operation, timeout time.Duration, then func()) *attempt {
 	h.cluster.tracef("call %s %v", p.node.name, o)
 	a := &attempt{history: h, operation: o, process: p, firstStep: p.step.index, then: then}
+	a.beganInFormat5 = p.step.after.installed == nil || !p.step.after.installed.HasReplicaSets()
 	if current, isLocal := readLocally(p, o); isLocal {
 		h.cluster.counters["local reads"]++
 		checkLocalRead(p, o, current)

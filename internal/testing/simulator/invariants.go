@@ -51,6 +51,8 @@ type invariants struct {
 	commits map[string]versioned.Header
 	// releasedSequences has the highest sequence under which each key has left a busy owner.
 	releasedSequences map[string]uint64
+	// loadedSequences has the highest sequence under which each key was loaded.
+	loadedSequences map[string]uint64
 	// tombstones has the highest tombstone of each key that a voter has stored.
 	tombstones map[string]versioned.Version
 	// removedSequences has the highest sequence of each key's tombstones that a voter has removed.
@@ -80,19 +82,19 @@ func newInvariants(c *cluster) *invariants {
 		incarnations:      map[clustermap.Incarnation]*process{},
 		tombstones:        map[string]versioned.Version{},
 		removedSequences:  map[string]uint64{},
-		releasedSequences: map[string]uint64{},
-		commits:           map[string]versioned.Header{},
-		owners:            map[string]*ownerNode{},
-		lastHeldAt:        map[keyToken]time.Duration{},
-		leaders:           map[uint64]*process{},
-		starts:            map[membership.Start]*process{},
-		configurations:    map[configurationID]*clustermap.Partition{},
-		protectedUntil:    map[clustermap.Incarnation]time.Duration{},
-		absences:          map[clustermap.Incarnation]absence{},
-		settingsEpochs:    map[int]uint64{},
-		versions:          map[replication.KeyVersion]*recordVersion{},
-		eventVersions:     map[clientapi.Event]versioned.Version{},
-		expiries:          map[keyToken]*recordVersion{},
+		releasedSequences: map[string]uint64{}, loadedSequences: map[string]uint64{},
+		commits:        map[string]versioned.Header{},
+		owners:         map[string]*ownerNode{},
+		lastHeldAt:     map[keyToken]time.Duration{},
+		leaders:        map[uint64]*process{},
+		starts:         map[membership.Start]*process{},
+		configurations: map[configurationID]*clustermap.Partition{},
+		protectedUntil: map[clustermap.Incarnation]time.Duration{},
+		absences:       map[clustermap.Incarnation]absence{},
+		settingsEpochs: map[int]uint64{},
+		versions:       map[replication.KeyVersion]*recordVersion{},
+		eventVersions:  map[clientapi.Event]versioned.Version{},
+		expiries:       map[keyToken]*recordVersion{},
 	}
 }
 

@@ -37,7 +37,8 @@ func (r *entryRules) checkStep(s *step) {
 	}
 	for _, load := range listSent[*replication.LoadRequest](s) {
 		// A request without values is a reload, or the fence of any write (R2).
-		id := keySequence{load.Key, load.Sequence}
+		id, loaded := keySequence{load.Key, load.Sequence}, r.cluster.invariants.loadedSequences
+		loaded[load.Key] = max(loaded[load.Key], load.Sequence)
 		if _, isDirect := r.loadNumbers[id]; isDirect || !load.OmitsValue {
 			storeIfAbsent(r.isLoaded, id, true)
 			r.loadNumbers[id] = load.ConfigNumber

@@ -113,7 +113,9 @@ func (h *history) checkUnreturnedEvent(event clientapi.Event) {
 	if event.ID.Kind == clientapi.HolderLost && !slices.ContainsFunc(h.operations[event.Key], func(o *operation) bool {
 		return o.options.LossData == event.Data && slices.ContainsFunc(o.attempts, func(a *attempt) bool {
 			handle := a.request.GetHandle()
-			return a.mayKeepToken() && (handle == nil || handle.Token() == event.ID.Token)
+			// Format 5 has no proofs, so a later acquire that loads the record before the discard takes the token for delivered.
+			lacksProof := a.beganInFormat5 && a.mayStoreToken() && h.cluster.invariants.loadedSequences[event.Key] > event.ID.Token
+			return (a.mayKeepToken() || lacksProof) && (handle == nil || handle.Token() == event.ID.Token)
 		})
 	}) {
 		h.cluster.fail("H21: the event %+v is that of a failed acquire", event)
