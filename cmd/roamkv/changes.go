@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -72,6 +73,9 @@ func (p *changePrinter) parseFlags() error {
 	}
 	content, err := os.ReadFile(p.cursorFile)
 	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(filepath.Dir(p.cursorFile)); err != nil {
+			return fmt.Errorf("--cursor-file %q cannot be created: %w", p.cursorFile, err)
+		}
 		return nil
 	}
 	if p.request.Cursor = strings.TrimSpace(string(content)); err == nil && p.request.Cursor == "" {
@@ -99,10 +103,28 @@ func (p *changePrinter) printChanges(client *admin.Client) error {
 		}
 		return nil
 	})
-	if err := group.Wait(); p.isOnce || p.command.Context().Err() == nil {
+	if err := waitForOutput(p.command.Context(), group); p.isOnce || p.command.Context().Err() == nil {
 		return err
 	}
 	return nil // An interrupt is the normal end.
+}
+
+// waitForOutput gives up on group soon after the end of ctx, because nothing interrupts a write to a full pipe.
+func waitForOutput(ctx context.Context, group *errgroup.Group) error {
+	const outputTimeout = time.Second
+	result := make(chan error, 1)
+	go func() { result <- group.Wait() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(outputTimeout):
+		return ctx.Err()
+	}
 }
 
 // readPages outlasts an outage once it has reached a node, except with --once.

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -57,9 +59,29 @@ func TestChangesRefusesBadCursorsAndParts(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "cursor")
 	runTransfer(t, exitSuccess, reader, "changes", "--once", "--cursor-file", path)
 	require.Contains(t, runTransfer(t, exitNegative, other, "changes", "--cursor-file", path), "another cluster")
-	for _, flags := range [][]string{{"--cursor", ""}, {"--cursor", "1"}, {"--part", "1"}, {"--part", "2/2"}, {"--part", "0/0"}} {
+	for _, flags := range [][]string{{"--cursor", ""}, {"--cursor", "1"}, {"--part", "1"}, {"--part", "2/2"}, {"--part", "0/0"}, {"--cursor-file", path + ".absent/cursor"}} {
 		runTransfer(t, exitUsage, reader, append([]string{"changes"}, flags...)...)
 	}
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	require.Contains(t, runTransfer(t, exitUsage, reader, "changes", "--cursor-file", path), "is empty")
+}
+
+func TestInterruptEndsChangesWhileOutputIsBlocked(t *testing.T) {
+	served := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
+	reader, _ := serveWithPasswords(t, served)
+	flags := append([]string{"--cursor-file", filepath.Join(t.TempDir(), "cursor")}, reader...)
+	runTransfer(t, exitSuccess, flags, "changes", "--once")
+	require.NoError(t, served.Set(t.Context(), "key", "value"))
+	ctx, cancel := context.WithCancel(t.Context())
+	output, input := io.Pipe()
+	defer output.Close()
+	go func() {
+		defer cancel()
+		_, _ = output.Read(make([]byte, 1)) // leaves the rest of the line blocked
+	}()
+	command := newChangesCommand()
+	command.SetArgs(flags)
+	command.SetOut(input)
+
+	require.NoError(t, command.ExecuteContext(ctx))
 }
