@@ -50,6 +50,10 @@ The retention of tombstones is a floor in the map, and not part of their deadlin
 | 3 | 23,751 | 0.99, 1.71, 1.90 s | 10.38, 11.51 (+10.9%) | 14.0, 15.4 ms |
 
 The reader's process took 0.3 to 0.4 cores. In the nodes, the largest part is the voters' reads of the values from their disks, at about 0.3 cores.
+At 7360cb21, with the flush before an owner's answer, three more runs added 13.0%, 5.9% and 10.0%, and the lag was at most 2.06 s.
+
+A small, lightly loaded cluster pays more, since it has five rounds a second. Three nodes on four busy cores, at 4,000 operations a second, added 0.06 cores (5.6%) with 20,000 records in one run,
+and 0.3 cores (24% and 28%) with 200,000 further offline records. A profile of the latter has no pass over an index, and attributes only about 0.1 cores to scans and pages. The rest is unexplained.
 
 Without a reader, e6b5cc52 against 560c59ee, in operations per CPU-second:
 
