@@ -51,3 +51,18 @@ func TestOverwriteKeepsRecordWhoseReplacementIsTooLarge(t *testing.T) {
 	require.Contains(t, runTransfer(t, exitNegative, writer, "restore", path, "--key", "key", "--overwrite"), "exceed the cluster's size limits")
 	require.Equal(t, "small\n", runTransfer(t, exitSuccess, reader, "get", "key"))
 }
+
+func TestDryRunQuotesEmptyKeyAndOmitsQueueThatIsNotRestored(t *testing.T) {
+	served, ctx := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), t.Context()
+	reader, _ := serveWithPasswords(t, served)
+	require.NoError(t, served.Set(ctx, "", "saved"))
+	_, err := served.Enqueue(ctx, "queue", "saved")
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "backup")
+	runTransfer(t, exitSuccess, reader, "backup", path)
+	for _, key := range []string{"", "queue"} {
+		_, err = served.Delete(ctx, key)
+		require.NoError(t, err)
+	}
+	require.Regexp(t, `^create ""\nWould create 1 missing`, runTransfer(t, exitSuccess, reader, "restore", path, "--overwrite", "--keep-queues", "--dry-run"))
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,7 +47,7 @@ DIRECTORY is that of a 'roamkv backup --follow', which may be running.`,
 	flags.StringArrayVar(&c.options.Selection.Prefixes, "prefix", nil, "restore only the keys that start with this `text`, to a running cluster (repeatable)")
 	flags.BoolVar(&c.isOverwrite, "overwrite", false, "replace the records of a running cluster that differ from the backup")
 	flags.BoolVar(&c.options.DeletesExtra, "delete", false, "with --overwrite, delete the selected records that the backup lacks")
-	flags.BoolVar(&c.options.KeepsQueues, "keep-queues", false, "with --overwrite, leave the queue of each record as it is")
+	flags.BoolVar(&c.options.KeepsQueues, "keep-queues", false, "with --overwrite, leave the queue of each hash as it is")
 	flags.BoolVar(&c.options.IsDryRun, "dry-run", false, "print what the command would do, and write nothing")
 	addTransferFlags(c.Command, c.runRestore)
 	c.ValidArgsFunction = nil // complete file names
@@ -156,7 +157,7 @@ func (c *restoreCommand) repairCluster(file *backup.File, target backup.Connecti
 	if asJSON, _ := c.Flags().GetBool("json"); c.options.IsDryRun && !asJSON {
 		progress = func(string, int64, int64) {}
 		c.options.OnDifference = func(key string, difference backup.Difference) {
-			fmt.Fprintln(lines, actions[difference], escapeText(key)) // Flush returns an error.
+			fmt.Fprintln(lines, actions[difference], cmp.Or(escapeText(key), `""`)) // Flush returns an error.
 		}
 	}
 	report, err := file.Repair(c.Context(), target, c.options, progress)

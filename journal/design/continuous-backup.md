@@ -44,6 +44,9 @@ That scan at first timed out, because a cluster that awaits a restore refused al
 
 A stop of under a minute at first did not count as an interruption, so a time within it looked exact. The limit is now 10 s.
 
+A review found two more faults. A running follower did not notice a deleted file, and kept rewriting its manifest; it now checks the sizes every 2 s.
+After a write that failed halfway, another reader could append behind it, and the manifest could list that. The first failure of a segment is now final.
+
 ## What a repair keeps (Q6)
 
 A record that was created after the time stays unless the operator passes `--delete`. It may belong to a new device, keeping it can be corrected and deleting it cannot, and rsync and restic have the same default.

@@ -77,7 +77,10 @@ func Follow(ctx context.Context, source Connection, path string, options FollowO
 	if err = group.Wait(); ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = nil
 	}
-	return writer.getCompleteAt(), errors.Join(err, writer.close())
+	if err = errors.Join(err, writer.close()); err == nil {
+		err = writer.manifest.checkFiles(path)
+	}
+	return writer.getCompleteAt(), err
 }
 
 // waitUntilCurrent returns once the directory has every write that was acknowledged before the call, or after stopTimeout.
@@ -102,27 +105,38 @@ func recoverDirectory(path string) (*manifest, error) {
 		m = &manifest{DirectoryID: max(rand.Uint32(), 1)}
 		err = errors.Join(m.writeTo(path), durablefile.SyncDirectory(filepath.Dir(filepath.Clean(path))))
 	}
-	if err == nil {
-		err = truncateToManifest(path, m)
-	}
 	if err != nil {
-		return nil, fmt.Errorf("%w\nthe backup cannot continue in this directory; keep it for what it can still restore, and name another", err)
+		return nil, adviseNewDirectory(err)
+	}
+	if err := m.checkFiles(path); err != nil {
+		return nil, err
+	}
+	if err := m.truncateLastSegment(path); err != nil {
+		return nil, err
 	}
 	return m, removeUnlistedFiles(path, m, "")
 }
 
-func truncateToManifest(directory string, m *manifest) error {
-	sizes := m.listFiles()
-	for name, expectedByteCount := range sizes {
+func adviseNewDirectory(err error) error {
+	return fmt.Errorf("%w\nthe backup cannot continue in this directory; keep it for what it can still restore, and name another", err)
+}
+
+// checkFiles returns an error if a listed file is missing or has a wrong size.
+func (m *manifest) checkFiles(directory string) error {
+	for name, expectedByteCount := range m.listFiles() {
 		path := filepath.Join(directory, name)
 		info, err := os.Stat(path)
 		if err == nil {
 			err = m.checkSize(name, info.Size(), expectedByteCount)
 		}
 		if err != nil {
-			return describeFileError(path, err)
+			return adviseNewDirectory(describeFileError(path, err))
 		}
 	}
+	return nil
+}
+
+func (m *manifest) truncateLastSegment(directory string) error {
 	name := m.getLastSegmentName()
 	if name == "" {
 		return nil
@@ -131,7 +145,7 @@ func truncateToManifest(directory string, m *manifest) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Truncate(sizes[name]), file.Sync(), file.Close())
+	return errors.Join(file.Truncate(m.listFiles()[name]), file.Sync(), file.Close())
 }
 
 // describeFileError names a file that the manifest lists.

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -305,6 +307,36 @@ func TestEveryDamageOfDirectoryIsDetected(t *testing.T) {
 		require.Len(t, d.listNames(), len(contents)-1, "a refused directory has lost a file")
 		require.NoError(t, os.WriteFile(path, original, 0o600))
 	}
+}
+
+func TestRunningFollowerNoticesMissingFile(t *testing.T) {
+	for _, name := range []string{"full-00000004", "changes-00000006"} {
+		d := newHistory(t)
+		require.NoError(t, os.Remove(filepath.Join(d.path, name)))
+		d.writer.filesCheckedAt = d.writer.filesCheckedAt.Add(-fileCheckInterval)
+		require.ErrorIs(t, d.writer.SavePosition(t.Context(), d.writer.manifest.Position), ErrMissing, name)
+	}
+}
+
+// partialWriter writes half of its input, and fails.
+type partialWriter struct{ io.Writer }
+
+func (w partialWriter) Write(data []byte) (int, error) {
+	count, _ := w.Writer.Write(data[:len(data)/2])
+	return count, syscall.ENOSPC
+}
+
+func TestNothingIsSavedBehindPartialBlock(t *testing.T) {
+	d := newHistory(t)
+	segment, changes := d.writer.segment, []bulk.Change{makeChange(431, "c", "unsaved")}
+	segment.output = partialWriter{segment.file}
+	require.ErrorIs(t, d.writer.WriteChanges(t.Context(), changes, time.Time{}), syscall.ENOSPC)
+	segment.output = segment.file
+
+	require.ErrorIs(t, d.writer.WriteChanges(t.Context(), changes, time.Time{}), syscall.ENOSPC)
+	require.ErrorIs(t, d.writer.SavePosition(t.Context(), d.writer.manifest.Position), syscall.ENOSPC)
+	d.restart()
+	d.requireStates(500, map[string]string{"c": "415", "d": "426"})
 }
 
 func TestOneFileOfDirectoryIsNoBackup(t *testing.T) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -22,6 +23,9 @@ const (
 	// reads to five times a full backup, and what full backups add to a quarter of the changes.
 	changesPerFullFactor = 4
 	minChangesPerFull    = 256 << 20
+
+	// fileCheckInterval limits for how long the manifest is rewritten after the loss of a file.
+	fileCheckInterval = 2 * time.Second
 )
 
 // directoryWriter is the Sink of a continuous backup.
@@ -43,6 +47,9 @@ type directoryWriter struct {
 	// pendingFull has the number of the full backup in progress, or is zero.
 	pendingFull fullBackup
 	refreshErr  error
+	// segmentErr is the first failure of a segment, whose end is unknown afterwards. Nothing is appended or saved then.
+	segmentErr     error
+	filesCheckedAt time.Time
 	// completeAt is that of the manifest on the disk.
 	completeAt time.Time
 }
@@ -154,6 +161,13 @@ func (w *directoryWriter) WriteChanges(_ context.Context, changes []bulk.Change,
 func (w *directoryWriter) appendBlock(payload []byte, highestSequence uint64) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.segmentErr == nil {
+		w.segmentErr = w.appendBlockLocked(payload, highestSequence)
+	}
+	return w.segmentErr
+}
+
+func (w *directoryWriter) appendBlockLocked(payload []byte, highestSequence uint64) error {
 	if w.segment == nil {
 		if err := w.beginSegment(); err != nil {
 			return err
@@ -199,13 +213,17 @@ func (w *directoryWriter) endSegment() error {
 func (w *directoryWriter) SavePosition(ctx context.Context, position Position) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.refreshErr != nil {
-		return w.refreshErr
+	if w.segment != nil && w.segmentErr == nil {
+		w.segmentErr = w.segment.file.Sync()
 	}
-	if w.segment != nil {
-		if err := w.segment.file.Sync(); err != nil {
+	if err := cmp.Or(w.segmentErr, w.refreshErr); err != nil {
+		return err
+	}
+	if time.Since(w.filesCheckedAt) >= fileCheckInterval {
+		if err := w.manifest.checkFiles(w.path); err != nil {
 			return err
 		}
+		w.filesCheckedAt = time.Now()
 	}
 	w.addFinishedFull(position)
 	w.manifest.Position = position

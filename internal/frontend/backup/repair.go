@@ -12,6 +12,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
+	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 // This file makes a cluster's records equal to those of a backup: it scans the cluster, and then writes only what differs.
@@ -192,6 +193,9 @@ func (r *repairer) compareEntry(entry bulk.Entry, now int64) (isDifferent bool) 
 	live, exists := r.unvisited[entry.Key]
 	delete(r.unvisited, entry.Key)
 	switch {
+	case !exists && r.mode == bulk.RepairExceptQueue && entry.Record.Type() == record.TypeHash && entry.Record.FieldCount() == 0:
+		r.report.ExistingCount++ // Nothing remains of it without its queue.
+		return false
 	case !exists:
 		r.addDifference(&r.report.Missing, entry.Key, Missing)
 	case !live.matches(computeFingerprint(entry.Record, r.mode)):
