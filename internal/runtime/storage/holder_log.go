@@ -170,6 +170,9 @@ func (h *HolderLog) Write(data []byte, isSnapshot bool) error {
 		return err
 	}
 	batchBytes := (batchHeaderBytes + binary.MaxVarintLen32 + len(data) + blockBytes - 1) &^ (blockBytes - 1)
+	if start.getOffset()+int64(batchBytes) > maxFileBytes {
+		return fmt.Errorf("%s: generation %d would exceed %d bytes", holderDirectoryName, start.getSegment(), int64(maxFileBytes))
+	}
 	writeBytes := batchBytes
 	if start.getOffset()+int64(batchBytes) > h.sizes[index] {
 		writeBytes += holderGrowthBytes

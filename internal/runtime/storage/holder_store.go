@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 )
@@ -22,6 +23,7 @@ const secondHalfDirectoryName = "second"
 // HolderStore stores the writes of an ownerlog.Holder. It is not safe for concurrent use.
 // The first write of a process, and the one after a failure, must be a Replace.
 type HolderStore struct {
+	// The second of halves is nil until the first continuation, so the directory of an earlier release opens on a full disk.
 	halves      [2]*HolderLog
 	activeIndex int
 	lastSerial  uint64
@@ -42,16 +44,17 @@ func openHolderStore(fileSystem FileSystem, directory string) (_ *HolderStore, w
 }
 
 func (s *HolderStore) openHalves(fileSystem FileSystem, directory string) (_ [][]byte, err error) {
-	paths := [2]string{directory, filepath.Join(directory, secondHalfDirectoryName)}
-	if err := errors.Join(makeDurableDirectory(fileSystem, paths[1]), fileSystem.SyncDirectory(paths[1])); err != nil {
+	var writes [2][][]byte
+	if s.halves[0], writes[0], err = openHolderLog(fileSystem, directory); err != nil {
 		return nil, err
 	}
-	var writes [2][][]byte
-	var headers [2]halfHeader
-	for index, path := range paths {
-		if s.halves[index], writes[index], err = openHolderLog(fileSystem, path); err != nil {
+	if _, err := fileSystem.List(filepath.Join(directory, secondHalfDirectoryName)); !errors.Is(err, fs.ErrNotExist) {
+		if writes[1], err = s.openSecondHalf(); err != nil {
 			return nil, err
 		}
+	}
+	var headers [2]halfHeader
+	for index := range headers {
 		if headers[index], err = takeHalfHeader(writes[index]); err != nil {
 			return nil, err
 		}
@@ -63,10 +66,23 @@ func (s *HolderStore) openHalves(fileSystem FileSystem, directory string) (_ [][
 	if s.lastSerial = headers[newer].serial; headers[newer].requiredEnd == 0 {
 		return writes[newer], nil
 	}
-	if headers[older].serial+1 != s.lastSerial || s.halves[older].end != headers[newer].requiredEnd {
+	if headers[older].serial+1 != s.lastSerial || s.halves[older] == nil || s.halves[older].end != headers[newer].requiredEnd {
 		return nil, fmt.Errorf("%s: %w: the half before serial %d is missing or incomplete", holderDirectoryName, ErrCorrupt, s.lastSerial)
 	}
 	return slices.Concat(writes[older], writes[newer]), nil
+}
+
+// openSecondHalf creates that half if need be.
+func (s *HolderStore) openSecondHalf() (writes [][]byte, err error) {
+	fileSystem, path := s.halves[0].fileSystem, filepath.Join(s.halves[0].directory, secondHalfDirectoryName)
+	if err := makeDurableDirectory(fileSystem, path); err != nil {
+		return nil, err
+	}
+	if err := fileSystem.SyncDirectory(path); err != nil {
+		return nil, err
+	}
+	s.halves[1], writes, err = openHolderLog(fileSystem, path)
+	return writes, err
 }
 
 // takeHalfHeader removes the header from the first of writes, if that has one.
@@ -95,6 +111,11 @@ func (s *HolderStore) Replace(data []byte) error {
 
 // Continue stores data in place of the writes before the last Replace or Continue. Earlier releases cannot read the store afterwards.
 func (s *HolderStore) Continue(data []byte) error {
+	if s.halves[1] == nil {
+		if _, err := s.openSecondHalf(); err != nil {
+			return err
+		}
+	}
 	return s.startHalf(1-s.activeIndex, s.halves[s.activeIndex].end, data)
 }
 

@@ -80,3 +80,49 @@ func TestHolderStoreDetectsMissingOrOldHalf(t *testing.T) {
 		})
 	}
 }
+
+// fullFileSystem has no space for a new directory or file.
+type fullFileSystem struct{ FileSystem }
+
+func (f fullFileSystem) MakeDirectory(path string) error {
+	if _, err := f.List(path); err != nil {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func (fullFileSystem) Create(string) (File, error) { return nil, syscall.ENOSPC }
+
+// K1280: such a directory has no second half.
+func TestDirectoryOfEarlierReleaseOpensOnFullDisk(t *testing.T) {
+	path, options := t.TempDir(), testOptions.applyDefaults()
+	writeHolderLog(t, path, []string{"a"})
+	require.NoError(t, os.RemoveAll(filepath.Join(path, holderDirectoryName, secondHalfDirectoryName)))
+	options.FileSystem = fullFileSystem{options.FileSystem}
+
+	d, err := Open(path, options)
+	require.NoError(t, err)
+	store, writes := d.TakeHolderStore()
+	require.Equal(t, [][]byte{[]byte("a")}, writes)
+	require.NoError(t, store.Replace([]byte("b")))
+	require.ErrorIs(t, store.Continue([]byte("c")), syscall.ENOSPC)
+	require.NoError(t, store.Replace([]byte("d")))
+	require.NoError(t, d.Close())
+	require.Equal(t, []string{"d"}, readHolderLog(t, path))
+}
+
+// K1281: the offset would carry into the generation, and later writes would go to the other file.
+func TestHolderStoreRefusesWriteBeyondMaxFileBytes(t *testing.T) {
+	path := t.TempDir()
+	d, err := Open(path, testOptions)
+	require.NoError(t, err)
+	store, _ := d.TakeHolderStore()
+	require.NoError(t, store.Replace([]byte("a")))
+	half := store.halves[0]
+	half.end = makeLocation(half.end.getSegment(), maxFileBytes+1-blockBytes)
+
+	require.ErrorContains(t, store.Append([]byte("b")), "would exceed")
+	require.NoError(t, store.Replace([]byte("c")))
+	require.NoError(t, d.Close())
+	require.Equal(t, []string{"c"}, readHolderLog(t, path))
+}
