@@ -19,7 +19,7 @@ The paused node's own processors were full: a resume with its write took about 1
 | The calls of unverified handles wait in the intake | They hold no origin and no resume while they wait, and their records can still be reclaimed | Yes |
 | Skip the load if the home's listing is unchanged, but resume singly | The load was 13% of the shards' time | No |
 | Compare versions with the voters in bulk | It needs a grant as well. Without a write-back, a voter's record of the load would keep the key doubtful for scans (R16) | No |
-| **The home confirms in bulk that nobody has owned the record since (H27)** | About 4 µs for each handle at its node, on busy cores, and no work for the voters | Yes |
+| **The home confirms in bulk that nobody has owned the record since (H27)** | 4 to 6 µs for each handle at its node, and no work for the voters. All write again [10.6 to 14.4 s](../measurements/dense-operations.md) after the pause, which misses the 5 s | Yes |
 
 The home's directory is enough evidence, because every owner passes through it. A write by key leaves the token unchanged, but not the listing.
 

@@ -46,6 +46,21 @@ func (v *Voter) needsCatchUp(partition clustermap.PartitionID) bool {
 	return v.partitions[partition].copiedNumber == 0 && v.hasAbsentSource(configuration) && v.namesEarlierIncarnation(configuration)
 }
 
+// delaysReadiness reports whether this process has yet to make its first copy of a partition that an earlier one had
+// copied. That fetches only the differences, and until then the node takes no devices from the others.
+func (v *Voter) delaysReadiness(task *copyTask) bool {
+	state := &v.partitions[task.partition]
+	if state.copiedNumber != 0 || state.isStale || v.getMarks(task.partition).SyncMark == 0 {
+		return false
+	}
+	for replica := range task.configuration.ListReplicas() {
+		if replica.Name == v.member.Name && replica.Process != v.member.GetProcess() && replica.Incarnation != v.self {
+			return true
+		}
+	}
+	return false
+}
+
 // reportSyncedCopy tells the leader of a durable copy under the present number, if the leader awaits that (R5).
 func (v *Voter) reportSyncedCopy(partition clustermap.PartitionID) {
 	configuration := v.clusterMap.Partitions[partition]

@@ -63,9 +63,9 @@ func (v *Voter) refillCopyBudget() {
 	copies.budget.refill(work)
 }
 
-// isCopyUrgent reports whether writes wait for task, or one more failure could lose those of a closed set.
+// isCopyUrgent reports whether writes or the node's readiness wait for task, or one more failure could lose those of a closed set.
 func (v *Voter) isCopyUrgent(task *copyTask) bool {
-	return !v.canCommit(task.configuration) || slices.ContainsFunc(task.configuration.ClosedSets, v.hasSingleRunningNode)
+	return !v.canCommit(task.configuration) || slices.ContainsFunc(task.configuration.ClosedSets, v.hasSingleRunningNode) || v.delaysReadiness(task)
 }
 
 func (v *Voter) hasSingleRunningNode(set clustermap.ReplicaSet) bool {

@@ -9,6 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/replication/replicationtest"
 )
 
 // pacedCopy is a cluster in which d copies the set abc, after a crash of the named nodes.
@@ -74,5 +75,28 @@ func TestCopyDoesNotYieldWithoutNeedOrAtRisk(t *testing.T) {
 		"past the limit":           overdue,
 	} {
 		require.Greater(t, c.countCopiesDuring(4), fullCount/2, name)
+	}
+}
+
+// After a power cut, the first node to be ready would otherwise get all devices for a minute.
+func TestCopyThatDelaysReadinessDoesNotYield(t *testing.T) {
+	for name, expected := range map[string]struct {
+		returnNode func(*testCluster)
+		isUrgent   bool
+	}{
+		"restart":    {func(c *testCluster) { c.restart("c") }, true},
+		"empty disk": {func(c *testCluster) { c.restartOn("c", replicationtest.NewStore()) }, false},
+		"rejoin":     {func(c *testCluster) { c.expel("c"); c.rejoin("c") }, false},
+	} {
+		c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, FormatVersion: wire.Version}, "abcp")
+		c.openSet("abc")
+		c.finishReconfiguration()
+		expected.returnNode(c)
+		c.switchSet("abc")
+		c.changeSets((*clustermap.Partition).StartCopy)
+		c.installEverywhere()
+
+		voter := c.getNode("c").voter
+		require.Equal(t, expected.isUrgent, voter.isCopyUrgent(voter.newCopyTask(0)), name)
 	}
 }

@@ -27,6 +27,10 @@ var takeoverMutations = []mutation{
 		forceTrue("protocol/replication", "!v.awaitsSyncOfCopies()"),
 	},
 	{
+		"B12 a node's readiness waits for takeovers", "replication.TestCopyThatDelaysReadinessDoesNotYield",
+		forceFalse("protocol/replication", "v.delaysReadiness(task)"),
+	},
+	{
 		"B12 copies ignore takeovers", "replication.TestCopyYieldsForAsLongAsItsSourcesServeTakeovers",
 		skipStatement("protocol/replication", "v.copies.pace.recordLoad(held, v.config.voterShard)"),
 	},
