@@ -67,11 +67,9 @@ type testNode struct {
 	cancelledKeys   []string
 }
 
-// disableReclaims makes a handle resume (H6) although no other node has used its record.
-func disableReclaims(config *Config) { config.MaxReclaimedKeys = 0 }
-
 func newTestCluster(t *testing.T, options ...func(*Config)) *testCluster {
 	config := DefaultConfig()
+	config.MaxReclaimedKeys = 0 // A test of resumes needs no second node to use its record first.
 	for _, option := range options {
 		option(&config)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 func TestResumeOffersKeptCopyAndThenDropsIt(t *testing.T) {
-	c := newTestCluster(t, disableReclaims)
+	c := newTestCluster(t)
 	c.startSession(time.Minute)
 	c.execute(nodeB, record.Increment(1))
 	committed := c.stored[testKey]
@@ -28,7 +28,7 @@ func TestResumeOffersKeptCopyAndThenDropsIt(t *testing.T) {
 
 func TestHandlesOfFormerIncarnationCountBeforeTheyAreListed(t *testing.T) {
 	const handleCount = 20
-	c := newTestCluster(t, disableReclaims, func(config *Config) { config.MaxKeysPerMessage = 1 })
+	c := newTestCluster(t, func(config *Config) { config.MaxKeysPerMessage = 1 })
 	c.acquireKeys(handleCount)
 	// The listing begins with the latest.
 	replaced, heldBytes := c.nodes[nodeB].entries.find(strconv.Itoa(0)).handle, c.nodes[nodeB].memory.ownedBytes

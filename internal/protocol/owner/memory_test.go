@@ -34,7 +34,7 @@ func TestBacklogOfAcquiresStaysWithinMemoryLimit(t *testing.T) {
 // newClusterWithFullNode fills the memory of nodeA with testKey, and returns its handle.
 func newClusterWithFullNode(t *testing.T) (*testCluster, *Handle) {
 	const limit = 2000
-	c := newTestCluster(t, disableReclaims, func(config *Config) { config.MaxMemoryBytes = limit })
+	c := newTestCluster(t, func(config *Config) { config.MaxMemoryBytes = limit })
 	held := c.acquire(nodeA)
 	c.execute(nodeA, record.Set(strings.Repeat("v", limit), 0))
 	require.True(t, c.nodes[nodeA].Stats().IsAtMemoryLimit)

@@ -15,6 +15,8 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
+func enableReclaims(config *Config) { config.MaxReclaimedKeys = DefaultConfig().MaxReclaimedKeys }
+
 // startCounter returns a handle on id, whose record has the value 1.
 func (c *testCluster) startCounter(id clustermap.Incarnation) *Handle {
 	handle := c.acquire(id)
@@ -29,7 +31,7 @@ func (c *testCluster) incrementThrough(id clustermap.Incarnation, handle *Handle
 
 func TestUnchangedRecordsAreReclaimedWithoutVoters(t *testing.T) {
 	const handleCount = 100
-	c := newTestCluster(t, func(config *Config) { config.MaxKeysPerMessage = 7 })
+	c := newTestCluster(t, enableReclaims, func(config *Config) { config.MaxKeysPerMessage = 7 })
 	c.acquireKeys(handleCount)
 	handle := c.startCounter(nodeB)
 
@@ -52,7 +54,7 @@ func TestUnchangedRecordsAreReclaimedWithoutVoters(t *testing.T) {
 func TestRecordThatAnotherNodeHasWrittenIsNotReclaimed(t *testing.T) {
 	for _, former := range []clustermap.Incarnation{nodeA, homeNode} {
 		for _, isReleased := range []bool{false, true} {
-			c := newTestCluster(t)
+			c := newTestCluster(t, enableReclaims)
 			handle := c.startCounter(former)
 			c.expelWithHome(former)
 			c.execute(nodeB, record.Increment(1))
@@ -80,7 +82,7 @@ func (c *testCluster) expelWithHome(id clustermap.Incarnation) {
 }
 
 func TestFormerHomeReclaimsOnceRebuildHasFinished(t *testing.T) {
-	c := newTestCluster(t)
+	c := newTestCluster(t, enableReclaims)
 	handle := c.startCounter(homeNode)
 	c.expelWithHome(homeNode)
 	node := c.nodes[c.rejoin(homeNode)]
@@ -97,7 +99,7 @@ func TestFormerHomeReclaimsOnceRebuildHasFinished(t *testing.T) {
 // The home between the two has granted the record, and the next one cannot know that.
 func TestRecordIsNotReclaimedFromLaterHome(t *testing.T) {
 	for _, former := range []clustermap.Incarnation{nodeA, homeNode} {
-		c := newTestCluster(t)
+		c := newTestCluster(t, enableReclaims)
 		handle := c.startCounter(former)
 		c.expelWithHome(former)
 		c.execute(nodeB, record.Increment(1))
@@ -128,7 +130,7 @@ func TestRaceReclaimAnswerIsOvertaken(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t)
+			c := newTestCluster(t, enableReclaims)
 			c.startCounter(nodeA)
 			node := c.nodes[c.rejoin(nodeA)]
 			answer := c.intercept(lookup.KindReclaimAnswer)
@@ -145,7 +147,7 @@ func TestRaceReclaimAnswerIsOvertaken(t *testing.T) {
 
 func TestHandleResumesIfItsReclaimIsLost(t *testing.T) {
 	for _, lostKind := range []wire.Kind{lookup.KindReclaim, lookup.KindReclaimAnswer} {
-		c := newTestCluster(t)
+		c := newTestCluster(t, enableReclaims)
 		handle := c.startCounter(nodeA)
 		node := c.nodes[c.rejoin(nodeA)]
 		c.intercept(lostKind)
@@ -158,7 +160,7 @@ func TestHandleResumesIfItsReclaimIsLost(t *testing.T) {
 }
 
 func TestSweepDoesNotWaitForHomeThatNeverAnswers(t *testing.T) {
-	c := newTestCluster(t)
+	c := newTestCluster(t, enableReclaims)
 	c.startCounter(nodeA)
 	node := c.nodes[c.rejoin(nodeA)]
 	c.packets, c.congested = nil, homeNode
@@ -171,7 +173,7 @@ func TestSweepDoesNotWaitForHomeThatNeverAnswers(t *testing.T) {
 // B14: the calls hold no origin and no resume while they wait, and then use the window of writes.
 func TestCallsAwaitReclaimInIntake(t *testing.T) {
 	const handleCount, windowSize = 10, 2
-	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = windowSize })
+	c := newTestCluster(t, enableReclaims, func(config *Config) { config.MaxLocalWrites = windowSize })
 	c.acquireKeys(handleCount)
 	var requests []Request
 	for index := range handleCount {

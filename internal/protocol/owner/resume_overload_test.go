@@ -66,7 +66,7 @@ func (c *testCluster) completeRoundTrip(node *testNode) {
 
 func TestResumeOutlastsTheCallThatBeganIt(t *testing.T) {
 	const handleCount = 4
-	c := newTestCluster(t, disableReclaims, func(config *Config) { config.MaxSweepResumes = 0 })
+	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = 0 })
 	node := c.rejoinWithHandles(handleCount)
 	node.isQuorumBlocked = true
 	for index := range handleCount {

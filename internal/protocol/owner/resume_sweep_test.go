@@ -19,7 +19,7 @@ func TestSweepIsPacedUnlessTokensMayBeDetached(t *testing.T) {
 		"absence of the limit": {gracePeriod, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t, disableReclaims)
+			c := newTestCluster(t)
 			c.acquireKeys(handleCount)
 			c.tick(time.Millisecond)
 			c.expel(nodeB)

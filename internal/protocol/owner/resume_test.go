@@ -133,7 +133,7 @@ func TestCallsWaitInOrderAndFailedResumeIsRetried(t *testing.T) {
 
 func TestSweepAfterLongAbsenceFillsItsWindow(t *testing.T) {
 	const handleCount, maxResumes = 50, 2
-	c := newTestCluster(t, disableReclaims, func(config *Config) { config.MaxSweepResumes = maxResumes })
+	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = maxResumes })
 	c.acquireKeys(handleCount)
 	c.expel(nodeB)
 	c.now = c.now.Add(gracePeriod)
@@ -191,7 +191,7 @@ func TestRaceIdleExpiryPrecedesResume(t *testing.T) {
 }
 
 func TestRaceSweepAndFirstUseCoincide(t *testing.T) {
-	c := newTestCluster(t, disableReclaims)
+	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
 	node := c.nodes[c.rejoin(nodeA)]
 	node.isQuorumBlocked = true
@@ -207,7 +207,7 @@ func TestRaceSweepAndFirstUseCoincide(t *testing.T) {
 
 func TestRaceSecondExpulsionDuringResume(t *testing.T) {
 	for _, isStored := range []bool{false, true} {
-		c := newTestCluster(t, disableReclaims)
+		c := newTestCluster(t)
 		handle := c.acquire(nodeA)
 		second := c.rejoin(nodeA)
 		c.tick(time.Millisecond)

@@ -147,7 +147,7 @@ func TestRaceReportOfOlderTokenFollowsExpulsion(t *testing.T) {
 
 // changeRecordDuringAbsence expels nodeA, whose record nodeB then acquires or writes by key.
 func changeRecordDuringAbsence(t *testing.T, isTakeover bool) (c *testCluster, handle *Handle, noticeCount *int) {
-	c, noticeCount = newTestCluster(t, disableReclaims), new(int)
+	c, noticeCount = newTestCluster(t), new(int)
 	handle = c.call(nodeA, Request{Payload: &Acquire{OnChange: func(*Handle) { *noticeCount++ }}}).GetHandle()
 	c.tick(time.Millisecond)
 	if c.expel(nodeA); isTakeover {
@@ -184,7 +184,7 @@ func TestRaceRecordChangesDuringAbsence(t *testing.T) {
 }
 
 func TestLostReportIsRepeatedEvenToOwnProcess(t *testing.T) {
-	c := newTestCluster(t, disableReclaims)
+	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
 	c.tick(time.Millisecond)
 	c.submit(c.rejoinWithoutSweep(), makeRequest(record.Increment(1)))
@@ -196,7 +196,7 @@ func TestLostReportIsRepeatedEvenToOwnProcess(t *testing.T) {
 }
 
 func TestReportOfEndedTokenEndsHandleWithoutResume(t *testing.T) {
-	c := newTestCluster(t, disableReclaims)
+	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
 	c.tick(time.Millisecond)
 	returned := c.rejoinWithoutSweep()

@@ -54,7 +54,7 @@ func (c *testCluster) locateWithoutSweep() clientapi.Location {
 func TestLocateFindsUnverifiedHandle(t *testing.T) {
 	for name, hasOtherOwner := range map[string]bool{"no owner": false, "other owner": true} {
 		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t, disableReclaims)
+			c := newTestCluster(t)
 			handle := c.acquire(nodeA)
 			c.tick(time.Millisecond)
 			if c.expel(nodeA); hasOtherOwner {
@@ -72,7 +72,7 @@ func TestLocateFindsUnverifiedHandle(t *testing.T) {
 }
 
 func TestLocateOmitsUnverifiedHandleOfEndedToken(t *testing.T) {
-	c := newTestCluster(t, disableReclaims)
+	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
 	c.tick(time.Millisecond)
 	c.expel(nodeA)
