@@ -45,3 +45,17 @@ func TestNewerTokenIsFencedOnlyAfterConfirmation(t *testing.T) {
 		request.AsAcquire().Condition.Token++
 	}
 }
+
+// O7: a handle reaches its record without the lookup that refuses a read by key.
+func TestLeaseServesNoLocalReadWithConfirmReads(t *testing.T) {
+	for _, confirmsReads := range []bool{false, true} {
+		c := newTestCluster(t, func(config *Config) { config.ConfirmReads = confirmsReads })
+		handle := c.acquire(nodeA)
+
+		_, isReadByHandle := handle.Read()
+		_, isReadByToken := c.nodes[nodeA].ReadFenced(testKey, handle.Token())
+		_, isReadByKey := c.nodes[nodeA].ReadLocal(testKey)
+
+		require.Equal(t, []bool{!confirmsReads, !confirmsReads, !confirmsReads}, []bool{isReadByHandle, isReadByToken, isReadByKey})
+	}
+}

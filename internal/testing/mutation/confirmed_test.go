@@ -1,9 +1,18 @@
 package mutation
 
+import "slices"
+
 // confirmedReadMutations remove the parts of the setting ConfirmReads.
 var confirmedReadMutations = []mutation{
 	{
 		"O7 ConfirmReads permits a local read", "simulator.TestPauseWithStoppedClocksGivesNoStaleRead",
+		slices.Concat(
+			forceFalse("protocol/owner#findLeasedEntry", "shard.config.ConfirmReads"),
+			forceFalse("protocol/owner#readEntry", "shard.config.ConfirmReads"),
+		),
+	},
+	{
+		"O7 ConfirmReads permits a local read through a handle", "owner.TestLeaseServesNoLocalReadWithConfirmReads",
 		forceFalse("protocol/owner#readEntry", "shard.config.ConfirmReads"),
 	},
 	{
