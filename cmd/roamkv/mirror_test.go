@@ -4,12 +4,17 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log"
 	"maps"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -256,4 +261,36 @@ func TestIdleTimeoutOfConnectedDeviceStartsAtPromotion(t *testing.T) {
 		count, err := standby.Count(ctx)
 		return err == nil && count == 0
 	}, testcluster.Timeout, testcluster.PollInterval)
+}
+
+func TestRestartedMirrorWaitsForUnavailableSource(t *testing.T) {
+	source := serveWithUsers(t, testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0))
+	standby := serveWithUsers(t, backuptest.StartStandby(t, testcluster.Options{Nodes: 1}).Node(0))
+	flags, arguments := standby.buildFlags("all"), source.buildMirrorArguments("reader")
+	// The proxy aborts the next failureCount requests.
+	var failureCount atomic.Int32
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: source.listeners.HTTPAddress()})
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	proxyServer := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if failureCount.Add(-1) >= 0 {
+			panic(http.ErrAbortHandler)
+		}
+		proxy.ServeHTTP(response, request)
+	}))
+	t.Cleanup(proxyServer.Close)
+	arguments[1] = proxyServer.Listener.Addr().String()
+
+	failureCount.Store(1)
+	require.Contains(t, runTransfer(t, exitUnavailable, flags, arguments...), "source:")
+	stop, _ := startMirror(t, arguments, flags)
+	standby.waitUntilCurrent()
+	stop()
+
+	require.NoError(t, source.Set(t.Context(), "key", "value"))
+	failureCount.Store(5)
+	_, wait := startMirror(t, arguments, flags)
+	standby.waitUntilCurrent()
+	runTransfer(t, exitSuccess, flags, "promote")
+	require.Contains(t, wait(exitNegative), "promoted")
+	require.Equal(t, "value\n", runTransfer(t, exitSuccess, flags, "get", "key"))
 }

@@ -51,3 +51,11 @@ That load has no reads and no takeovers. The two sizes of the standby alternated
 The target of 3 s holds, with a margin of 0.2 s in the worst run. A larger standby gains little, and 2,000 writes a second already had a median of 1.5 s. So the lag is mostly that of the feed, whose rounds take a second with owner logs.
 
 Each change costs the standby a lookup, a load and a write, since it keeps no record in memory. Keeping them would save the first two, but needs the source's memory and a fixed node for each key. It was not built.
+
+## Fault tests on real processes
+
+Nodes of both clusters and the mirror were killed, paused, drained and wiped under load, with 3 to 27 nodes in the source and 1 to 24 in the standby. Each standby converged to its source. Three things showed:
+
+- A mirror that restarted during an outage of its source exited with code 4, because its first request was never retried. It now waits if the standby has followed a source before. A first start still fails at once, which reveals a wrong address.
+- After an accepted loss of data in the source, the next full copy deletes the lost records from the standby too. That is what convergence requires, so the manual says to stop the mirror first.
+- Two mirrors that a supervisor restarts can supersede each other's full copy repeatedly: they exited 37 times in one run of 70 s. The standby stayed correct, and each exit names the cause.

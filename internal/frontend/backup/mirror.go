@@ -38,7 +38,8 @@ type Mirror struct {
 	Logger  *slog.Logger
 }
 
-// Run returns when ctx ends, or a cluster refuses. It retries everything but its first request to each cluster for ever.
+// Run returns when ctx ends, or a cluster refuses. It retries for ever, except its first request to the standby,
+// and that to a source which the standby has never followed.
 func (m Mirror) Run(ctx context.Context) error {
 	sink := &standbySink{source: m.Source.WithRetriesForEver(m.Logger.With("cluster", "source")), logger: m.Logger}
 	for _, connection := range m.Standby {
@@ -76,7 +77,12 @@ func (s *standbySink) loadState(ctx context.Context) (saved Position, err error)
 	if err != nil {
 		return saved, fmt.Errorf("standby: %w", err)
 	}
-	if s.sourceTerms, err = s.source.checkNode(ctx); err != nil {
+	// Only the first mirror of a standby takes an unreachable source for a wrong address.
+	readSourceTerms := s.source.readTerms
+	if s.report.SourceID == "" {
+		readSourceTerms = s.source.checkNode
+	}
+	if s.sourceTerms, err = readSourceTerms(ctx); err != nil {
 		return saved, fmt.Errorf("source: %w", err)
 	}
 	if s.sourceTerms.AwaitedBackup != "" {
