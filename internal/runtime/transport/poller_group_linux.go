@@ -22,6 +22,9 @@ const (
 // pollerGroup divides the connections of one lane among as many pollers as its load needs. One would limit
 // a busy node, while several would cost a quiet one more wake-ups. See journal/design/several-pollers.md.
 type pollerGroup struct {
+	transport *Transport
+	lane      wire.Lane
+	// pollers has nil for those that have never been needed.
 	pollers []*poller
 	// A connection belongs to the poller at its ordinal modulo activeCount, which is a power of two.
 	activeCount atomic.Uint32
@@ -38,16 +41,21 @@ func startPollers(t *Transport, lane wire.Lane) (*pollerGroup, error) {
 	for lane == wire.DataLane && 2*count <= min(runtime.GOMAXPROCS(0)/2, maxPollerCount) {
 		count *= 2
 	}
-	g := &pollerGroup{busyTimes: make([]time.Duration, count)}
-	g.activeCount.Store(1)
-	for index := range count {
-		p, err := startPoller(t, lane, g, index)
-		if err != nil {
-			return nil, err
+	g := &pollerGroup{transport: t, lane: lane, pollers: make([]*poller, count), busyTimes: make([]time.Duration, count)}
+	return g, g.setActiveCount(1)
+}
+
+// setActiveCount first starts any missing pollers, since each takes descriptors. After an error the count is unchanged.
+func (g *pollerGroup) setActiveCount(count uint32) (err error) {
+	for index := range int(count) {
+		if g.pollers[index] == nil {
+			if g.pollers[index], err = startPoller(g.transport, g.lane, g, index); err != nil {
+				return err
+			}
 		}
-		g.pollers = append(g.pollers, p)
 	}
-	return g, nil
+	g.activeCount.Store(count)
+	return nil
 }
 
 func (g *pollerGroup) add(c *connection) error {
@@ -80,7 +88,7 @@ func (g *pollerGroup) recordBusyTime(index int, duration, now time.Duration) {
 	}
 	switch count := g.activeCount.Load(); {
 	case float64(longest) > spreadShare*float64(elapsed):
-		g.activeCount.Store(min(2*count, uint32(len(g.busyTimes))))
+		_ = g.setActiveCount(min(2*count, uint32(len(g.pollers)))) // The next window tries again.
 		g.mergeAt = now + minSpreadTime
 	case float64(total) > mergeShare*float64(elapsed)*float64(count/2):
 		g.mergeAt = now + minSpreadTime

@@ -36,7 +36,11 @@ func TestConnectionsKeepTheirOrderWhileTheyChangePollers(t *testing.T) {
 		senders = append(senders, startPeer(t, directory))
 	}
 	for index := range frameCount {
-		receiver.pollers[wire.DataLane].activeCount.Store(1 << (index / 10 % 3))
+		group := receiver.pollers[wire.DataLane]
+		group.mutex.Lock()
+		err := group.setActiveCount(1 << (index / 10 % 3))
+		group.mutex.Unlock()
+		require.NoError(t, err)
 		for _, sender := range senders {
 			sender.Send(receiver.Address(), wire.DataLane, []byte(strconv.Itoa(index)))
 			sender.Flush()
@@ -47,7 +51,7 @@ func TestConnectionsKeepTheirOrderWhileTheyChangePollers(t *testing.T) {
 }
 
 func TestPollerCountFollowsBusyTime(t *testing.T) {
-	g := &pollerGroup{busyTimes: make([]time.Duration, 4)}
+	g := &pollerGroup{pollers: []*poller{{}, {}, {}, {}}, busyTimes: make([]time.Duration, 4)}
 	g.activeCount.Store(1)
 	var now time.Duration
 	applyLoad := func(busyProcessors float64, duration time.Duration) uint32 {

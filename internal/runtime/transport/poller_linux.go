@@ -87,7 +87,10 @@ func startPoller(t *Transport, lane wire.Lane, group *pollerGroup, index int) (*
 		transport: t, lane: lane, group: group, index: index, sockets: sockets, outerEpoll: os.NewFile(uintptr(outerEpoll), "epoll"), outerEpollFD: outerEpoll, timer: timer,
 		connections: map[int32]*connection{}, buffers: new(readBuffers),
 	}
-	t.startGoroutine(p.run)
+	if !t.startGoroutine(p.run) {
+		p.stop()
+		return nil, net.ErrClosed
+	}
 	return p, nil
 }
 
