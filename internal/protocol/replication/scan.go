@@ -108,12 +108,21 @@ func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, options
 	case len(c.scans) >= c.config.MaxScans:
 		done(ScanPage{}, fmt.Errorf("%w: MaxScans is %d", ErrTooManyScans, c.config.MaxScans))
 	default:
-		c.lastScanID++
 		now := c.sender.Now().Monotonic
 		state := &scan{options: options, startedAt: now, deadline: now + timeout, done: done}
-		id := c.config.Shard.MakeID(c.lastScanID)
-		c.scans[id] = c.startRequest(request{kind: scanKind, partition: partition, key: afterKey, id: id, scan: state})
+		c.startRequest(request{kind: scanKind, partition: partition, key: afterKey, scan: state})
 	}
+}
+
+// beginScanAttempt takes a new id, since a reply to an earlier attempt may lack values or keys that this one requests (R16).
+func (c *Client) beginScanAttempt(scanning *request) {
+	delete(c.scans, scanning.id)
+	c.lastScanID++
+	scanning.id = c.config.Shard.MakeID(c.lastScanID)
+	c.scans[scanning.id] = scanning
+	scanning.scan.isFilteredByVoters = canVotersFilter(c.clusterMap, c.getConfiguration(scanning))
+	scanning.scan.valueSource = c.selectValueSource(scanning)
+	scanning.scan.replies, scanning.scan.headerSource = nil, c.selectHeaderSource(scanning)
 }
 
 // selectHeaderSource returns a demoted source of scanning, or 0. Its values would set the pace of the scan.

@@ -51,6 +51,10 @@ var feedMutations = []mutation{
 		forceFalse("protocol/replication#listSettlingSets", "scanning.scan.valueSource == 0"),
 	},
 	{
+		"R16 a scan counts the reply to an earlier attempt", "replication.TestRaceScanReplyWithoutValuesArrivesInNextAttempt",
+		skipStatement("protocol/replication#beginScanAttempt", "delete(c.scans, scanning.id)"),
+	},
+	{
 		"F3 a voter does not list a copied key", "replication.TestScanOfChangesReturnsCopyThatCameFromClosedSet",
 		skipStatement("protocol/replication", "v.partitions[task.partition].recentChanges.add(entry.Key, entry.Copy.Time)"),
 	},
