@@ -41,6 +41,8 @@ type testMember struct {
 	scoped  []ScopedSink
 }
 
+func (*testMember) IsCongested(clustermap.Incarnation) bool { return false }
+
 func (*testMember) HasConsumed(clustermap.Incarnation, time.Duration) bool { return true }
 
 func (m *testMember) Send(to clustermap.Incarnation, message wire.Message) {

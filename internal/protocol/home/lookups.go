@@ -107,6 +107,8 @@ func (h *Home) serveLookup(d *directory, request waitingLookup) {
 		sequence := h.allocateSequence(d)
 		d.listings.put(message.Key, listing{owner: request.from, sequence: sequence, lookupID: message.ID})
 		h.sendGrant(received, message.Key, sequence)
+	case message.IsRepeat && h.network.IsCongested(current.owner):
+		// The owner's answer to an earlier attempt ends the batch. Otherwise the origin repeats it again (B5).
 	case message.Purpose == lookup.PurposeForward:
 		h.network.Send(current.owner, &lookup.ForwardedBatch{
 			Claim: current.makeClaim(message.Key), Attempt: received.AddHop(), Serial: h.config.AllocateSerial(), Batch: message.Batch,

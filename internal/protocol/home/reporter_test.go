@@ -49,6 +49,8 @@ func (n *backloggedNetwork) Send(to clustermap.Incarnation, message wire.Message
 	n.lanes = append(n.lanes, lookup.ChooseLane(new(clustermap.Map), 0, to, message))
 }
 
+func (*backloggedNetwork) IsCongested(clustermap.Incarnation) bool { return true }
+
 func (*backloggedNetwork) HasConsumed(clustermap.Incarnation, time.Duration) bool { return false }
 
 func TestLateReportIsHedgedOnceIfFewHomesAreLate(t *testing.T) {

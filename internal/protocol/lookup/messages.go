@@ -82,6 +82,8 @@ type Request struct {
 	// ArrivalCutoff lets the owner refuse an acquire that may have been abandoned (H24).
 	ArrivalCutoff int64
 	Batch         Batch
+	// IsRepeat is set if an earlier attempt of Batch may still be queued at the owner (B5).
+	IsRepeat bool
 }
 
 // Kind implements wire.Message.
@@ -101,6 +103,9 @@ func (m *Request) Code(c *wire.Codec) {
 	}
 	if m.Purpose == PurposeForward {
 		m.Batch.Code(c)
+	}
+	if m.Purpose == PurposeForward && c.Version() >= 6 {
+		wire.Bool(c, &m.IsRepeat)
 	}
 	if m.Purpose > PurposeLocate {
 		c.Fail("lookup has purpose %d", m.Purpose)

@@ -14,6 +14,8 @@ type Network interface {
 	// HasConsumed reports whether peer has handled or lost every message that was
 	// sent to it up to sentAt. If that is not known, the host finds out (B4).
 	HasConsumed(peer clustermap.Incarnation, sentAt time.Duration) bool
+	// IsCongested reports whether messages to peer wait in a long queue (B5).
+	IsCongested(peer clustermap.Incarnation) bool
 }
 
 // Backoff has the first wait before a retransmission, and the longest to which it doubles.

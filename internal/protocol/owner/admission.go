@@ -193,7 +193,7 @@ func (a *admitter) admitCommit(e *entry) bool {
 	p := e.pipeline
 	// A write-back completes a load, and local operations waited before they ran.
 	if p.loaded != nil || hasLocalOperation(p.uncommitted) {
-		a.holdSlot(p, p.uncommitted)
+		a.holdSlotForWrite(p)
 	}
 	return p.slot.IsHeld() || a.scheduler.Admit(p, admission.Commits, getVoterGroup(a.clusterMap.Partitions[e.partition]), a.now.Monotonic)
 }
@@ -210,11 +210,19 @@ func (a *admitter) admitLoad(o *origin, e *entry) bool {
 	return a.scheduler.Admit(e.pipeline, admission.Loads, getVoterGroup(a.clusterMap.Partitions[e.partition]), a.now.Monotonic)
 }
 
-// holdSlot gives a slot to the write or the confirmation of jobs, without a wait.
-func (a *admitter) holdSlot(p *pipeline, jobs []job) {
+// holdSlotForConfirmation gives a slot to the confirmation of local reads, without a wait. Those of other nodes hold
+// slots at their origins. Here nothing would limit them, so they would keep every forwarded write out of the window.
+func (a *admitter) holdSlotForConfirmation(p *pipeline) {
+	if !p.slot.IsHeld() && hasLocalOperation(p.confirming) {
+		a.scheduler.Hold(&p.slot, admission.Writes, a.now.Monotonic)
+	}
+}
+
+// holdSlotForWrite gives a slot to the next write of p, without a wait.
+func (a *admitter) holdSlotForWrite(p *pipeline) {
 	switch {
 	case p.slot.IsHeld():
-	case hasLocalOperation(jobs):
+	case hasLocalOperation(p.uncommitted):
 		a.scheduler.Hold(&p.slot, admission.Writes, a.now.Monotonic)
 	default:
 		a.scheduler.Hold(&p.slot, admission.Commits, a.now.Monotonic)

@@ -98,6 +98,8 @@ func (origins *originTable) sendForward(o *origin) {
 		}
 	}
 	message := &lookup.Request{Purpose: lookup.PurposeForward, Batch: f.batch}
+	// A refusal or a new map resets the timer, because no earlier attempt is then expected to run.
+	message.IsRepeat = f.hasUnansweredAttempt && o.timer.Interval != 0
 	message.Batch.MayMove = f.batch.MayMove && !f.hasUnansweredAttempt
 	origins.stats.Forwards++
 	origins.sendLookup(o, message)

@@ -280,7 +280,7 @@ func (shard *Shard) advancePipeline(e *entry) {
 		p.confirming, p.unconfirmed, p.confirmID = p.unconfirmed, nil, shard.allocateID()
 		p.confirmingToken, p.unconfirmedToken = p.unconfirmedToken, 0
 		shard.stats.Confirmations++
-		shard.admitter.holdSlot(p, p.confirming)
+		shard.admitter.holdSlotForConfirmation(p)
 		shard.replicator.Confirm(e.key, e.sequence, p.confirmID)
 	}
 	shard.scheduleDeadlines(p)
@@ -442,7 +442,7 @@ func (shard *Shard) OnConfirmed(key string, id uint64) {
 		p.entry.startContention(shard.now.Monotonic).unissuedToken = p.confirmingToken
 	}
 	p.confirming, p.confirmingToken, p.awaitsConfirmation = nil, 0, false
-	if p.sent == nil {
+	if p.sent == nil && !p.slot.IsWaiting() {
 		p.slot.Complete(shard.now.Monotonic)
 	}
 	shard.advancePipeline(p.entry)

@@ -41,8 +41,6 @@ type Host interface {
 	HasLease(now clock.Instant) bool
 	// GetTimeline returns the absences and outages, as of a map at least as new as the shard's (H15, N6).
 	GetTimeline() *presence.Timeline
-	// IsCongested reports whether messages to peer wait in a long queue (B5).
-	IsCongested(peer clustermap.Incarnation) bool
 }
 
 // Replicator commits and loads records. In a node it is a commit.Router. It answers later,

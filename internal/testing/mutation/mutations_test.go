@@ -29,7 +29,7 @@ type mutation struct {
 }
 
 var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, healthMutations, slowMachineMutations, transientMutations, replicationMutations, replicaSetMutations, placementMutations, diskMutations, ownershipMutations, handleMutations, tokenMutations, acquireMutations, takeoverMutations, reclaimMutations, noticeMutations,
-	confirmedReadMutations, readBarrierMutations, declarationMutations, exitMutations, backPressureMutations, intakeMutations, voterSelectionMutations, homeTermMutations, ownerLogMutations, ephemeralMutations, resumeMutations, queueMutations, scanFilterMutations, feedMutations, standbyMutations, shardMutations)
+	confirmedReadMutations, readBarrierMutations, declarationMutations, exitMutations, backPressureMutations, intakeMutations, congestedOwnerMutations, voterSelectionMutations, homeTermMutations, ownerLogMutations, ephemeralMutations, resumeMutations, queueMutations, scanFilterMutations, feedMutations, standbyMutations, shardMutations)
 
 func replaceText(scope, oldText, newText string) []Patch { return []Patch{{scope, oldText, newText}} }
 
