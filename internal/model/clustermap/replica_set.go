@@ -102,6 +102,11 @@ func (r *Replica) IsContinuous(member *Member) bool {
 	return member.Incarnation == r.Incarnation || member.GetProcess() == r.Process && !r.IsDiscontinued
 }
 
+// HasRestarted reports whether member, which runs the node of r, is another process than r names.
+func (r *Replica) HasRestarted(member *Member) bool {
+	return member.Incarnation != r.Incarnation && member.GetProcess() != r.Process
+}
+
 // predictState returns the state of replica once every node outside isStopping has answered.
 func (m *Map) predictState(replica *Replica, isStopping map[string]bool) SourceState {
 	switch member := m.FindNode(replica); {

@@ -122,11 +122,11 @@ func (l *layout) findLevelingMove(receiver *node, byLoad []*node, groupsOf map[*
 	return nil, 0
 }
 
-// computeZoneGain returns the change in the zone count of g if candidate takes the slot.
-func (g *group) computeZoneGain(slot int, candidate *node) int {
-	changed := g.slots
+// computeZoneGain returns the change in the zone count of a if candidate takes the slot.
+func (a *assignment) computeZoneGain(slot int, candidate *node) int {
+	changed := a.slots
 	changed[slot] = candidate
-	return countZones(changed) - countZones(g.slots)
+	return countZones(changed) - countZones(a.slots)
 }
 
 func countZones(nodes [replicaCount]*node) int {

@@ -169,6 +169,7 @@ func (l *layout) update(draft *clustermap.Map, input Input) bool {
 	isChanged := l.updateNodes(draft, input)
 	isChanged = l.freezeAssignments(draft, input.Now) || isChanged
 	isChanged = l.reviewSubstitutes(input.Now) || isChanged
+	isChanged = l.restoreRestartedNodes(draft) || isChanged
 	isChanged = l.regroup(draft, input.Now) || isChanged
 	if l.hasCompleteTriples() && l.assignments[0] == (assignment{}) {
 		l.placeOnTriples()
@@ -356,14 +357,18 @@ func (l *layout) assignSlot(g *group, slot int, holder *node) {
 		previous.load -= g.size
 	}
 	holder.load += g.size
-	g.slots[slot], g.substitutes[slot] = holder, nil
-	if index := slices.Index(g.substitutes[:], holder); index >= 0 {
-		g.substitutes[index] = nil
-	}
-	if g.former == holder {
-		g.former, g.formerSlot = nil, 0
-	}
+	g.setHolder(slot, holder)
 	l.storeAssignment(g)
+}
+
+func (a *assignment) setHolder(slot int, holder *node) {
+	a.slots[slot], a.substitutes[slot] = holder, nil
+	if index := slices.Index(a.substitutes[:], holder); index >= 0 {
+		a.substitutes[index] = nil
+	}
+	if a.former == holder {
+		a.former, a.formerSlot = nil, 0
+	}
 }
 
 func (l *layout) storeAssignment(g *group) {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 // A node that is absent, draining or late keeps its slots for a while, in case it returns. Meanwhile
@@ -44,6 +46,43 @@ func (l *layout) reviewSubstitutes(now time.Duration) (isChanged bool) {
 		}
 	}
 	return isChanged
+}
+
+// restoreRestartedNodes returns its slots to a node that has restarted after its reservation, in the partitions that
+// its replacement has yet to copy. It would not be ready before that full copy, and itself lacks only the differences (R21).
+func (l *layout) restoreRestartedNodes(draft *clustermap.Map) (isChanged bool) {
+	for id, partition := range draft.Partitions {
+		a := &l.assignments[id]
+		if len(partition.ClosedSets) == 0 || a.isFrozen {
+			continue
+		}
+		copiedSet := partition.GetCopiedSet()
+		for index := range copiedSet {
+			restarted := l.nodes[copiedSet[index].Name]
+			if !restarted.isHealthy() || slices.Contains(a.slots[:], restarted) ||
+				!copiedSet[index].HasRestarted(draft.FindMember(restarted.incarnation)) || hasTooManySets(draft, partition) {
+				continue
+			}
+			if slot := a.findNewcomerSlot(copiedSet, restarted); slot >= 0 {
+				a.setHolder(slot, restarted)
+				isChanged = true
+			}
+		}
+	}
+	return isChanged
+}
+
+// findNewcomerSlot returns a slot whose node is outside copiedSet, and which candidate can take without the loss of a zone, or -1.
+func (a *assignment) findNewcomerSlot(copiedSet []clustermap.Replica, candidate *node) int {
+	if slices.Contains(a.slots[:], nil) {
+		return -1
+	}
+	for slot, holder := range a.slots {
+		if !hasNode(copiedSet, holder.name) && a.computeZoneGain(slot, candidate) >= 0 {
+			return slot
+		}
+	}
+	return -1
 }
 
 // addSubstitutes finds one for each node of g that should take no writes. Only a slow node, which

@@ -29,21 +29,23 @@ func (v *Voter) namesEarlierIncarnation(configuration *clustermap.Partition) boo
 }
 
 // mayServeBeforeCopy reports whether this node has copied partition, and the other voters' copy
-// must replace an absent node. Waiting for that would keep clients from every voter after a power cut.
+// must replace another node. That is deferred or a full copy, and a power cut would keep clients from every voter meanwhile.
 func (v *Voter) mayServeBeforeCopy(partition clustermap.PartitionID) bool {
 	configuration := v.clusterMap.Partitions[partition]
-	return v.partitions[partition].syncedNumber != 0 && v.hasAbsentSource(configuration) && v.clusterMap.CanRead(configuration)
+	return v.partitions[partition].syncedNumber != 0 && v.hasReplacedSource(configuration) && v.clusterMap.CanRead(configuration)
 }
 
-func (v *Voter) hasAbsentSource(configuration *clustermap.Partition) bool {
-	return len(configuration.ClosedSets) > 0 &&
-		slices.ContainsFunc(configuration.GetCopiedSet(), func(replica clustermap.Replica) bool { return v.clusterMap.FindNode(&replica) == nil })
+// hasReplacedSource reports whether a node that took part in the last copy is absent or no voter.
+func (v *Voter) hasReplacedSource(configuration *clustermap.Partition) bool {
+	return len(configuration.ClosedSets) > 0 && slices.ContainsFunc(configuration.GetCopiedSet(), func(replica clustermap.Replica) bool {
+		return v.clusterMap.FindNode(&replica) == nil || !namesNode(configuration.Voters, replica.Name)
+	})
 }
 
 // needsCatchUp reports whether this node copies partition although the leader defers the copy.
 func (v *Voter) needsCatchUp(partition clustermap.PartitionID) bool {
 	configuration := v.clusterMap.Partitions[partition]
-	return v.partitions[partition].copiedNumber == 0 && v.hasAbsentSource(configuration) && v.namesEarlierIncarnation(configuration)
+	return v.partitions[partition].copiedNumber == 0 && v.hasReplacedSource(configuration) && v.namesEarlierIncarnation(configuration)
 }
 
 // delaysReadiness reports whether this process has yet to make its first copy of a partition that an earlier one had
@@ -54,7 +56,22 @@ func (v *Voter) delaysReadiness(task *copyTask) bool {
 		return false
 	}
 	for replica := range task.configuration.ListReplicas() {
-		if replica.Name == v.member.Name && replica.Process != v.member.GetProcess() && replica.Incarnation != v.self {
+		if replica.Name == v.member.Name && replica.HasRestarted(v.member) {
+			return true
+		}
+	}
+	return false
+}
+
+// delaysFormerVoter reports whether a node outside the open set awaits the removal of a closed set, to finish
+// its drain or to be ready after a restart. It makes no copy that could end that wait.
+func (v *Voter) delaysFormerVoter(configuration *clustermap.Partition) bool {
+	for replica := range configuration.ListReplicas() {
+		member := v.clusterMap.FindNode(replica)
+		if member == nil || namesNode(configuration.Voters, replica.Name) {
+			continue
+		}
+		if member.Draining || replica.HasRestarted(member) {
 			return true
 		}
 	}

@@ -63,9 +63,10 @@ func (v *Voter) refillCopyBudget() {
 	copies.budget.refill(work)
 }
 
-// isCopyUrgent reports whether writes or the node's readiness wait for task, or one more failure could lose those of a closed set.
+// isCopyUrgent reports whether writes, a node's readiness or a drain wait for task, or one more failure could lose those of a closed set.
 func (v *Voter) isCopyUrgent(task *copyTask) bool {
-	return !v.canCommit(task.configuration) || slices.ContainsFunc(task.configuration.ClosedSets, v.hasSingleRunningNode) || v.delaysReadiness(task)
+	return !v.canCommit(task.configuration) || slices.ContainsFunc(task.configuration.ClosedSets, v.hasSingleRunningNode) ||
+		v.delaysReadiness(task) || v.delaysFormerVoter(task.configuration)
 }
 
 func (v *Voter) hasSingleRunningNode(set clustermap.ReplicaSet) bool {

@@ -100,3 +100,32 @@ func TestCopyThatDelaysReadinessDoesNotYield(t *testing.T) {
 		require.Equal(t, expected.isUrgent, voter.isCopyUrgent(voter.newCopyTask(0)), name)
 	}
 }
+
+// K1321: c is no voter, so only the copy of d ends its wait.
+func TestCopyThatDelaysFormerVoterDoesNotYield(t *testing.T) {
+	drain := func(c *testCluster) {
+		member := *c.getMap().FindMemberByName("c")
+		member.Draining = true
+		c.applyDelta(clustermap.Delta{Members: []clustermap.Member{member}})
+	}
+	for name, expected := range map[string]struct {
+		changeNode func(*testCluster)
+		isUrgent   bool
+	}{
+		"restart": {func(c *testCluster) { c.restart("c") }, true},
+		"drain":   {drain, true},
+		"rejoin":  {func(c *testCluster) { c.expel("c"); c.rejoin("c") }, false},
+		"move":    {func(*testCluster) {}, false},
+	} {
+		c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, FormatVersion: wire.Version}, "abcdp")
+		c.openSet("abc")
+		c.finishReconfiguration()
+		expected.changeNode(c)
+		c.switchSet("abd")
+		c.changeSets((*clustermap.Partition).StartCopy)
+		c.installEverywhere()
+
+		voter := c.getNode("d").voter
+		require.Equal(t, expected.isUrgent, voter.isCopyUrgent(voter.newCopyTask(0)), name)
+	}
+}

@@ -81,6 +81,18 @@ var placementMutations = []mutation{
 		forceFalse("protocol/placement", "countNewcomers(partition, members) < countNewcomers(partition, partition.Voters)"),
 	},
 	{
+		"R21 a node that restarts after its reservation waits for its substitute", "simulator.TestNodeThatRestartsAfterItsReservationIsReadyWithoutFullCopy",
+		forceFalse("protocol/placement", "l.restoreRestartedNodes(draft)"),
+	},
+	{
+		"R21 a restarted node takes a slot at the cost of a zone", "placement.TestNodeThatRestartsInAnotherZoneCostsNoZone",
+		replaceText("protocol/placement#findNewcomerSlot", " && a.computeZoneGain(slot, candidate) >= 0", ""),
+	},
+	{
+		"R21 a restarted node waits for the substitute of a running member", "simulator.TestOldDisksInTurnBesideReplacedVoterLoseNoWrite",
+		replaceText("protocol/replication#hasReplacedSource", " || !namesNode(configuration.Voters, replica.Name)", ""),
+	},
+	{
 		"R21 each return adds a set", "placement.TestRepeatedFaultsOfOneNodeKeepListShort",
 		forceTrue("protocol/placement", "!hasTooManySets(draft, partition)"),
 	},
@@ -157,7 +169,7 @@ var placementMutations = []mutation{
 	},
 	{
 		"R21 a restarted node is not ready while another is absent", "simulator.TestRestartedNodeIsReadyWithoutAbsentVoter",
-		replaceText("protocol/replication#mayServeBeforeCopy", "v.hasAbsentSource(configuration)", "false"),
+		replaceText("protocol/replication#mayServeBeforeCopy", "v.hasReplacedSource(configuration)", "false"),
 	},
 	{
 		"R21 a node with an empty disk is ready while another is absent", "simulator.TestEmptiedNodeIsNotReadyWhileItsPartitionsWait",

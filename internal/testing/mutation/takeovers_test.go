@@ -31,6 +31,14 @@ var takeoverMutations = []mutation{
 		forceFalse("protocol/replication", "v.delaysReadiness(task)"),
 	},
 	{
+		"B12 a drain waits for takeovers", "replication.TestCopyThatDelaysFormerVoterDoesNotYield",
+		replaceText("protocol/replication#delaysFormerVoter", "member.Draining || ", ""),
+	},
+	{
+		"B12 a former voter's readiness waits for takeovers", "replication.TestCopyThatDelaysFormerVoterDoesNotYield",
+		replaceText("protocol/replication#delaysFormerVoter", " || replica.HasRestarted(member)", ""),
+	},
+	{
 		"B12 copies ignore takeovers", "replication.TestCopyYieldsForAsLongAsItsSourcesServeTakeovers",
 		skipStatement("protocol/replication", "v.copies.pace.recordLoad(held, v.config.voterShard)"),
 	},

@@ -1,0 +1,43 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// K1320: the substitutes are in the selection (R12) by then, and the restarted node is not.
+func TestNodeThatRestartsAfterItsReservationReplacesUnfinishedCopies(t *testing.T) {
+	for _, changesLeader := range []bool{false, true} {
+		c := newSubsetCluster(t, 24, 8, 256, 2)
+		name := c.listVoterNodes()[0]
+		zone, replicaCounts := c.current.FindMemberByName(name).Zone, c.countReplicasByName()
+		c.drain(name)
+		c.expel(name)
+		c.runWithoutCopies(c.config.ReplacementDelay + 2*time.Second)
+		require.Equal(t, replicaCounts[name], c.countPartitions(isCopying))
+		if changesLeader {
+			c.changeLeader()
+		}
+
+		c.apply(Input{Joiners: []Joiner{{Name: name, Zone: zone}}})
+		require.Equal(t, replicaCounts, c.countReplicasByName())
+		c.runUntilStable()
+		require.Equal(t, replicaCounts, c.countReplicasByName())
+		require.Zero(t, c.countPartitions(hasClosedSets))
+		require.Zero(t, c.fullCopyCount)
+	}
+}
+
+func TestNodeThatRestartsInAnotherZoneCostsNoZone(t *testing.T) {
+	c := newSubsetCluster(t, 24, 8, 256, 2)
+	voter := c.current.Partitions[0].Voters[0]
+	otherZone := c.current.Partitions[0].Voters[1].Zone
+	c.expel(voter.Name)
+	c.runWithoutCopies(c.config.ReplacementDelay + 2*time.Second)
+	c.apply(Input{Joiners: []Joiner{{Name: voter.Name, Zone: otherZone}}})
+	require.Equal(t, replicaCount, clustermap.CountZones(c.current.Partitions[0].Voters))
+}
