@@ -166,6 +166,7 @@ Each file `bugs/kN-TITLE.md` has one bug that was known at 54dce99 or found late
 - [Where the time goes in the dense fleet's crash](measurements/where-the-time-goes.md)
 - [The CPU of a dense node goes to cache misses](measurements/cache-misses.md)
 - [Pauses, drains, lost zones, power cuts and offline records on six dense nodes](measurements/dense-operations.md)
+- [A roll of 24 dense nodes waited for full copies](measurements/dense-roll.md)
 - [Why the dense fleet waited with idle cores](measurements/dense-fleet-waiting.md)
 - [The figures that the second release published](measurements/second-release-figures.md)
 - [The third release against the second, on one machine](measurements/third-release-figures.md)
