@@ -84,6 +84,9 @@ At 4df1c2a6, with 1 million devices and 62,500 operations/s, on machines that ha
 A map's installation took 14 ms on the median node and 111 ms at p99, and the pings of observers rose from 57 to 195 a second because each member had gained peers. So such removals now share a map, and the peers share the former rate.
 Twice that load, at which the first run had collapsed, was also clean, with 0.64, 1.41 and 4.10 s. Its machines were more even, and no selection held its traffic, so it does not show which change was needed.
 
+A repeat at 7355a31f expelled the rack in one map, after 1.6 s. But one machine, which lost 46% of its time, then fell behind: its eight nodes were expelled, and the last device took 23.5 s, against 8.1 s for 99% and 2.1 s for half.
+Its machines hashed from 1,675 MB/s. One run cannot tell whether they or the changes since were the cause.
+
 ## Not built
 
 | Option | Why not |
