@@ -15,3 +15,6 @@ The voters' mean latency had the same flaw: it extended the time before a late h
 In the unit test, three fifths of the work take about 1 s and the rest 20 ms, and a backlog waits. The quartile completes 1,007 a second and the median 849, where 2,400 were expected.
 A window that is full of slow work gets no prompt samples, so any estimate rises. Ignoring the work that others have overtaken would fix that, but could lock onto one fast path in a real overload, and was not built.
 Neither was measured alone on real machines, whose speeds differed more between runs than any such gain.
+
+The added slots changed nothing on one machine, whose cores are the limit. `storm-overload-24` completed 92,000, 129,000 and 137,000 takeovers a second without them, the first with steal, and 130,000 to 140,000 with them.
+The other devices' p99 was 679, 224 and 155 ms, against 300, 152 and 220.
