@@ -58,4 +58,4 @@ Nodes of both clusters and the mirror were killed, paused, drained and wiped und
 
 - A mirror that restarted during an outage of its source exited with code 4, because its first request was never retried. It now waits if the standby has followed a source before. A first start still fails at once, which reveals a wrong address.
 - After an accepted loss of data in the source, the next full copy deletes the lost records from the standby too. That is what convergence requires, so the manual says to stop the mirror first.
-- Two mirrors that a supervisor restarts can supersede each other's full copy repeatedly: they exited 37 times in one run of 70 s. The standby stayed correct, and each exit names the cause.
+- Two mirrors that a supervisor restarts can supersede each other's full copy repeatedly: they exited 37 times in one run of 70 s. No copy finished until one of them stayed stopped. The standby then converged, and each exit names the cause.
