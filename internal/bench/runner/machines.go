@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,8 +18,10 @@ import (
 )
 
 // absenceTimeout is how long the leader waits for a machine that an external
-// event may have destroyed. Each machine's last phases can take this long.
+// event may have destroyed. Each machine's last phases take at most this long, unless it is overloaded.
 const absenceTimeout = worker.GracePeriod + redundancyTimeout + 5*time.Second
+
+const finishedItem = "finished"
 
 // finalState is the state of the machines after the traffic.
 type finalState struct {
@@ -159,7 +162,13 @@ func (r *runner) agreeOnFinalState(ctx context.Context) (err error) {
 	defer cancel()
 	gatherCtx, cancel := r.withAbsenceTimeout(ctx, min(absenceTimeout, r.config.Timeout/2), 0, workload.Forever)
 	defer cancel()
-	r.finalState, err = runBarrier(ctx, gatherCtx, r, "finished", own, r.combineFinalStates)
+	// The other half of the timeout is for the machines that finished before the leader.
+	lateCtx, cancel := context.WithTimeout(ctx, r.config.Timeout/2)
+	defer cancel()
+	r.finalState, err = runBarrier(ctx, gatherCtx, r, finishedItem, own, func(parts []exchange.Contribution[finalState]) (finalState, error) {
+		awaitLateMachines(lateCtx, r.exchange, finishedItem, parts, cmp.Or(r.config.SilenceTimeout, defaultSilenceTimeout)/4)
+		return r.combineFinalStates(parts)
+	})
 	r.schedule.KeyCount = r.finalState.KeyCount
 	return err
 }
