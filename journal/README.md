@@ -168,6 +168,7 @@ Each file `bugs/kN-TITLE.md` has one bug that was known at 54dce99 or found late
 - [Pauses, drains, lost zones, power cuts and offline records on six dense nodes](measurements/dense-operations.md)
 - [A roll of 24 dense nodes waited for full copies](measurements/dense-roll.md)
 - [Why the dense fleet waited with idle cores](measurements/dense-fleet-waiting.md)
+- [Loads from cold disks after a power cut](measurements/cold-loads.md)
 - [The figures that the second release published](measurements/second-release-figures.md)
 - [The third release against the second, on one machine](measurements/third-release-figures.md)
 - [A fair set-up for Valkey and etcd](measurements/peer-setup.md)

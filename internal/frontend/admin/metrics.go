@@ -182,6 +182,7 @@ func (m metricSink) addHistogram(name string, histogram *clientapi.LatencyHistog
 func (m metricSink) addReplication(stats monitor.Stats) {
 	voter, disk := stats.Voter, stats.Storage
 	m.addCounter("replication_retransmissions", stats.Client.Retransmissions, "Requests sent to replicas again.")
+	m.addCounter("replication_delayed_loads", stats.Client.DelayedLoads, "Loads that waited because their replica set was slow.")
 	m.addCounter("replica_writes", voter.AcceptedWrites, "Writes accepted as a replica.")
 	m.addCounter("replica_dropped_writes", voter.DroppedWrites, "Writes ignored because the disk was backlogged.")
 	m.addCounter("replica_merged_reads", voter.MergedReads, "Retransmitted requests whose disk read was still pending.")

@@ -156,12 +156,12 @@ func (r *Router) appendWrite(record *dirtyRecord, base, copied *versioned.Copy, 
 	return r.appender.AppendWrite(&record.Record, copied, &patch, now)
 }
 
-// Load reads key from its voters, and applies the entries of its grant (L11).
-func (r *Router) Load(key string, sequence uint64, entries string, kept *versioned.Copy) {
+// Load reads key from its voters, and applies the entries of its grant (L11). Its result is that of [replication.Client.Load].
+func (r *Router) Load(key string, sequence uint64, entries string, kept *versioned.Copy) (isDelayed bool) {
 	if entries != "" {
 		r.loads[key] = strings.Clone(entries)
 	}
-	r.client.Load(key, sequence, kept)
+	return r.client.Load(key, sequence, kept)
 }
 
 // OnLoaded implements replication.Listener.

@@ -44,7 +44,9 @@ func (shard *Shard) startLoad(e *entry) {
 	if h := shard.handles.unverified.findKey(e.key); h != nil {
 		kept = h.kept
 	}
-	shard.replicator.Load(e.key, e.sequence, e.pipeline.grantedEntries, kept)
+	if isDelayed := shard.replicator.Load(e.key, e.sequence, e.pipeline.grantedEntries, kept); isDelayed {
+		e.pipeline.slot.Release() // The loads of other sets can use it (B18).
+	}
 }
 
 // takeUnappliedRequests leaves out those that a later request for their key has

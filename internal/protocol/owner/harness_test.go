@@ -159,12 +159,13 @@ func (r testReplicator) Commit(key string, _, copied versioned.Copy, _ versioned
 	return len(copied.Value)
 }
 
-func (r testReplicator) Load(key string, sequence uint64, _ string, kept *versioned.Copy) {
+func (r testReplicator) Load(key string, sequence uint64, _ string, kept *versioned.Copy) (isDelayed bool) {
 	r.node.lastKept = kept
 	r.enqueue(key, sequence, func() {
 		copied, found := r.node.cluster.stored[key]
 		r.node.OnLoaded(key, sequence, copied, found)
 	})
+	return false
 }
 
 func (r testReplicator) Confirm(key string, sequence, id uint64) {

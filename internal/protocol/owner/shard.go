@@ -54,7 +54,8 @@ type Replicator interface {
 	// AfterFlush calls then once the voters have the committed version of key.
 	AfterFlush(key string, version versioned.Version, then func())
 	// Load reads no value if the voters have the version of kept, which may be nil (H26).
-	Load(key string, sequence uint64, entries string, kept *versioned.Copy)
+	// It reports whether the load waits for its replica set while those of another set do not (B18).
+	Load(key string, sequence uint64, entries string, kept *versioned.Copy) (isDelayed bool)
 	Confirm(key string, sequence, id uint64)
 	Cancel(key string)
 }

@@ -88,6 +88,8 @@ type OwnedRecord struct {
 	Sequence uint64
 	// IsServing is false while the record loads or is about to leave.
 	IsServing bool
+	// IsLoading is set until the load has its result.
+	IsLoading bool
 	// IsIdle is set if it has no request, write or transfer in progress.
 	IsIdle bool
 	// Token is that of the current handle, or 0.
@@ -105,7 +107,7 @@ func (shard *Shard) ListOwned() []OwnedRecord {
 		_, isServing := e.readable.load()
 		owned = append(owned, OwnedRecord{
 			Key: e.key, Sequence: e.sequence, IsServing: isServing, IsIdle: e.pipeline == nil, Token: e.token.Load(), Committed: e.getCommitted().Header,
-			MemoryBytes: e.estimateSize(),
+			MemoryBytes: e.estimateSize(), IsLoading: e.pipeline != nil && e.pipeline.isLoading,
 		})
 	}
 	return owned

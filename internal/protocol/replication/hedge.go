@@ -88,7 +88,11 @@ func (c *Client) hedge(overdue *request, now time.Duration) {
 		return
 	}
 	c.markLate(overdue.soleSource, now)
-	if second := c.chooseSoleSource(overdue, overdue.soleSource); second != 0 {
+	chooseSource := c.chooseSoleSource
+	if overdue.phase == readingValue {
+		chooseSource = c.chooseHolder
+	}
+	if second := chooseSource(overdue, overdue.soleSource); second != 0 {
 		c.sender.Send(second, wire.DataLane, c.makeMessage(overdue, second))
 		overdue.getRetransmission(second).sentAt = now
 	}

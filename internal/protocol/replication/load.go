@@ -9,8 +9,11 @@ import (
 // Load reads key from a read quorum, for an owner with the given sequence. The
 // caller must write the result back before it uses it (R4). A source that has
 // the version of kept, which may be nil, neither reads nor sends its value (H26).
-func (c *Client) Load(key string, sequence uint64, kept *versioned.Copy) {
+// It reports whether the load waits for its replica set while those of another set do not (B18).
+func (c *Client) Load(key string, sequence uint64, kept *versioned.Copy) (isDelayed bool) {
+	delayedCount := c.stats.DelayedLoads
 	c.startKeyRequest(c.writesAndLoads, request{kind: loadKind, key: key, sequence: sequence, kept: kept})
+	return c.stats.DelayedLoads > delayedCount && c.loadWindows.hasPromptSet()
 }
 
 // chooseSoleSource returns a voter other than excluded whose answer would suffice for load, or 0 if it should ask
@@ -42,22 +45,26 @@ func (c *Client) findBestSoleSource(configuration *clustermap.Partition, start u
 
 func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) {
 	load := c.writesAndLoads[reply.Key]
-	if load == nil || load.kind == writeKind || load.sequence != reply.Sequence {
+	if load == nil || load.kind == writeKind || load.slot.isWaiting() || load.sequence != reply.Sequence {
 		return
 	}
 	if load.kind == reloadKind {
 		c.handleReloadReply(from, load, reply)
 		return
 	}
-	if reply.OmitsValue || !load.restoreKeptValue(reply) || !c.countSource(load, from, reply.ConfigNumber, reply.Marks) {
+	var isComplete bool
+	switch load.phase {
+	case readingCopies:
+		isComplete = c.handleCopy(from, load, reply)
+	case readingHeaders:
+		isComplete = c.handleHeader(from, load, reply)
+	case readingValue:
+		isComplete = c.handleValue(from, load, reply)
+	}
+	if !isComplete {
 		return
 	}
-	if reply.Found && (!load.found || reply.Copy.Version.Compare(load.copied.Version) > 0) {
-		load.copied, load.found = reply.Copy, true
-	}
-	if !c.hasReadQuorum(load) || c.awaitsOtherNode(load) {
-		return
-	}
+	c.finishLoadSlot(load, c.sender.Now().Monotonic)
 	copied, found := load.copied, load.found
 	c.finishedLoads[load.key] = finishedLoad{sequence: load.sequence, number: load.number, highest: copied.Header}
 	c.recordFence(load)
@@ -66,8 +73,28 @@ func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) 
 	c.listener.OnLoaded(reply.Key, reply.Sequence, copied, found)
 }
 
+// handleCopy counts reply, and reports whether load is then complete.
+func (c *Client) handleCopy(from clustermap.Incarnation, load *request, reply *LoadReply) (isComplete bool) {
+	return !reply.OmitsValue && load.restoreKeptValue(reply) && c.countLoadReply(from, load, reply) && c.hasLoadQuorum(load)
+}
+
+// countLoadReply keeps the highest copy and its holders, and reports whether reply was new.
+func (c *Client) countLoadReply(from clustermap.Incarnation, load *request, reply *LoadReply) bool {
+	if !c.countSource(load, from, reply.ConfigNumber, reply.Marks) {
+		return false
+	}
+	if reply.Found && (!load.found || reply.Copy.Version.Compare(load.copied.Version) > 0) {
+		load.copied, load.found, load.holders = reply.Copy, true, load.holders[:0]
+	}
+	return true
+}
+
+func (c *Client) hasLoadQuorum(load *request) bool {
+	return c.hasReadQuorum(load) && !c.awaitsOtherNode(load)
+}
+
 func (r *request) makeLoadRequest() LoadRequest {
-	message := LoadRequest{Claim: r.makeClaim(), OmitsValue: r.kind == reloadKind}
+	message := LoadRequest{Claim: r.makeClaim(), OmitsValue: r.kind == reloadKind || r.phase == readingHeaders}
 	if r.kept != nil {
 		message.Kept = r.kept.Version
 	}

@@ -49,8 +49,15 @@ type request struct {
 	// sources has the nodes that have answered a load, a reload or a scan.
 	sources      []clustermap.Source
 	sourceBuffer [1]clustermap.Source
-	// soleSource is the one node that a load has asked at first, or 0 if it has asked all.
+	// soleSource is the one node that a load has asked for the value at first, or 0 if it has asked all.
 	soleSource clustermap.Incarnation
+	// slot and phase are those of a load.
+	slot  loadSlot
+	phase loadPhase
+	// holders has the sources whose header has the version of copied (R22).
+	holders []clustermap.Incarnation
+	// hasMissedValue is set once the holders have failed to send the value.
+	hasMissedValue bool
 	// awaitsHedge is set while retransmitAt is the time at which a voter counts as late.
 	awaitsHedge bool
 

@@ -149,7 +149,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R4 a load returns a header without its value", "replication.TestRaceReloadReplyArrivesDuringLoad",
-		forceFalse("protocol/replication#handleLoadReply", "reply.OmitsValue"),
+		forceFalse("protocol/replication#handleCopy", "reply.OmitsValue"),
 	},
 	{
 		"R4 a reply to an earlier load counts", "replication.TestLoadIgnoresRepliesToEarlierSequenceAndBadDisks",

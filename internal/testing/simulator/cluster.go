@@ -249,6 +249,7 @@ func (c *cluster) collectStats(p *process) {
 	c.counters["patches"] += stats.Client.Patches
 	c.counters["refused patches"] += stats.Client.RefusedPatches
 	c.counters["loads"] += stats.Ownership.Loads
+	c.counters["delayed loads"] += stats.Client.DelayedLoads
 	c.counters["forwarded operations"] += stats.Ownership.ForwardedOperations
 	c.counters["confirmations"] += stats.Ownership.Confirmations
 	c.counters["idle releases"] += stats.Ownership.Releases

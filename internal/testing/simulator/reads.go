@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"time"
+
 	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/protocol/core"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
@@ -15,6 +17,9 @@ type readers struct {
 	busyCount, lastShardIndex int
 	// failureRate is the share of the reads that fail.
 	failureRate float64
+	// addedTime lengthens each read, and startedCount counts them.
+	addedTime    time.Duration
+	startedCount int
 }
 
 // chooseShard takes the shards in turn. shards must not be empty.
@@ -37,7 +42,8 @@ func (p *process) startReads() {
 			copied.Value, err = "", errDisk
 		}
 		p.readers.busyCount++
-		p.cluster.schedule(p.cluster.drawSkewedDuration(p.cluster.settings.maxReadTime), func() {
+		p.readers.startedCount++
+		p.cluster.schedule(p.readers.addedTime+p.cluster.drawSkewedDuration(p.cluster.settings.maxReadTime), func() {
 			p.runBehind(&p.readers.stall, func() {
 				p.readers.busyCount--
 				p.core.ExchangeReads(shardIndex, []core.FinishedRead{{Read: read, Copy: copied, Found: found, Err: err}}, nil)

@@ -11,7 +11,7 @@ import (
 // This file checks that requests avoid demoted members (D1, B10).
 
 // checkDemotedVoters asserts that a load asks no demoted voter while another node is a prompt one (B10),
-// unless a closed set needs it.
+// unless a closed set needs it, and that it asks only one source for the value (R22).
 func (r *flowRules) checkDemotedVoters(s *step) {
 	isDemoted := func(voter clustermap.Replica) bool {
 		member := s.after.installed.FindMember(voter.Incarnation)
@@ -32,6 +32,9 @@ func (r *flowRules) checkDemotedVoters(s *step) {
 		if load.Key == grant.Key && !load.OmitsValue {
 			sources = append(sources, getVoter(sent))
 		}
+	}
+	if len(sources) > 1 && s.after.getPartition(grant.Key).HasSets {
+		r.failRule("R22", "asks %d sources for the value of %q", len(sources), grant.Key)
 	}
 	if len(sources) == 1 && len(s.after.getPartition(grant.Key).ClosedSets) == 0 && isDemoted(sources[0]) && slices.ContainsFunc(s.after.getPartition(grant.Key).Voters, isPrompt) {
 		r.failRule("B10", "loads the value of %q from the demoted incarnation %d", grant.Key, sources[0].Incarnation)

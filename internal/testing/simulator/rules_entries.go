@@ -36,10 +36,10 @@ func (r *entryRules) checkStep(s *step) {
 		r.hasEntries[keySequence{grant.Key, grant.Sequence}] = true
 	}
 	for _, load := range listSent[*replication.LoadRequest](s) {
-		// A request without values is a reload, or the fence of any write (R2).
+		// Any other request is a reload, or the fence of any write (R2).
 		id, loaded := keySequence{load.Key, load.Sequence}, r.cluster.invariants.loadedSequences
 		loaded[load.Key] = max(loaded[load.Key], load.Sequence)
-		if _, isDirect := r.loadNumbers[id]; isDirect || !load.OmitsValue {
+		if _, isDirect := r.loadNumbers[id]; isDirect || s.isPartOfLoad(load) {
 			storeIfAbsent(r.isLoaded, id, true)
 			r.loadNumbers[id] = load.ConfigNumber
 		}

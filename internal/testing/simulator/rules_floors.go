@@ -26,7 +26,7 @@ func (r floorRules) checkStep(s *step) {
 		}
 	}
 	for _, load := range listSent[*replication.LoadRequest](s) {
-		if !load.OmitsValue {
+		if s.isPartOfLoad(load) {
 			storeIfAbsent(r.cutoffs, keySequence{load.Key, load.Sequence}, s.after.getPartition(load.Key).PurgeCutoff)
 		}
 	}

@@ -187,6 +187,8 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 
 	replication := &config.Replication
 	replication.MaxUnsyncedCopyBytes = drawOne(random, replication.MaxUnsyncedCopyBytes, 256)
+	replication.InitialLoadWindow = drawOne(random, replication.InitialLoadWindow, replication.InitialLoadWindow, 1)
+	replication.MinLoadWindow = min(replication.MinLoadWindow, replication.InitialLoadWindow)
 	replication.CopyWindow = drawOne(random, replication.CopyWindow, 1)
 	replication.KeysPerDigest = drawOne(random, replication.KeysPerDigest, 1)
 	replication.MaxFetchKeys = drawOne(random, replication.MaxFetchKeys, 1)

@@ -175,3 +175,9 @@ func storeIfAbsent[K comparable, V any](values map[K]V, key K, value V) V {
 	values[key] = value
 	return value
 }
+
+// isPartOfLoad reports whether the request that the step has sent belongs to a load, not to a reload or a fence (R22).
+func (s *step) isPartOfLoad(request *replication.LoadRequest) bool {
+	owned, isOwned := s.after.findOwned(request.Key)
+	return !request.OmitsValue || isOwned && owned.IsLoading && owned.Sequence == request.Sequence
+}

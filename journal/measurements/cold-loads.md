@@ -1,0 +1,44 @@
+# Loads from cold disks after a power cut
+
+## The run
+
+`workloads/dense-half-power-loss.json` ran on 24 virtual machines, with 12 million records. All lost power, and node 0 stayed down. Nothing was lost, and the cluster served 9 s after the restart.
+But devices resumed at about 2,000 a second for each node, and half never did.
+
+The voters were four triples. One had nodes 7, 8 and 22, which lost 56%, 7% and 37% of their time to the hypervisor. The counters from the restart to 80 s:
+
+| | Nodes 8 and 22 | The nine voters of the other triples |
+|---|---|---|
+| Entries read, each | 442,000 and 288,000 | 157,000 to 732,000 |
+| Reads dropped, each | 6.3 and 4.2 million | 0 to 73,000 |
+| Partitions copied, each | 179 and 46 | 999 to 1,097 |
+
+- The three healthy triples finished their copies, and then had sole sources. They read only about 10,000 entries a second because few loads reached them.
+- The slow triple stayed closed, so a quarter of all loads needed the values of two of its members. A full queue of 32,768 reads takes about 3 s at their rate.
+- Each node had 10,000 to 35,000 requests outstanding, and retransmitted up to 25,000 a second. Node 8 received 400,000 frames a second.
+- About 30,000 acquires waited on each node, for a window that averaged 20 to 30 slots. It closes while loads wait for theirs (B2).
+
+## In the simulator
+
+`TestSlowSetDelaysNoOtherAfterPowerLoss`, with 3,400 records in place of its 1,700: 18 nodes and three triples, of which one has two running members whose reads take 20 ms.
+The windows have 8 slots, in proportion to the records. Times are simulated, from one run each. Each row adds to the last.
+
+| | Last of 2,232 devices of the other sets | Last of 1,168 of the slow set | Its reads, with the copy's | Retransmissions |
+|---|---|---|---|---|
+| Before | 233 ms | 9.2 s | 3,672 | 7,239 |
+| One value for each load (R22), and timeouts by the set's latency | 204 ms | 7.5 s | 3,040 | 9,273 |
+| A window for each set (B18) | 222 ms | 5.8 s | 2,320 | 1,150 |
+| Delayed loads give up the owner's slot | 59 ms | 5.8 s | 2,329 | 1,159 |
+
+The slow set's disks are then the limit: it reads each record once for its load, and once for its copy. A run with the default windows and 9,000 records was too slow to simulate.
+
+## Options
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| Ask for one value together with the headers? | No, after them | The reader cannot know whether the closed set or the open one has the highest version, and a wrong guess costs a read on a slow disk |
+| A window for each voter, or for each set? | A set | Headers go to all members, and would be unbounded |
+| A fixed window? | No, it follows the latency | A size that suits a slow disk would limit a distant cluster |
+| Block the acquires before their lookups (B5)? | No | A takeover from a live owner needs no load |
+
+The first layout of the test had no triples. Most sets then had a fast member, and the slow ones delayed little.
