@@ -3,6 +3,7 @@ package integration
 import (
 	"context"
 	"iter"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,13 +84,29 @@ func TestIsolatedNodeSaysSoAndCatchesUp(t *testing.T) {
 func TestNodeThatReachesMostMembersWithoutLeaderIsNotIsolated(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 7})
-	cluster.Stop(0, 1, 2)
+	// A first coordinator that was slow to start may have been replaced.
+	var coordinators, others []int
+	waitUntil(t, func(t *assert.CollectT) {
+		coordinators, others = nil, nil
+		members := cluster.Node(0).Status().Members
+		for index := range cluster.Len() {
+			if slices.ContainsFunc(members, func(member roamkv.Member) bool {
+				return member.Coordinator && member.Name == cluster.Config(index).Name
+			}) {
+				coordinators = append(coordinators, index)
+			} else {
+				others = append(others, index)
+			}
+		}
+		require.Len(t, coordinators, 5)
+	})
+	cluster.Stop(coordinators[:3]...)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
-	for range cluster.Node(4).IsolationChanges(ctx) {
+	for range cluster.Node(others[0]).IsolationChanges(ctx) {
 		t.Fatal("the node is isolated")
 	}
-	require.False(t, cluster.Internal(4).HasLease())
+	require.False(t, cluster.Internal(others[0]).HasLease())
 }
 
 func TestDeparturesAtOutdatedNodeOmitEarlierOnes(t *testing.T) {
