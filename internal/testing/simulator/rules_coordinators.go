@@ -134,7 +134,12 @@ func (r *coordinatorRules) checkReports(raftVoters []clustermap.Coordinator, las
 	if 2*len(missing) > len(raftVoters) {
 		r.failRule("M6", "recovered without a current report from the majority %+v", missing)
 	}
-	if hasAbsentVoter && 2*(unreadCount+1) > len(raftVoters) && 2*(len(raftVoters)-runningCount) > len(raftVoters) {
+	// The logs of running voters suffice unless the others can form a majority, which has no suspended voter (M18).
+	otherCount := len(raftVoters) - runningCount
+	if len(raftVoters) == 3 && slices.ContainsFunc(raftVoters, last.Starts.IsSuspended) {
+		otherCount--
+	}
+	if hasAbsentVoter && 2*(unreadCount+1) > len(raftVoters) && 2*otherCount > len(raftVoters) {
 		r.failRule("M6", "recovered although %d of %+v are absent or empty, and only %d run Raft", unreadCount, raftVoters, runningCount)
 	}
 }
