@@ -29,3 +29,5 @@ Models tried these, and found the behaviour intended.
 - **A partition waited after two bad disks in the simulator (seed 97023178 at 991aee72).** Three of five nodes had stopped, and a set of the other two was about to commit when both got empty disks. That set needs a declaration (R8). The fault now skips a cluster with fewer than three running members.
 - **A node with slow links to all but one peer became late in the simulator (seed 97017083 at 991aee72).** That peer had been idle and reported no round trip yet, so every observer found the node slow. The experiment now starts its traffic two leases earlier.
 - **The simulator missed an inherited expiry event (seed 98003866 at f4bc7d93).** The token's own event had been delivered and acknowledged between two commits that the check saw. The check now accepts that, as it does a stored one.
+- **A learner recovered from one of three Raft voters in the simulator (seed 2120 at e5a86796).** That voter ran Raft, and the third was suspended (M18). A suspended voter returns only with the reports of both others, so the running one was in every majority since the fence, and had every earlier entry. The check excused the suspended voter's absence, but still counted it toward a majority. It no longer does, among three voters (`TestRecoveryRuleExcludesOnlySuspendedVoter`, `TestLearnerRecoversFromOneRunningVoterDuringSuspension`).
+- **A read got "too many requests are pending" without faults in the simulator (seed 2972 at e5a86796).** The final phase submitted 16 reads at once to one node whose limit of 32 KiB holds 14 (B15), and used its three attempts in 20 ms, during the first load. That refusal no longer counts as a failure while the phase's own requests exceed the limit. Every record must still be visited within the same timeout (`TestVerificationRetriesRefusalsOfItsOwnExcess`, `TestVerificationRejectsRefusalsBelowItsOwnLimit`).

@@ -1,8 +1,11 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // verify is the final phase, on a healthy cluster. The checks that need long waits
@@ -44,9 +47,9 @@ func (w *workload) verifyEveryRecord() {
 	if w.isMemoryLow() {
 		w.releaseHandles()
 	}
-	visits := make([]*visit, len(w.keys))
+	visits, pendingCounts := make([]*visit, len(w.keys)), map[requestPool]int64{}
 	for index, k := range w.keys {
-		visits[index] = &visit{workload: w, key: k.name, processes: w.listProcesses()}
+		visits[index] = &visit{workload: w, key: k.name, processes: w.listProcesses(), pendingCounts: pendingCounts}
 		w.random.Shuffle(len(visits[index].processes), func(a, b int) {
 			processes := visits[index].processes
 			processes[a], processes[b] = processes[b], processes[a]
@@ -98,20 +101,41 @@ type visit struct {
 	// failureCount allows for faults whose effect outlasts them, such as an
 	// expulsion that was decided just before the heal.
 	failureCount int
+	// pendingCounts has the number of pending requests of all visits.
+	pendingCounts map[requestPool]int64
 }
 
-const maxVerificationFailures = 3
+// requestPool identifies the requests that share one MaxPendingBytes (B15).
+type requestPool struct {
+	process   *process
+	isAcquire bool
+}
+
+const (
+	maxVerificationFailures = 3
+	// pendingRequestBytes is what B15 counts for a request, beside its operations.
+	pendingRequestBytes = 2304
+)
+
+// isExpectedRefusal reports whether err is the refusal of B15, and the visits' own requests in pool exceed its limit.
+func (v *visit) isExpectedRefusal(pool requestPool, err error) bool {
+	return errors.Is(err, owner.ErrTooManyRequests) && v.pendingCounts[pool]*pendingRequestBytes > v.settings.config.Ownership.MaxPendingBytes
+}
 
 func (v *visit) runStep(o *operation) {
 	o.key, v.current = v.key, o
 	v.history.recordCall(o)
+	pool := requestPool{v.processes[0], o.action == actionAcquire}
+	v.pendingCounts[pool]++
 	v.history.submit(v.processes[0], o, verificationTimeout/(maxVerificationFailures+1), func() {
+		isExpectedRefusal := v.isExpectedRefusal(pool, o.err)
+		v.pendingCounts[pool]--
 		switch {
 		case o.err != nil:
 			v.counters["retries in the final phase"]++
-			if !v.isMemoryLow() {
+			if !v.isMemoryLow() && !isExpectedRefusal {
 				v.failureCount++
-			} else if o.action == actionIncrement {
+			} else if v.isMemoryLow() && o.action == actionIncrement {
 				// Concurrent acquires can fill the node, and it never evicts a record that has a handle.
 				v.releaseHandle(v.processes[0], v.key, o.token)
 			}
