@@ -32,3 +32,8 @@ The snapshots were the cause. The p99 of the other rows follows the slowest mach
 - That the windows came first. They turned a delay into a backlog, but did not cause it.
 - That first touches of memory were slow in these machines. A page fault took 2.4 µs, as elsewhere.
 - That idle workers of the garbage collector starved the node. Where a collection hurt, it had no idle time, and scanned up to 470 MB of stacks of waiting callers for 0.8 s. That is an effect of a backlog, which then slows that node's partners.
+
+## Two more causes, at 48 machines
+
+- **A visit for each echo.** While a holder is late, reads ask the voters, and each of their echoes queued a check of up to 1,024 partitions in every shard. One node with 4% withheld read 174 frames in a second, and took 3 s to acknowledge its own batches. The visits now coalesce.
+- **A late voter retained whole logs.** Entries were repeated only after 5 s, and 48 MiB last 3 s. In the 5 s after a crash, 350,000 and 930,000 writes found their log full; with early repetitions (L6), 1,400 to 18,000 did.

@@ -1,41 +1,55 @@
 # Where the time goes in the dense fleet's crash
 
-**Question.** On one machine, six dense nodes are limited by its cores. With 48 machines, each survivor takes a ninth as many devices. Does the fleet then meet its target, and if not, do the machines compute, wait, or follow a slow few?
-
-**Method.** One run of `dense-fleet-crash` at a9032060, on 48 virtual machines of 8 cores: 24 million connected devices, but **without the 56 million offline ones**.
-A user-space tunnel on the same cores gave a round trip of 2 ms. Each machine sampled `/proc` four times a second, and twelve were profiled. The report was patched to list every node.
-It had 0 violations in 225 million calls, 0 false expulsions, and **15.5 million unfinished operations**.
+**Method.** One run of the whole `dense-fleet-crash` at ad199c09, on 48 virtual machines of 8 cores: 24 million connected devices and 56 million offline ones.
+A user-space tunnel on the same cores gave a round trip of 2 ms when idle. Each machine sampled `/proc` and probed the tunnel, and each node printed its counters every second. The report was patched to list every node.
+The machines hashed from 4,663 to 13,099 MB/s. The run had 0 violations in 297 million calls, 0 false expulsions and 0 unfinished operations, but 13 million calls failed and were retried.
 
 Times are from the kill, and shares are those of the median machine's 8 cores, with the highest in parentheses.
 
 | | Limit | Half | 90% | Last | Notes |
 |---|---|---|---|---|---|
-| Machines have installed the expulsion | 0.4 s | 0.78 s | 0.88 s | 1.32 s | The limit is about one lease, since the exit watcher died too |
-| New homes have rebuilt their directories | 0.4 s | 1.9 s | 3.5 s | 3.5 s | Of the 7 whose logs could be matched. The median and the last waited for the same member's report |
-| Machines have all their new devices writing | **2.0 s** | 13.1 s | 17.1 s | **24.3 s** | The long tail is 7.2 s. The limit is the 2 s of reconnects, and four round trips |
-| Devices write again | 2.0 s | 4.7 s | | | 99% after **13.6 s**, against a target of 3 s |
-| A request before the peak | 2 ms | 62 ms | | | The slowest 1% took 15 s. These are medians over intervals; 956,000 of a million operations/s completed |
-| A request at the peak | 2 ms | 8 s | | | The slowest 1% never finished. 832,000 of 2 million operations/s completed |
-| Computing, up to the 90% | 3% | 35% (42%) | | | User time. The limit counts 9 µs for each write and 10 µs for each takeover |
-| Sending, and other kernel time | | 24% (32%) | | | 33 MB/s for each machine. It includes the disk's system calls |
-| The disk is busy | | 12% (28%) | | | Of the time, at 36 MB/s |
-| Withheld by the hypervisor | | 3% (46%) | | | |
-| Idle | | **35% (56%)** | | | While 7 to 24 million operations waited |
-| What a takeover waited for, as a mean of 4.25 s | 8 ms | | | | The generator's backlog 1.60 s, a window's slot 1.46 s, the commit 0.38 s, the lookup 0.32 s, the load 0.26 s |
+| Machines have installed the expulsion | 0.4 s | 0.41 s | 0.55 s | 0.93 s | The limit is about one lease, since the exit watcher died too |
+| New homes have rebuilt their directories | 0.4 s | 0.85 s | 1.0 s | 1.75 s | Of the 41 whose logs could be matched |
+| Machines have all their new devices writing | **2.0 s** | 13.5 s | 21.7 s | **32.5 s** | The long tail is 10.8 s. The limit is the 2 s of reconnects, and four round trips |
+| Devices write again | 2.0 s | 1.96 s | | | 99% after **9.8 s**, against a target of 3 s |
+| A request before the peak | 2 ms | 36 ms | | | The slowest 1% took 0.4 s. These are medians over intervals; all of a million operations/s completed |
+| A request at the peak, before the kill | 2 ms | 126 ms | | | The slowest 1% took 23 s. 1.6 of 2 million operations/s completed |
+| Computing, up to the 90% | 3% | 35% (47%) | | | User time. The limit counts 9 µs for each write and 10 µs for each takeover |
+| Sending, and other kernel time | | 21% (29%) | | | 81 MB/s for each machine. It includes the tunnel, page faults and the disk's system calls |
+| The disk is busy | | 20% (39%) | | | Of the time, at 77 MB/s |
+| Withheld by the hypervisor | | 10% (45%) | | | Over 25% on ten machines |
+| Idle | | 28% (49%) | | | Waiting for the saturated machines |
+| What a takeover waited for, as a mean of 1.67 s | 8 ms | | | | A window's slot 0.64 s, the lookup 0.26 s, the commit 0.26 s, the load 0.20 s, the generator 0.17 s |
+
+A node used 2.6 cores and 4.2 GB outside the events, against targets of 1.5 and 2.5. The first takeover of an offline record had a p50 of 87 ms, like any other, and a p99 of 1.8 s.
 
 ## Why the last ones were last
 
-The very last was on the machine that lost 46% of its cores to the hypervisor. The next two lost 1% or less, and were 40% and 46% idle, so they waited for others. Every survivor got from 10,364 to 10,963 devices.
-Three machines lost 23% to 46%. Hashing on all cores, measured before the run, differed by only 9%, so it did not show them.
+The very last was on the machine that lost 45% of its time. The next two lost 5% and 2%, so they waited for others. Every survivor got from 10,340 to 10,848 devices.
+No machine had all of its devices before 10 s, since each has some whose home or voter is on a saturated machine.
+
+## All runs of this size
+
+The others had no offline devices. Those marked * had a shorter peak, and made no final reads. None had a violation or a false expulsion.
+
+| Commit and change | Most time withheld, on the six worst machines | Half resume, s | 99%, s | Unfinished operations |
+|---|---|---|---|---|
+| a9032060 | 23% to 46% on three | 4.7 | 13.6 | 15.5 million |
+| c489ed11*, after [the holders' stalls](dense-fleet-waiting.md); one node for each voter | 22% to 65% | 2.5 | Never | 1.4 million |
+| The same*, with the default of two | 26% to 44% | 2.5 | 26.8 | 830,000 |
+| With one visit for all echoes, early repetitions and writes 8 ms apart* | 42% to 62% | 1.7 | Never | 710,000 |
+| ad199c09, the run above | 46% to 56% | 2.0 | 9.8 | 0 |
+| afd5e305*, [without repeated forwards](../design/overloaded-owner.md) | 54% to 66% | 2.4 | Never | 2.0 million |
+| afd5e305*, **at the steady load instead of the peak** | 46% to 54% | 1.4 | 3.8 | 0 |
+
+In the last, 45 of the 47 survivors had all their devices within 4.0 s, and two that lost half of their time took 13 and 15 s. Two further runs were lost, because their machines were released before they had reported.
 
 ## What stands in the way
 
-**The fleet is behind before the crash, with two fifths of its cores idle.** So the limit is coordination, not the CPU as on one machine.
+**The CPU for each operation, on the slowest machine.** A machine that keeps all of its time is about 60% busy at the peak, and 70% in the recovery. So one that loses over a third is saturated, and every run had several.
+Such a machine is home to 2% of the lost devices and receives another 2%, so it alone decides the 99%. Demotion takes away its other roles, but not its own devices.
 
-- A commit took 380 ms on average, with idle disks. The windows narrow at such latencies (B2), and the work then waits for slots.
-  The guess is that the slots fill with requests for the few slow machines, since every write needs all three copies, and a window serves all peers. No run has tested that.
-- Demotions did not settle: the leaders logged 246 changes, beginning during the load. Each moves load to other members, and most move homes.
-- The tunnel takes part of each machine's time, and its queues were not measured.
-- In the profiles, the callers have 28%, the shards' loops 21%, the poller 13%, the data tick 9% and garbage collection 8%.
-
-A second run at 40% of the load installed the expulsion after 0.4 s, and one home had rebuilt 0.1 s later. Its machines were released by mistake before it had written its report.
+- The profile is flat. The shards' loops have 26%, the callers 22%, the voter 7%, the data tick 7% and garbage collection 7%. [What lowered it](cache-misses.md) gained about a quarter, and the target needs half.
+- A backlog makes the machine slower still. 131,000 waiting callers have 400 MB of stacks, and a collection then takes 0.8 s. The worst stalls came with 10,000 to 45,000 page faults a second, at an estimated 35 µs each on those hosts.
+- The benchmark's balancer ignores the probe with which a saturated node declines new devices. A real one would remove the second 2%.
+- With the default of two nodes for each voter, half of the machines take 137,000 flushes a second at the peak and the others none. One for each voter halves that, but cost 60% more packets at 240 nodes, and the runs above cannot tell which is better.
