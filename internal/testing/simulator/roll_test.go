@@ -34,7 +34,7 @@ func TestOldDisksInTurnBesideReplacedVoterLoseNoWrite(t *testing.T) {
 		replaced, first, second, client := voters[0], voters[1], voters[2], s.findLeader()
 		s.runFor(s.settings.leaseDuration)
 		firstDisk, secondDisk := first.disk.clone(0), second.disk.clone(0)
-		s.execute(client.process, &operation{key: key, action: actionIncrement})
+		s.execute(replaced.process, &operation{key: key, action: actionIncrement})
 		clear(s.invariants.commits) // The check of the voters' disks assumes at most one bad one.
 		resumeCopies := s.network.addCut(&cut{sources: s.nodes, targets: voters, kind: replication.KindFetchReply})
 		s.network.addCut(&cut{sources: s.nodes, targets: s.listOthers(voters...), kind: replication.KindFetchReply})
