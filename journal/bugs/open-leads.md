@@ -23,6 +23,7 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - The order of `ROAM.DEPARTURES` differed between nodes in two simulated runs, probably after a skipped map. The manual promises no order across nodes.
 - With counters of 5 bits in the simulator, the renewal of a home term (M24) seemed to starve while every pass of the planner changed the map. A real term has 2^27 sequences left when its renewal is due.
 - Two runs of the history checker on heavily overloaded cores missed its limit of 90 s for a recovery. They were not traced, and later runs of those sizes recovered.
+- The simulator's check of H19 misses a copy that is kept after a load of headers (R22), and its checks of B10 and R22 miss the loads that B18 delays.
 
 ## Stated limits
 

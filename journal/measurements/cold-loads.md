@@ -42,3 +42,14 @@ The slow set's disks are then the limit: it reads each record once for its load,
 | Block the acquires before their lookups (B5)? | No | A takeover from a live owner needs no load |
 
 The first layout of the test had no triples. Most sets then had a fast member, and the slow ones delayed little.
+
+## The run after the fix
+
+The same workload ran again with R22 and B18, on other machines. Nine of the 23 survivors lost over a quarter of their time to the hypervisor, and they were idle for 15% to 42%.
+
+- The check covered 193 million calls, and found no violation and no false expulsion. The nodes joined about 10 to 13 s after they had started.
+- **Half of the devices still never resumed** in the remaining minute of traffic, and 43 million operations were unfinished, against 30 million before. The machines differed, so the two runs do not show the fix's effect.
+- A node completed about 3,000 loads a second, against about 2,000 before, and retransmitted at most 429,000 requests in the whole run. It needs 520,000 loads, which would take three minutes.
+- On node 9, about 30,000 acquires waited for a window of 130 to 300 slots, and 38,000 to 47,000 requests a second timed out. Its voter accepted 35,000 to 47,000 writes a second, eight or more for each of its own loads.
+
+So the slow set was not the only cause. The next leads are the cost of the refused requests, and the writes to the closed sets. Neither has been profiled.
