@@ -29,3 +29,20 @@ The report counts one as false, and does not say which.
 
 All 22,957 lost handles were on node 9. It served no incarnation from 90 to 140 s, longer than the grace period of 45 s, and drained from 165 s on with its other handles still unverified.
 The manual allows these expulsions and losses. But two installations of maps took 50 s of that absence, which is [K1323](../bugs/k1323-overloaded-node-ends-incarnation-slowly.md).
+
+## The run after the fixes
+
+With K1320 to K1322 fixed, the same workload ran again on other machines, and **all 24 nodes rolled**. It still misses the target of no error but fencing.
+
+| | First run | After the fixes |
+|---|---|---|
+| Pairs that restarted and became ready | 3 of 12 | 12 of 12 |
+| From the restart until ready | 136 to 202 s | 4 to 62 s, with a median of 18 s |
+| Lost handles | 22,957 | 0 |
+| Violations; false expulsions | 0; 1 | 0; 2 |
+| Calls; errors other than fencing | 218 million; 18.6 million | 412 million; 26.7 million |
+| Unfinished operations | 5.7 million | 3.0 million |
+
+In each of the first five drains, 99% of the devices had resumed after 10.0 to 10.3 s, of which 10 s are the spread of their reconnects.
+The machine of node 8 lost 46% to 67% of its time to the hypervisor from 110 to 440 s. The node was expelled 13 times, and in each of the last seven drains the slowest takeover was on it.
+The workload kept sending it its share of the devices, as a load balancer without health checks would. Node 20, whose machine lost over 40% from 275 s on, was expelled twice.
