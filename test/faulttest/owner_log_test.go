@@ -275,7 +275,10 @@ func TestLogWithOneCopyWaitsForDeclaration(t *testing.T) {
 	options.bypassesProxies = true
 	runScenario(t, options, func(c *cluster) {
 		c.waitUntilGrouped()
-		status := c.waitUntilBalanced()
+		written, stop := c.startCounters()
+		c.waitUntilBalanced()
+		// A demotion changes the holders, so they are read just before the crash.
+		status := c.waitUntilGrouped()
 		var missing []*node
 		for _, member := range status.Nodes {
 			// The first is no voter, since a partition that loses two disks can lose writes.
@@ -290,7 +293,6 @@ func TestLogWithOneCopyWaitsForDeclaration(t *testing.T) {
 			}
 		}
 		require.NotEmpty(c.t, missing)
-		written, stop := c.startCounters()
 		c.killTogether(c.nodes...)
 		stop()
 		for _, n := range missing {

@@ -100,7 +100,10 @@ func TestDeclarationDuringSplitLeavesOneOwner(t *testing.T) {
 func TestPurgeBetweenWatchAndExecCausesConflict(t *testing.T) {
 	const key, repairInterval = "watched", 10 * time.Second
 	t.Parallel()
-	directory := buildPatchedBinaries(t, mutation.Patch{Scope: "protocol/placement", Old: "10 * time.Minute", New: fmt.Sprint(int64(repairInterval))})
+	directory := buildPatchedBinaries(t,
+		mutation.Patch{Scope: "protocol/placement", Old: "10 * time.Minute", New: fmt.Sprint(int64(repairInterval))},
+		// A tombstone also stays for the change feed (F6).
+		mutation.Patch{Scope: "protocol/membership/member", Old: "ChangeRetention:        time.Hour", New: fmt.Sprint("ChangeRetention: ", int64(repairInterval))})
 	c := createCluster(t, clusterOptions{nodeCount: 3, partitionCount: 4, binaryDirectory: directory, isSerial: true})
 	c.repairAll()
 	watcher, writer := c.nodes[0], c.nodes[2]
