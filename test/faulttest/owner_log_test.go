@@ -284,9 +284,9 @@ func TestLogWithOneCopyWaitsForDeclaration(t *testing.T) {
 			// The first is no voter, since a partition that loses two disks can lose writes.
 			first := c.findNode(member.Name)
 			partners := excludeNodes(c.listHolders(status, first), first)
-			if member.IsCoordinator {
-				// Two of the three coordinators would be a majority.
-				partners = excludeNodes(partners, c.listCoordinators(status)...)
+			if coordinators := c.listCoordinators(status); member.IsCoordinator && len(coordinators) <= 4 {
+				// The other coordinators must be a majority.
+				partners = excludeNodes(partners, coordinators...)
 			}
 			if member.Replicas == 0 && len(partners) > 0 {
 				missing = []*node{first, partners[0]}
