@@ -32,7 +32,8 @@ func TestVotersOnSubset(t *testing.T) {
 		"lost voter": func(c *cluster, voter *node) {
 			voter.isRetired = true
 			voter.kill()
-			require.Len(c.t, c.listVoters(c.waitUntilHealthy()), minVoterCount)
+			// The replacement may be demoted for a while.
+			c.waitUntil("the voter is replaced", func() bool { return len(c.listVoters(c.waitUntilHealthy())) == minVoterCount })
 			// Every write now needs the replacement or the third zone.
 			c.killTogether(c.listZone(pickOne(excludeNodes(c.nodes, c.listZone(voter.zone)...)).zone)...)
 			c.waitForProgress()
