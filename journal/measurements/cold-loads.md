@@ -53,3 +53,8 @@ The same workload ran again with R22 and B18, on other machines. Nine of the 23 
 - On node 9, about 30,000 acquires waited for a window of 130 to 300 slots, and 38,000 to 47,000 requests a second timed out. Its voter accepted 35,000 to 47,000 writes a second, eight or more for each of its own loads.
 
 So the slow set was not the only cause. The next leads are the cost of the refused requests, and the writes to the closed sets. Neither has been profiled.
+
+## Profiles on twelve machines
+
+**Question.** What limits a node to 3,000 loads a second after a power cut? One machine cannot say: its nodes share a page cache and a disk, and killing them leaves both warm.
+The smallest cluster with the same work for each node has twelve: two triples of voters, and 6 million records.
