@@ -53,3 +53,7 @@ Such a machine is home to 2% of the lost devices and receives another 2%, so it 
 - A backlog makes the machine slower still. 131,000 waiting callers have 400 MB of stacks, and a collection then takes 0.8 s. The worst stalls came with 10,000 to 45,000 page faults a second, at an estimated 35 µs each on those hosts.
 - The benchmark's balancer ignores the probe with which a saturated node declines new devices. A real one would remove the second 2%.
 - With the default of two nodes for each voter, half of the machines take 137,000 flushes a second at the peak and the others none. One for each voter halves that, but cost 60% more packets at 240 nodes, and the runs above cannot tell which is better.
+
+## The other faults, at half size
+
+**Question.** Does the dense fleet meet its targets for a storm, two lost machines and a lost zone? One machine runs six such nodes on shared cores, which says nothing about 24 machines of uneven speed.

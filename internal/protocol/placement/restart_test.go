@@ -41,3 +41,20 @@ func TestNodeThatRestartsInAnotherZoneCostsNoZone(t *testing.T) {
 	c.apply(Input{Joiners: []Joiner{{Name: voter.Name, Zone: otherZone}}})
 	require.Equal(t, replicaCount, clustermap.CountZones(c.current.Partitions[0].Voters))
 }
+
+// K1480: the faults of the other nodes have filled the list of sets, and n3 has none of the data.
+func TestVoterReturnsToLongListOfSets(t *testing.T) {
+	c := newClusterWithSpares(t, 1)
+	for _, name := range []string{"n0", "n1"} {
+		c.expel(name)
+		c.join(name)
+	}
+	c.setDemotion("n2", clustermap.Late)
+	require.Greater(t, len(c.current.Partitions[0].ClosedSets), maxOptionalSetCount)
+	require.Equal(t, []string{"n0", "n1", "n3"}, c.listVoterNodes())
+
+	c.setDemotion("n2", 0)
+	require.Equal(t, []string{"n0", "n1", "n2"}, c.listVoterNodes())
+	c.runUntilStable()
+	require.Zero(t, c.fullCopyCount)
+}

@@ -13,6 +13,9 @@ import (
 // the sets that its writes need. The list itself has no limit, or a failure could block writes for ever.
 const maxOptionalSetCount = 4
 
+// A node returns even then if that saves a full copy, unless the list has more than maxListedIncarnations of it.
+const maxListedIncarnations = 2
+
 // hasTooManySets allows twice as many while no copy is missing, so that three voters that are late
 // in any order, each with one substitute, cause no full copy.
 func hasTooManySets(draft *clustermap.Map, partition *clustermap.Partition) bool {
@@ -139,9 +142,28 @@ func (l *layout) needsNewSet(draft *clustermap.Map, partition *clustermap.Partit
 	if replacesFaultyVoter || len(members) > len(partition.Voters) || !l.zoneRule.SurvivesZoneLoss(partition.Voters) {
 		return true
 	}
+	if len(partition.ClosedSets) == 0 {
+		return false
+	}
 	// A node that returns has only the differences to copy, and its substitute everything.
-	return len(partition.ClosedSets) > 0 && !hasTooManySets(draft, partition) &&
-		(isCopyDeferred(partition) && !awaitsConversion(draft, partition) || countNewcomers(partition, members) < countNewcomers(partition, partition.Voters))
+	savesFullCopy := countNewcomers(partition, members) < countNewcomers(partition, partition.Voters)
+	if hasTooManySets(draft, partition) {
+		return savesFullCopy && !slices.ContainsFunc(members, func(member clustermap.Replica) bool {
+			return !hasNode(partition.Voters, member.Name) && countIncarnations(partition, member.Name) > maxListedIncarnations
+		})
+	}
+	return savesFullCopy || isCopyDeferred(partition) && !awaitsConversion(draft, partition)
+}
+
+// countIncarnations returns how many incarnations of the named node the sets of partition list.
+func countIncarnations(partition *clustermap.Partition, name string) int {
+	incarnations := map[clustermap.Incarnation]bool{}
+	for replica := range partition.ListReplicas() {
+		if replica.Name == name {
+			incarnations[replica.Incarnation] = true
+		}
+	}
+	return len(incarnations)
 }
 
 // countNewcomers returns how many of replicas are on nodes that did not take part in the last copy of partition.

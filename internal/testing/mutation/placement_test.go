@@ -94,7 +94,11 @@ var placementMutations = []mutation{
 	},
 	{
 		"R21 each return adds a set", "placement.TestRepeatedFaultsOfOneNodeKeepListShort",
-		forceTrue("protocol/placement", "!hasTooManySets(draft, partition)"),
+		forceFalse("protocol/placement", "countIncarnations(partition, member.Name) > maxListedIncarnations"),
+	},
+	{
+		"R21 the faults of other nodes prevent a return", "placement.TestVoterReturnsToLongListOfSets",
+		forceTrue("protocol/placement", "countIncarnations(partition, member.Name) > maxListedIncarnations"),
 	},
 	{
 		"R21 each leader restarts the replacement delay", "membership.TestNewLeaderContinuesReplacementDelay",
