@@ -14,6 +14,6 @@ State: open
   | 5a787430, drains of 3 s | 555,005 of 129 million calls | The balancer sent a zone's 500,000 devices to the 20 nodes that had just restarted. Their machines were saturated at a third of that rate, and admission timed out |
   | 4df1c2a6, drains of 20 s, every node a voter | 118,730 of 227 million | 31 of the 32 logged refusals were on machines with 1.3 to 3.2 of 4 cores stolen. Timeouts elsewhere coincided with the worst period of one of those. Two draining nodes of another were expelled as silent |
 
-- **[A roll of 24 dense nodes](../measurements/dense-roll.md)** was aborted, since readiness and a drain waited for full copies. Those three causes are fixed (K1320 to K1322), and K1323 is open.
+- **[A roll of 24 dense nodes](../measurements/dense-roll.md)** was aborted, since readiness and a drain waited for full copies. Those causes are fixed (K1320 to K1323).
 - **What remains:** the benchmark's balancer keeps a full share of devices on a machine that cannot serve them. A roll on even machines has not been run at this load.
 - **Test:** none, since it needs separate machines.

@@ -3,15 +3,19 @@ package core
 import (
 	"runtime"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// beginInstallation installs a map of the next epoch in the background, while the test has the mutex of locked.
-func beginInstallation(n *testNode, locked installingPlane) (hasInstalled func(installingPlane, *endpoint) bool, finished chan struct{}) {
+// beginInstallation installs a map of the next epoch for self in the background, while the test has the mutex of locked.
+func beginInstallation(n *testNode, self clustermap.Incarnation, locked installingPlane) (hasInstalled func(installingPlane, *endpoint) bool, finished chan struct{}) {
 	next := *n.Map()
 	next.Epoch++
-	n.announced.Store(&announcement{&next, n.Self()})
+	n.announced.Store(&announcement{&next, self})
 	locked.lock()
 	finished = make(chan struct{})
 	go func() {
@@ -29,7 +33,7 @@ func beginInstallation(n *testNode, locked installingPlane) (hasInstalled func(i
 func TestFirstShardOfVoterInstallsBeforeItsOthers(t *testing.T) {
 	n, _ := newBusyNode(t)
 	first, second := n.voter.shards[0], n.voter.shards[1]
-	hasInstalled, finished := beginInstallation(n, first)
+	hasInstalled, finished := beginInstallation(n, n.Self(), first)
 
 	for first.next.Load() == nil {
 		runtime.Gosched()
@@ -47,7 +51,7 @@ func TestFirstShardOfVoterInstallsBeforeItsOthers(t *testing.T) {
 // S1: the first shard stays locked, as by a long call or a descheduled thread.
 func TestLockedShardDelaysNoOtherInstallation(t *testing.T) {
 	n, _ := newBusyNode(t)
-	hasInstalled, finished := beginInstallation(n, n.shards[0])
+	hasInstalled, finished := beginInstallation(n, n.Self(), n.shards[0])
 
 	for !hasInstalled(n.shards[1], &n.shards[1].endpoint) || !hasInstalled(n.voter.shards[0], &n.voter.shards[0].endpoint) {
 		runtime.Gosched()
@@ -58,4 +62,19 @@ func TestLockedShardDelaysNoOtherInstallation(t *testing.T) {
 	require.True(t, hasInstalled(n.shards[0], &n.shards[0].endpoint), "the next call of a shard installs the map first")
 	<-finished
 	require.Equal(t, n.Map().Epoch, n.installed.Load().getEpoch())
+}
+
+// K1323: the first shard stays locked, as by a long queue of callers.
+func TestLockedShardDelaysNoOtherEndOfIncarnation(t *testing.T) {
+	n, _ := newBusyNode(t)
+	require.NotNil(t, n.shards[1].published.Load())
+	_, finished := beginInstallation(n, 0, n.shards[0])
+
+	assert.Eventually(t, func() bool { return n.shards[1].published.Load() == nil }, 10*time.Second, time.Millisecond)
+
+	n.shards[0].unlock()
+	n.shards[0].lock()
+	assert.Nil(t, n.shards[0].shard, "the next call of a shard ends its incarnation first")
+	n.shards[0].unlock()
+	<-finished
 }

@@ -87,7 +87,7 @@ func (c *Core) visitShards(visit func(*ownerPlane)) {
 	}
 	for _, plane := range c.shards {
 		plane.mutex.Lock()
-		plane.installPending(plane.installMap)
+		plane.runPendingStep()
 		visit(plane)
 		plane.unlock()
 	}
@@ -113,7 +113,7 @@ func (p *ownerPlane) lock() {
 	holdsFormat5Mutex := p.core.format5.lock()
 	p.mutex.Lock()
 	p.holdsFormat5Mutex = holdsFormat5Mutex
-	p.installPending(p.installMap)
+	p.runPendingStep()
 }
 
 // tryLock is lock, unless that would wait for this shard's own mutex.
@@ -124,7 +124,7 @@ func (p *ownerPlane) tryLock() bool {
 	}
 	isLocked := p.mutex.TryLock()
 	if isLocked {
-		p.installPending(p.installMap)
+		p.runPendingStep()
 	}
 	return isLocked
 }

@@ -11,6 +11,10 @@ var shardMutations = []mutation{
 		forceFalse("protocol/core#receivePing", "isMarker(ping)"),
 	},
 	{
+		"S1 the shards end an incarnation in turn", "core.TestLockedShardDelaysNoOtherEndOfIncarnation",
+		replaceText("protocol/core#replaceOwners", "runStep(c.shards, ", "c.visitShards("),
+	},
+	{
 		"S2 a shard's queue has no limit", "core.TestReaderHandlesFullQueue",
 		forceFalse("protocol/core", "pendingBytes > maxQueuedBytes"),
 	},
