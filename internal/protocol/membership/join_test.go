@@ -74,6 +74,32 @@ func TestRetransmittedJoinYieldsOneIncarnation(t *testing.T) {
 	require.Equal(t, assigned, joining.self)
 }
 
+func TestDelayedJoinOfNodeThatHasLeftIsIgnored(t *testing.T) {
+	c := startCluster(t, 7)
+	c.waitUntilPlacedAndStable()
+	node := c.addNode("zone5")
+	var delayed *packet
+	c.shouldDrop = func(sent *packet) bool {
+		if sent.kind == messages.JoinRequestKind {
+			delayed = sent
+		}
+		return false
+	}
+	node.start()
+	c.waitUntil("the node has a lease", node.hasLease)
+	node.layer.Leave()
+	c.waitUntil("the node has left", node.layer.HasLeft)
+	node.crash()
+	lastIncarnation := c.latestMap.LastIncarnation
+
+	c.deliver(delayed, c.now)
+	c.run(time.Second)
+
+	require.Equal(t, lastIncarnation, c.latestMap.LastIncarnation)
+	node.start()
+	c.waitUntil("a new process of the node has a lease", node.hasLease)
+}
+
 func TestJoinNeverEvictsLiveHolder(t *testing.T) {
 	c := startCluster(t, 3)
 	holder := c.listFollowers()[0]

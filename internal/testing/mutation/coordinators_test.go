@@ -47,6 +47,10 @@ var coordinatorMutations = []mutation{
 		forceFalse("runtime/transport", "sender.peer.InstanceID != peer.InstanceID"),
 	},
 	{
+		"M7 a delayed request admits a process that has left", "membership.TestDelayedJoinOfNodeThatHasLeftIsIgnored",
+		forceFalse("protocol/membership/leader", "slices.Contains(l.leases.leftTokens, request.Token)"),
+	},
+	{
 		"M7 an expelled node is not told of the leader", "membership.TestPausedNodeRejoinsAfterAllAddressesHaveChanged",
 		skipStatement("protocol/membership/leader", "l.announceToFormerMember()"),
 	},

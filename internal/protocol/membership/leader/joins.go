@@ -16,6 +16,9 @@ import (
 // member on its host before it fails.
 const zoneRefusalLeases = 8
 
+// maxLeftTokens bounds leaseTable.leftTokens.
+const maxLeftTokens = 256
+
 // joiner is a node that waits to be added to the map. Its times are in lease table time.
 type joiner struct {
 	request                   messages.JoinRequest
@@ -30,6 +33,10 @@ func (l *Leader) handleJoinRequest(fromAddress string, request *messages.JoinReq
 	holder := l.getMap().FindMemberByName(request.Name)
 	if holder != nil && l.coordinator.State.Tokens[holder.Incarnation] == request.Token {
 		l.acceptJoin(fromAddress, holder.Incarnation)
+		return
+	}
+	// M7: a delayed request would make a process a member again, and perhaps a voter, after it has left.
+	if slices.Contains(l.leases.leftTokens, request.Token) {
 		return
 	}
 	if request.IsEphemeral && l.isStableName(request.Name) {
@@ -60,6 +67,13 @@ func (l *Leader) handleJoinRequest(fromAddress string, request *messages.JoinReq
 		waiting.isDuplicate = true
 	}
 	l.member.Host.Send(fromAddress, reply)
+}
+
+// recordLeftToken remembers the join token of a member that has relinquished its lease, and so never joins with it again.
+func (l *Leader) recordLeftToken(incarnation clustermap.Incarnation) {
+	if token := l.coordinator.State.Tokens[incarnation]; !slices.Contains(l.leases.leftTokens, token) {
+		l.leases.leftTokens = append(l.leases.leftTokens[max(0, len(l.leases.leftTokens)+1-maxLeftTokens):], token)
+	}
 }
 
 // hasKeptRenewing reports whether a member has renewed so long after since that

@@ -39,6 +39,8 @@ type leaseTable struct {
 	detector           *health.Detector
 	// demotions outlasts a term with the table, or a coordinator's crash loop would prevent every demotion.
 	demotions demotionTable
+	// leftTokens has the join tokens of the members that have most recently left, oldest first (M7).
+	leftTokens []uint64
 }
 
 // lease is what the leader knows about one member.
@@ -132,6 +134,7 @@ func (l *Leader) handleLeaseRequest(fromAddress string, request *messages.LeaseR
 	grant := pendingGrant{request.Incarnation, request.SentAt, fromAddress, request.Origin, l.member.Now.Monotonic, l.rounds.started + 1}
 	entry := l.leases.members[request.Incarnation]
 	if entry != nil && request.Leaving {
+		l.recordLeftToken(request.Incarnation)
 		entry.removalReason, entry.relinquished = clustermap.ReasonLeft, true
 	}
 	if entry != nil && l.withdrawsResignation(entry, request) {
