@@ -103,7 +103,7 @@ func TestPurgeBetweenWatchAndExecCausesConflict(t *testing.T) {
 	directory := buildPatchedBinaries(t,
 		mutation.Patch{Scope: "protocol/placement", Old: "10 * time.Minute", New: fmt.Sprint(int64(repairInterval))},
 		// A tombstone also stays for the change feed (F6).
-		mutation.Patch{Scope: "protocol/membership/member", Old: "ChangeRetention:        time.Hour", New: fmt.Sprint("ChangeRetention: ", int64(repairInterval))})
+		mutation.Patch{Scope: "protocol/membership/leader", Old: "l.member.Config.ChangeRetention.Milliseconds()", New: fmt.Sprintf("int64(%d)", repairInterval.Milliseconds())})
 	c := createCluster(t, clusterOptions{nodeCount: 3, partitionCount: 4, binaryDirectory: directory, isSerial: true})
 	c.repairAll()
 	watcher, writer := c.nodes[0], c.nodes[2]
