@@ -10,9 +10,26 @@ import (
 
 // This file checks that requests avoid demoted members (D1, B10).
 
-// checkDemotedVoters asserts that a load asks no demoted voter while another node is a prompt one (B10),
-// unless a closed set needs it, and that it asks only one source for the value (R22).
-func (r *flowRules) checkDemotedVoters(s *step) {
+// loadProgress says which requests a load has sent.
+type loadProgress struct{ hasAskedForHeader, hasAskedForValue bool }
+
+// checkLoads checks the step in which each load first asks for a value, which need not be that of
+// its grant (B18, R22). Any later request may be a hedge or a retransmission.
+func (r *flowRules) checkLoads(s *step) {
+	grant, _ := s.getHandled().(*lookup.Answer)
+	for _, load := range listSent[*replication.LoadRequest](s) {
+		id := keySequence{load.Key, load.Sequence}
+		progress := r.loads[id]
+		if isGranted := grant != nil && grant.Key == load.Key; !load.OmitsValue && !s.installsMap() && (isGranted || !progress.hasAskedForValue) {
+			r.checkValueSources(s, load.Key, !isGranted && progress.hasAskedForHeader)
+		}
+		r.loads[id] = loadProgress{progress.hasAskedForHeader || load.OmitsValue, progress.hasAskedForValue || !load.OmitsValue}
+	}
+}
+
+// checkValueSources asserts that s asks only one source for the value of key (R22), and no demoted voter while another node
+// is a prompt one (B10). A closed set may need that voter, and after a load of headers it may alone have the highest version.
+func (r *flowRules) checkValueSources(s *step, key string, followsHeaders bool) {
 	isDemoted := func(voter clustermap.Replica) bool {
 		member := s.after.installed.FindMember(voter.Incarnation)
 		return member == nil || member.Demotion.Has(logExclusionReasons|clustermap.Flapping)
@@ -21,23 +38,18 @@ func (r *flowRules) checkDemotedVoters(s *step) {
 		state := r.getLink(voter.Incarnation)
 		return voter.Incarnation != s.after.self && !isDemoted(voter) && state.lastAnsweredPingAt == state.lastPingAt
 	}
-	getVoter := func(sent *packet) clustermap.Replica { return clustermap.Replica{Incarnation: sent.getRecipient()} }
-	// In any other step, a load may be a retransmission to one voter.
-	grant, isAnswer := s.getHandled().(*lookup.Answer)
-	if !isAnswer {
-		return
-	}
 	var sources []clustermap.Replica
 	for sent, load := range listSent[*replication.LoadRequest](s) {
-		if load.Key == grant.Key && !load.OmitsValue {
-			sources = append(sources, getVoter(sent))
+		if load.Key == key && !load.OmitsValue {
+			sources = append(sources, clustermap.Replica{Incarnation: sent.getRecipient()})
 		}
 	}
-	if len(sources) > 1 && s.after.getPartition(grant.Key).HasSets {
-		r.failRule("R22", "asks %d sources for the value of %q", len(sources), grant.Key)
+	partition := s.after.getPartition(key)
+	if len(sources) > 1 && partition.HasSets {
+		r.failRule("R22", "asks %d sources for the value of %q", len(sources), key)
 	}
-	if len(sources) == 1 && len(s.after.getPartition(grant.Key).ClosedSets) == 0 && isDemoted(sources[0]) && slices.ContainsFunc(s.after.getPartition(grant.Key).Voters, isPrompt) {
-		r.failRule("B10", "loads the value of %q from the demoted incarnation %d", grant.Key, sources[0].Incarnation)
+	if len(sources) == 1 && !followsHeaders && len(partition.ClosedSets) == 0 && isDemoted(sources[0]) && slices.ContainsFunc(partition.Voters, isPrompt) {
+		r.failRule("B10", "loads the value of %q from the demoted incarnation %d", key, sources[0].Incarnation)
 	}
 }
 

@@ -18,6 +18,7 @@ type flowRules struct {
 	links map[clustermap.Incarnation]*link
 	// firstSteps has the step that first sent each request, by the hash of its frame.
 	firstSteps map[uint64]int
+	loads      map[keySequence]loadProgress
 	// scanCount counts the scans that were served on arrival since the last tick.
 	scanCount int
 }
@@ -29,7 +30,7 @@ type link struct {
 }
 
 func newFlowRules(p *process) *flowRules {
-	return &flowRules{process: p, links: map[clustermap.Incarnation]*link{}, firstSteps: map[uint64]int{}}
+	return &flowRules{process: p, links: map[clustermap.Incarnation]*link{}, firstSteps: map[uint64]int{}, loads: map[keySequence]loadProgress{}}
 }
 
 func (r *flowRules) getLink(peer clustermap.Incarnation) *link {
@@ -47,9 +48,7 @@ func (r *flowRules) checkStep(s *step) {
 		state := r.getLink(s.received.getSender())
 		state.lastAnsweredPingAt, state.lastReplyStep = max(state.lastAnsweredPingAt, reply.SentAt), s.index
 	}
-	if !s.installsMap() {
-		r.checkDemotedVoters(s)
-	}
+	r.checkLoads(s)
 	for _, sent := range s.sent {
 		r.checkFrame(s, sent)
 	}

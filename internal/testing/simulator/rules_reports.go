@@ -18,10 +18,12 @@ type reportRules struct {
 	*process
 	// heldSequences has the last sequence under which each handle was current.
 	heldSequences map[keyToken]uint64
-	// unreported has, for each record that was handed over, the other member whose token it had.
+	// unreported has, for each record that has arrived, the member that is due a report of its token.
 	unreported map[keySequence]clustermap.Incarnation
 	// loadedHolders has the process to which all replies to a load have the token attached, or 0.
 	loadedHolders map[keySequence]clustermap.Incarnation
+	// headerHolders has the same for the headers of a load, which alone complete that of a kept copy (R22).
+	headerHolders map[keySequence]clustermap.Incarnation
 	// reportedAt has the monotonic time of each record's last report of an attached token.
 	reportedAt map[keySequence]time.Duration
 	// handedOverAt has the monotonic time since which each handle awaits a report.
@@ -31,7 +33,8 @@ type reportRules struct {
 func newReportRules(p *process) *reportRules {
 	return &reportRules{
 		process: p, heldSequences: map[keyToken]uint64{}, unreported: map[keySequence]clustermap.Incarnation{},
-		loadedHolders: map[keySequence]clustermap.Incarnation{}, reportedAt: map[keySequence]time.Duration{}, handedOverAt: map[keyToken]time.Duration{},
+		loadedHolders: map[keySequence]clustermap.Incarnation{}, headerHolders: map[keySequence]clustermap.Incarnation{},
+		reportedAt: map[keySequence]time.Duration{}, handedOverAt: map[keyToken]time.Duration{},
 	}
 }
 
@@ -71,7 +74,8 @@ func (r *reportRules) checkStep(s *step) {
 	}
 }
 
-// recordLoad expects a report with the first commit of a record that was loaded with another member's token.
+// recordLoad expects a report with the first commit of a record that was loaded with a member's token.
+// This process needs none if that commit gives it a handle.
 func (r *reportRules) recordLoad(s *step) {
 	switch message := s.getReceived().(type) {
 	case *lookup.Answer:
@@ -79,21 +83,27 @@ func (r *reportRules) recordLoad(s *step) {
 			r.loadedHolders[keySequence{message.Key, message.Sequence}] = 0
 		}
 	case *replication.LoadReply:
-		if _, isLoading := r.loadedHolders[keySequence{message.Key, message.Sequence}]; message.OmitsValue && !isLoading {
-			break // It answers a fence (R2).
+		id, holder, holders := keySequence{message.Key, message.Sequence}, (&recordVersion{Copy: message.Copy}).getHolder(), r.loadedHolders
+		if message.OmitsValue {
+			if owned, _ := s.before.findOwned(id.key); !owned.IsLoading || owned.Sequence != id.sequence {
+				break // It answers a fence (R2) or a reload (R18).
+			}
+			holders = r.headerHolders
 		}
-		id, holder := keySequence{message.Key, message.Sequence}, (&recordVersion{Copy: message.Copy}).getHolder()
-		// A reload (R18) can follow a handover, whose token has been reported.
-		if !message.OmitsValue && storeIfAbsent(r.loadedHolders, id, holder) != holder {
-			r.loadedHolders[id] = 0
+		if storeIfAbsent(holders, id, holder) != holder {
+			holders[id] = 0
 		}
 	}
 	for _, owned := range s.after.owned {
 		id := keySequence{owned.Key, owned.Sequence}
-		if owned.Committed.Version.Sequence != owned.Sequence || r.loadedHolders[id] == 0 {
+		holder, hasValue := r.loadedHolders[id]
+		if !hasValue {
+			holder = r.headerHolders[id]
+		}
+		if owned.Committed.Version.Sequence != owned.Sequence || holder == 0 {
 			continue
 		}
-		if member := s.after.installed.FindMemberByProcess(r.loadedHolders[id]); member != nil && member.Incarnation != s.after.self && !s.installsMap() {
+		if member := s.after.installed.FindMemberByProcess(holder); member != nil && (member.Incarnation != s.after.self || owned.Token == 0) && !s.installsMap() {
 			r.unreported[id] = member.Incarnation
 		}
 		r.loadedHolders[id] = 0
