@@ -8,6 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // makeRevocable returns metadata as the previous release would have stored it, with a replaced token that it may restore.
@@ -44,11 +45,16 @@ func TestUnsentReplyOfPreviousReleaseIsDiscard(t *testing.T) {
 	require.Equal(t, lookup.Detachment{Token: 7, IsDiscarded: true}, decoded)
 }
 
-func TestFormat5PassesOnEventOfHolderPastUnsentReply(t *testing.T) {
+func newFormat5EventCluster(t *testing.T) *eventCluster {
 	c := new(eventCluster)
 	c.testCluster = newTestCluster(t, func(config *Config) { config.EventSink = &c.sink })
 	c.useFormat5()
 	c.acquireWithEvent()
+	return c
+}
+
+func TestFormat5PassesOnEventOfHolderPastUnsentReply(t *testing.T) {
+	c := newFormat5EventCluster(t)
 	c.requireSuccess(c.call(nodeB, makeUndeliveredAcquire(true)))
 	second := c.requireSuccess(c.call(nodeC, makeUndeliveredAcquire(true))).GetHandle()
 	require.Zero(t, c.getStoredToken().Unproven)
@@ -56,4 +62,15 @@ func TestFormat5PassesOnEventOfHolderPastUnsentReply(t *testing.T) {
 	c.nodes[nodeC].DiscardHandle(testKey, second.Token())
 
 	c.requireLossAfter(gracePeriod)
+}
+
+func TestFormat5PassesOnEventOfHolderPastTwoFailedAcquires(t *testing.T) {
+	c := newFormat5EventCluster(t)
+
+	delivered := c.overtakeDiscardWithFailedAcquire()
+
+	require.Len(t, delivered, 1)
+	knownissue.ExpectFailure(t, "K1440", func(t knownissue.T) {
+		require.Equal(t, c.handle.Token(), delivered[0])
+	})
 }

@@ -139,14 +139,18 @@ func TestRaceFailedAcquiresAreDiscardedInEitherOrder(t *testing.T) {
 // The first node stays a member, but cannot commit its discard before it must give up the record (O5).
 func TestRaceSecondFailedAcquireOvertakesDiscardOfFirst(t *testing.T) {
 	c := newEventCluster(t)
+
+	require.Equal(t, []uint64{c.handle.Token()}, c.overtakeDiscardWithFailedAcquire())
+}
+
+// overtakeDiscardWithFailedAcquire lets two acquires fail, and discards the second token first. It returns the tokens of the events that follow.
+func (c *eventCluster) overtakeDiscardWithFailedAcquire() []uint64 {
 	c.failAcquire(nodeB, makeAcquire(0))
 	second := c.callWithTicks(nodeC, Request{Payload: &Acquire{AwaitsDelivery: true, Options: clientapi.TokenOptions{ReportsLoss: true}}})
 	c.nodes[nodeC].DiscardHandle(testKey, c.requireSuccess(second).GetHandle().Token())
 	c.nodes[nodeB].unblockQuorum()
-
 	c.runWithHints(gracePeriod + time.Second)
-
-	require.Equal(t, []uint64{c.handle.Token()}, c.takeDelivered())
+	return c.takeDelivered()
 }
 
 // Nobody knows whether the client got the token. The session causes one event either way.

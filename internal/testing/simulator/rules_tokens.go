@@ -113,7 +113,7 @@ func (h *history) checkUnreturnedEvent(event clientapi.Event) {
 	if event.ID.Kind == clientapi.HolderLost && !slices.ContainsFunc(h.operations[event.Key], func(o *operation) bool {
 		return o.options.LossData == event.Data && slices.ContainsFunc(o.attempts, func(a *attempt) bool {
 			handle := a.request.GetHandle()
-			// Format 5 has no proofs, so a later acquire that loads the record before the discard takes the token for delivered.
+			// Format 5 has no proofs, so a later acquire that loads the record before the discard takes the token for delivered (K1440).
 			lacksProof := a.beganInFormat5 && a.mayStoreToken() && h.cluster.invariants.loadedSequences[event.Key] > event.ID.Token
 			return (a.mayKeepToken() || lacksProof) && (handle == nil || handle.Token() == event.ID.Token)
 		})
