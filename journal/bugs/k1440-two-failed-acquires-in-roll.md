@@ -7,14 +7,16 @@ State: open
   One loss event follows, with the token and the data of T1, in place of that of T0 if T0 had asked for one. No record, token or write is wrong. It cannot begin once the cluster has adopted format 6.
 - **Cause.** This is [K923](k923-overtaken-discard-renames-event.md), whose fix (H25) needs format 6 three times: the record names the unproven token, a discard carries the events that its token had inherited, and every owner holds the event until the proof.
   Without those, a loaded T1 looks like a delivered token whose client has not written yet.
+- **A second form,** by the code and not reproduced: a node of v0.4.0 loads a delivered T1 whose client has not written yet, its acquire fails, and the record reaches a node of this release before the withdrawal.
+  That node collapses the chain to its oldest event, which is that of T0.
 - **Why it stays.** These options were compared by reasoning. None is exact, and all but the last put new states into records that v0.4.0 reads, which the simulator does not run.
 
 | Option | Result |
 |---|---|
-| Keep a chain of replaced tokens in format 5, as v0.4.0 does | Fixes this case, but the chain is bounded ([K393](k393-long-chain-of-unsent-acquires.md)), and no owner holds the event for a late discard. It brings back most of the withdrawals |
+| Keep a chain of replaced tokens in format 5, as v0.4.0 does | Fixes this case, but only if the discard arrives within the grace period. No owner can hold the event, since a process of v0.4.0 never proves a delivery. The chain is also bounded ([K393](k393-long-chain-of-unsent-acquires.md)), and an owner of v0.4.0 applies a discard only to a live token, which brings back most of the withdrawals |
 | Store the unproven token in the chain's unused fields, and move the record to the process that discards | An owner of v0.4.0 would consume a proof without applying it, so an event could wait for as long as that process lives |
 | Pass on the older event after a load, and write at once after each delivery | Wrong in the mirror case, in which T1 is delivered and that write is lost with the record |
-| Refuse the second acquire until the process of T1 has answered | Delays takeovers after every short expulsion in a roll, and is still wrong while that process is absent |
+| Refuse the second acquire until the process of T1 has answered | Delays takeovers after every short expulsion in a roll, and is still wrong if that process is absent at that moment. A node of v0.4.0 does not refuse |
 
 - **Workaround.** Finish the roll: the format rises a minute after the last node was upgraded. An application that stores each session's token can ignore an event whose token it never received, but does not get the missing one.
 - **Test.** `TestFormat5PassesOnEventOfHolderPastTwoFailedAcquires`. The simulator's check of H21 allows such an event only for an acquire of format 5 whose record was loaded again.
