@@ -65,6 +65,17 @@ func TestRelaysAroundQueuesOfOverloadCauseNoResignation(t *testing.T) {
 	require.True(t, n.hasResignedWithin(4*time.Second))
 }
 
+// K1121
+func TestSearchForRelayCountsTowardsResignationInOverload(t *testing.T) {
+	n := startTestNetwork(t, 6)
+	n.nodes[5].assessment.IsOverloaded = true
+	n.breakLinks(5, 0, 1, 2, 3)
+	for len(n.nodes[5].GetStatus().RelayedPeers) < 4 {
+		require.False(t, n.hasResignedWithin(tickInterval))
+	}
+	require.True(t, n.hasResignedWithin(DefaultConfig().ConnectionTimeout*9/10))
+}
+
 // The tests wait behind a queue that keeps growing, while the replies to earlier markers arrive.
 func TestPeerWhoseOldRepliesArriveIsNotUnreachable(t *testing.T) {
 	n := startTestNetwork(t, 3)

@@ -278,6 +278,7 @@ func TestWriteAfterMissedPurgeSurvivesRestart(t *testing.T) {
 	c.restart("c")
 	c.switchSet("cef")
 	c.write("abcef", "third", makeCopy(1, 1, "value"))
+	require.Zero(t, c.getNode("c").voter.Stats().DiscardedCopies, "a copy from the other members would hide a second erasure")
 	c.requireHeld("c", "other", makeCopy(1, 1, "value"))
 	c.requireHeld("c", "key", noCopy)
 }

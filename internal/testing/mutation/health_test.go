@@ -107,7 +107,7 @@ var healthMutations = []mutation{
 		replaceText("protocol/health", "getLinkTimeout(!peer.hasDirectLinkWorked.Load())", "getLinkTimeout(false)"),
 	},
 	{
-		"M8 the search for a relay does not count", "simulator.TestNodeWithOneLinkLeavesInTimeInOverload",
+		"M8 the search for a relay does not count", "health.TestSearchForRelayCountsTowardsResignationInOverload",
 		replaceText("protocol/health", "-m.getLinkTimeout(true)/searchTimeDivisor", "+0*searchTimeDivisor"),
 	},
 	{
