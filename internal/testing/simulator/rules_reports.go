@@ -75,7 +75,7 @@ func (r *reportRules) checkStep(s *step) {
 }
 
 // recordLoad expects a report with the first commit of a record that was loaded with a member's token.
-// This process needs none if that commit gives it a handle.
+// This process needs none if that commit gives it a handle, whose release may start in the same step.
 func (r *reportRules) recordLoad(s *step) {
 	switch message := s.getReceived().(type) {
 	case *lookup.Answer:
@@ -103,7 +103,9 @@ func (r *reportRules) recordLoad(s *step) {
 		if owned.Committed.Version.Sequence != owned.Sequence || holder == 0 {
 			continue
 		}
-		if member := s.after.installed.FindMemberByProcess(holder); member != nil && (member.Incarnation != s.after.self || owned.Token == 0) && !s.installsMap() {
+		committedHolder, _ := versioned.DecodeHolder(owned.Committed.Holder)
+		lacksHandle := owned.Token == 0 && owned.IsIdle && clustermap.Incarnation(committedHolder) == holder
+		if member := s.after.installed.FindMemberByProcess(holder); member != nil && (member.Incarnation != s.after.self || lacksHandle) && !s.installsMap() {
 			r.unreported[id] = member.Incarnation
 		}
 		r.loadedHolders[id] = 0
