@@ -20,7 +20,6 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - A certificate from `openssl -days 3651` has roamkv's own period of validity, so the status would misdate its issue by a day (K722).
 - Each move of a record carries its request log. With frequent acquires and a growing log, their rate fell from 455 to about 200 a second in 10 s.
 - The order of `ROAM.DEPARTURES` differed between nodes in two simulated runs, probably after a skipped map. The manual promises no order across nodes.
-- With counters of 5 bits in the simulator, the renewal of a home term (M24) seemed to starve while every pass of the planner changed the map. A real term has 2^27 sequences left when its renewal is due.
 - Two runs of the history checker on heavily overloaded cores missed its limit of 90 s for a recovery. They were not traced, and later runs of those sizes recovered.
 
 ## Stated limits

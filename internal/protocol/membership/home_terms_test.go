@@ -48,3 +48,25 @@ func TestDelayedTermRequestEndsNoLaterTerm(t *testing.T) {
 		require.Equal(t, term+1, c.latestMap.Partitions[0].HomeTerm)
 	}
 }
+
+// K1442
+func TestTermIsRenewedWhileEveryPassChangesMap(t *testing.T) {
+	c := newCluster(t, 1, 3, func(config *Config) {
+		config.EpochIntervalPerMember, config.Placement.RebalanceDelay = 20*time.Millisecond, time.Hour
+	})
+	c.startAll()
+	c.waitUntilPlacedAndStable()
+	addJoiners := func(duration time.Duration) {
+		for endsAt := c.now + duration; c.now < endsAt; c.run(50 * time.Millisecond) {
+			c.addNode("zone0").start()
+		}
+	}
+	addJoiners(200 * time.Millisecond)
+	before := c.latestMap
+
+	c.findLeader().layer.getLeader().Receive("", &messages.TermRequest{Terms: []clustermap.HomeTermID{{Term: before.Partitions[0].HomeTerm}}})
+	addJoiners(time.Second)
+
+	require.Equal(t, before.Partitions[0].Home, c.latestMap.Partitions[0].Home)
+	require.Equal(t, before.Partitions[0].HomeTerm+1, c.latestMap.Partitions[0].HomeTerm)
+}

@@ -15,6 +15,10 @@ var homeTermMutations = []mutation{
 		skipStatement("protocol/core", "control.layer.RequestNewTerms(*terms)"),
 	},
 	{
+		"M24 a renewal yields to every other change", "membership.TestTermIsRenewedWhileEveryPassChangesMap",
+		forceFalse("protocol/membership/leader", "l.hasPostponedTerms && len(input.Removed) == 0"),
+	},
+	{
 		"M24 a home exceeds the sequences of its term", "simulator.TestTokensRiseThroughExhaustedTerms",
 		replaceText("protocol/home", "d.lastCounter == h.clusterMap.Settings.GetMaxCounter()", "false"),
 	},

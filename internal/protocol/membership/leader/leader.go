@@ -33,6 +33,8 @@ type Leader struct {
 	witnesses   witnessState
 	stableNames stableNames
 	endingTerms []clustermap.HomeTermID
+	// hasPostponedTerms is set if another change has preceded the renewal of endingTerms.
+	hasPostponedTerms bool
 	// coordinatorHeardAt holds, in lease table time, when each coordinator last
 	// took part in Raft.
 	coordinatorHeardAt map[uint64]time.Duration
@@ -156,14 +158,7 @@ func (l *Leader) proposeMapChange() {
 	for _, entry := range l.coordinator.State.Coordinators.Current {
 		input.Coordinators = append(input.Coordinators, entry.Name)
 	}
-	planned := l.planner.Plan(current, input)
-	if planned == nil {
-		planned = l.planStandbyPromotion()
-	}
-	if planned == nil {
-		planned = placement.PlanTermRenewals(current, l.takeEndingTerms())
-	}
-	delta := l.addSettingsChange(planned, input.AbsentNodes)
+	delta := l.addSettingsChange(l.planMapChange(input), input.AbsentNodes)
 	if delta == nil || l.coordinator.ExceedsTermLimit(delta) {
 		return
 	}
@@ -178,6 +173,25 @@ func (l *Leader) proposeMapChange() {
 	}
 	l.Propose(&messages.Command{Kind: messages.MapCommand, MapChange: change})
 	l.nextEpochAt = m.Now.Monotonic + time.Duration(len(current.Members))*m.Config.EpochIntervalPerMember
+}
+
+// planMapChange returns the next change of the members, the roles or the home terms, or nil.
+// A renewal of terms yields to one other change, and to every removal (M24).
+func (l *Leader) planMapChange(input placement.Input) (planned *clustermap.Delta) {
+	if l.hasPostponedTerms && len(input.Removed) == 0 {
+		planned = placement.PlanTermRenewals(l.getMap(), l.takeEndingTerms())
+	}
+	if planned == nil {
+		planned = l.planner.Plan(l.getMap(), input)
+	}
+	if planned == nil {
+		planned = l.planStandbyPromotion()
+	}
+	if planned == nil {
+		planned = placement.PlanTermRenewals(l.getMap(), l.takeEndingTerms())
+	}
+	l.hasPostponedTerms = len(l.endingTerms) > 0
+	return planned
 }
 
 // HandleMapChange acts on a committed change, which followed previous.
