@@ -9,7 +9,7 @@ import (
 // damageTwoDisks restarts two members of one set at once, one with an empty disk and one with an empty or an
 // old disk. Sometimes all other nodes lose power too, so that no member of the set is continuous (R4).
 func (j *injector) damageTwoDisks(*node) {
-	if !j.hasOnlyFullSets() || j.mayOpenSetOfTwo() || j.hasUnmarkedVoter() || !j.takeBadDisk() {
+	if !j.hasOnlyFullSets() || j.mayOpenSetOfTwo() || j.hasUnmarkedMember() || !j.takeBadDisk() {
 		return
 	}
 	voters := slices.Clone(drawOne(j.random, j.invariants.newest.Partitions...).Voters)
@@ -64,12 +64,11 @@ func (j *injector) mayOpenSetOfTwo() bool {
 	return runningCount < fullCopyCount || j.invariants.newest.CountStableMembers() <= fullCopyCount && !j.hasAllCopies()
 }
 
-// hasUnmarkedVoter reports whether a power loss would leave a voter that has just joined with an empty disk (R8).
-func (j *injector) hasUnmarkedVoter() bool {
-	return slices.ContainsFunc(j.invariants.newest.Partitions, func(partition *clustermap.Partition) bool {
-		return slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool {
-			n := j.findNode(voter.Incarnation)
-			return n != nil && n.disk.clone(0).replicas.GetSyncMark(j.settings.partitionCount) == 0
-		})
+// hasUnmarkedMember reports whether a power loss would leave a third empty disk, of a member that has just joined or whose disk
+// has failed (R8). The next leader may make any member a voter before it finds that member dead.
+func (j *injector) hasUnmarkedMember() bool {
+	return slices.ContainsFunc(j.invariants.newest.Members, func(member clustermap.Member) bool {
+		n := j.findNode(member.Incarnation)
+		return !member.Ephemeral && n != nil && n.disk.clone(0).replicas.GetSyncMark(j.settings.partitionCount) == 0
 	})
 }

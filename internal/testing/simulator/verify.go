@@ -48,8 +48,9 @@ func (w *workload) verifyEveryRecord() {
 		w.releaseHandles()
 	}
 	visits, pendingCounts := make([]*visit, len(w.keys)), map[requestPool]int64{}
+	droppedWriteCount := w.countDroppedWrites()
 	for index, k := range w.keys {
-		visits[index] = &visit{workload: w, key: k.name, processes: w.listProcesses(), pendingCounts: pendingCounts}
+		visits[index] = &visit{workload: w, key: k.name, processes: w.listProcesses(), pendingCounts: pendingCounts, droppedWriteCount: droppedWriteCount}
 		w.random.Shuffle(len(visits[index].processes), func(a, b int) {
 			processes := visits[index].processes
 			processes[a], processes[b] = processes[b], processes[a]
@@ -103,6 +104,8 @@ type visit struct {
 	failureCount int
 	// pendingCounts has the number of pending requests of all visits.
 	pendingCounts map[requestPool]int64
+	// droppedWriteCount is the result of countDroppedWrites at the start, or at the last failure.
+	droppedWriteCount uint64
 }
 
 // requestPool identifies the requests that share one MaxPendingBytes (B15).
@@ -122,6 +125,22 @@ func (v *visit) isExpectedRefusal(pool requestPool, err error) bool {
 	return errors.Is(err, owner.ErrTooManyRequests) && v.pendingCounts[pool]*pendingRequestBytes > v.settings.config.Ownership.MaxPendingBytes
 }
 
+func (w *workload) countDroppedWrites() (count uint64) {
+	for _, p := range w.listProcesses() {
+		count += p.core.Stats().Voter.DroppedWrites
+	}
+	return count
+}
+
+// checkVoterOverload reports whether voters have dropped writes since its last call, because the visits
+// outnumber MaxPendingAcknowledgements on disks that take much of a lease to sync.
+func (v *visit) checkVoterOverload() bool {
+	previousCount := v.droppedWriteCount
+	v.droppedWriteCount = v.countDroppedWrites()
+	return v.droppedWriteCount > previousCount && len(v.keys) > v.settings.config.Replication.MaxPendingAcknowledgements &&
+		v.settings.maxSyncTime > v.settings.leaseDuration/2
+}
+
 func (v *visit) runStep(o *operation) {
 	o.key, v.current = v.key, o
 	v.history.recordCall(o)
@@ -133,7 +152,7 @@ func (v *visit) runStep(o *operation) {
 		switch {
 		case o.err != nil:
 			v.counters["retries in the final phase"]++
-			if !v.isMemoryLow() && !isExpectedRefusal {
+			if !v.isMemoryLow() && !isExpectedRefusal && !v.checkVoterOverload() {
 				v.failureCount++
 			} else if v.isMemoryLow() && o.action == actionIncrement {
 				// Concurrent acquires can fill the node, and it never evicts a record that has a handle.
