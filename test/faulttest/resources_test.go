@@ -59,11 +59,11 @@ func (c *cluster) checkDirectoryEntries(roundKeyCount int) {
 }
 
 // checkTombstones takes the number of keys of each round by the time of its end.
-// Without purges, it fails within 40 minutes.
+// Only a soak of more than twice tombstoneLifetime would notice the lack of purges.
 func (c *cluster) checkTombstones(keyCounts map[time.Time]int) {
-	// tombstoneLifetime covers the 10 minutes for which a deleted record keeps its
-	// generation, and the 10 until the next purge.
-	const tombstoneLifetime = 20 * time.Minute
+	// tombstoneLifetime covers the 10 minutes for which a deleted record keeps its generation,
+	// the hour that the change feed adds (F6), and the 10 minutes until the next purge.
+	const tombstoneLifetime = 80 * time.Minute
 	// A node keeps a partition for 5 minutes after it has left its configuration, so under
 	// continual faults every node can have a copy.
 	copiesPerKey := len(c.nodes)

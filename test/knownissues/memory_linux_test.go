@@ -127,8 +127,11 @@ func TestOneRepairPurgesAllDueTombstones(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	c := createCluster(t, clusterOptions{
-		executable: defineExecutable(mutation.Patch{Scope: "protocol/placement", Old: "10 * time.Minute", New: fmt.Sprint(int64(repairInterval))}),
-		initFlags:  []string{"--partitions", "4"}, serveFlags: []string{"--idle-release", "1s"},
+		executable: defineExecutable(
+			mutation.Patch{Scope: "protocol/placement", Old: "10 * time.Minute", New: fmt.Sprint(int64(repairInterval))},
+			// A tombstone also stays for the change feed (F6).
+			mutation.Patch{Scope: "protocol/membership/member", Old: "ChangeRetention:        time.Hour", New: "ChangeRetention: 0"}),
+		initFlags: []string{"--partitions", "4"}, serveFlags: []string{"--idle-release", "1s"},
 	})
 	// The repairs keep changing the map.
 	for _, n := range c.nodes {
