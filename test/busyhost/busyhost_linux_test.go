@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -26,6 +27,7 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
+	"github.com/roamkv/roamkv/test/internal/stalls"
 )
 
 // configVariable holds the roamkv.Config of a test that runs as the host.
@@ -104,6 +106,7 @@ func runInHost(t *testing.T, processorCount int, load func()) *expulsion {
 	if testing.Short() {
 		t.Skip("fills processors for seconds")
 	}
+	require.NoError(t, startProbes())
 	cluster := testcluster.Start(t, testcluster.Options{})
 	config := cluster.Config(0)
 	config.Name, config.DataDir, config.ListenAddress, config.Logger = "host", t.TempDir(), "127.0.0.1:0", nil
@@ -126,11 +129,26 @@ func runInHost(t *testing.T, processorCount int, load func()) *expulsion {
 	expelled := &expulsion{loadDuration: times.EndedAt.Sub(times.StartedAt)}
 	for _, departedAt := range listDepartureTimes() {
 		if departedAt.After(times.StartedAt) {
+			skipIfStalled(t, departedAt)
 			expelled.delay = departedAt.Sub(times.StartedAt)
 			break
 		}
 	}
 	return expelled
+}
+
+// startProbes runs in the parent, so the host's goroutines cannot delay the probes.
+var startProbes = sync.OnceValue(stalls.StartProcessorProbes)
+
+// skipIfStalled ends the test if the machine stopped a processor just before departedAt, and for longer than
+// a lease tolerates. The watcher may have been on that processor. The child has checked its handles either way.
+func skipIfStalled(t *testing.T, departedAt time.Time) {
+	const toleratedPause, maxExpulsionDelay = 250 * time.Millisecond, time.Second
+	if slices.ContainsFunc(stalls.List(), func(stall stalls.Stall) bool {
+		return stall.End.Sub(stall.Start) > toleratedPause && stall.Start.Before(departedAt) && departedAt.Sub(stall.End) < maxExpulsionDelay
+	}) {
+		t.Skip("the handles have lasted, but a stall of the machine can explain the expulsion")
+	}
 }
 
 // watchDepartures records when observer sees the departures of the node with name, until listTimes is called.

@@ -22,6 +22,7 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
 const (
@@ -65,6 +66,8 @@ type clusterOptions struct {
 	crashInterval time.Duration
 	// isSerial runs the scenario while no other one runs.
 	isSerial bool
+	// pinsLayout calls pinLayout before the nodes start.
+	pinsLayout bool
 	// bypassesProxies connects the nodes directly, for a scenario without faults of links.
 	bypassesProxies bool
 	// binaryDirectory, if set, holds the executables of the nodes.
@@ -86,6 +89,7 @@ type cluster struct {
 	load    *load
 	// awaitsRestore or isStandby is set while the nodes must not be ready for clients.
 	awaitsRestore, isStandby bool
+	isPinned                 atomic.Bool
 	// skippedChecks describes the failures that requireUnlessStalled attributed to the machine.
 	skippedChecks []string
 
@@ -155,6 +159,9 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 			added.address = pickAddress(t)
 		}
 		c.nodes = append(c.nodes, added)
+	}
+	if options.pinsLayout {
+		c.pinLayout()
 	}
 	c.runInit()
 	return c
@@ -321,11 +328,11 @@ func (c *cluster) hasExpectedState(status *admin.Status) bool {
 	return status.State == admin.StateHealthy && status.Self.IsReady
 }
 
-// waitUntilBalanced waits until a healthy cluster has stopped changing its map.
+// waitUntilBalanced waits until a healthy cluster has kept its map for longer than the planner delays a rebalance.
 func (c *cluster) waitUntilBalanced() (status admin.Status) {
 	c.waitUntil("the map stops changing", func() bool {
 		previousEpoch := c.waitUntilHealthy().Epoch
-		time.Sleep(faultDuration)
+		time.Sleep(placement.DefaultConfig().RebalanceDelay * 5 / 4)
 		status = c.waitUntilHealthy()
 		return status.Epoch == previousEpoch
 	})
@@ -349,6 +356,16 @@ func (c *cluster) listCoordinators(status admin.Status) (coordinators []*node) {
 		}
 	}
 	return coordinators
+}
+
+// pickNonCoordinator waits until a running node is no coordinator. During a replacement, all may be.
+func (c *cluster) pickNonCoordinator() *node {
+	var others []*node
+	c.waitUntil("a node is no coordinator", func() bool {
+		others = excludeNodes(c.listRunning(), c.listCoordinators(c.waitUntilHealthy())...)
+		return len(others) > 0
+	})
+	return pickOne(others)
 }
 
 // location names the nodes that have a role for one key.

@@ -108,30 +108,15 @@ func TestDeadCoordinatorsAreReplaced(t *testing.T) {
 }
 
 func TestMajorityOfCoordinatorsDown(t *testing.T) {
-	runScenario(t, clusterOptions{nodeCount: 8}, func(c *cluster) {
-		var before admin.Status
-		var dead []*node
-		var owner *node
-		var locations map[session]location
-		// A busy machine can saturate a node while the sessions open, which moves its homes.
-		c.waitUntil("the sessions open without a saturated node", func() bool {
-			before = c.waitUntilBalanced()
-			c.network.resetSilence()
-			coordinators := c.listCoordinators(before)
-			dead, owner, locations = coordinators[:len(coordinators)/2+1], c.pickNode(coordinators...), map[session]location{}
-			for range 32 {
-				opened := owner.openSession(newKey("targeted"))
-				locations[opened] = c.locateKey(opened.key)
-			}
-			after := owner.getStatus()
-			if !slices.ContainsFunc(after.Nodes, func(member admin.Member) bool { return strings.Contains(member.Demotion, "saturated") }) {
-				return true
-			}
-			c.logEvent("a node is saturated, so the sessions are opened again")
-			hasExpulsion := slices.ContainsFunc(c.nodes, func(n *node) bool { return getIncarnation(after, n) != getIncarnation(before, n) })
-			c.requireUnlessStalled(!hasExpulsion, newIntervalSince(time.Time{}), "no member is expelled")
-			return false
-		})
+	runScenario(t, clusterOptions{nodeCount: 8, pinsLayout: true}, func(c *cluster) {
+		before := c.waitUntilBalanced()
+		c.network.resetSilence()
+		coordinators := c.listCoordinators(before)
+		dead, owner, locations := coordinators[:len(coordinators)/2+1], c.pickNode(coordinators...), map[session]location{}
+		for range 32 {
+			opened := owner.openSession(newKey("targeted"))
+			locations[opened] = c.locateKey(opened.key)
+		}
 		requester := c.pickNode(append([]*node{owner}, dead...)...)
 		if !c.killCoordinators(before, dead) {
 			return
@@ -162,7 +147,10 @@ func (c *cluster) killCoordinators(before admin.Status, dead []*node) (isUnchang
 	c.network.healLinks()
 	time.Sleep(faultDuration)
 	// The epoch may rise, because a periodic repair (R9) reconfigures partitions without moving them.
-	isUnchanged = reflect.DeepEqual(c.pickNode().getStatus().Nodes, before.Nodes)
+	isUnchanged = slices.EqualFunc(c.pickNode().getStatus().Nodes, before.Nodes, func(member, expected admin.Member) bool {
+		member.ClockOffsetSeconds = expected.ClockOffsetSeconds
+		return reflect.DeepEqual(member, expected)
+	})
 	// Any stall since network.resetSilence can have changed a role.
 	c.requireUnlessStalled(isUnchanged, newIntervalSince(time.Time{}), "the members and their roles do not change, so the records' locations are known", dead...)
 	return isUnchanged
@@ -195,7 +183,7 @@ func probeWithoutCoordinators(opened session, located location, requester *node,
 
 // Of three coordinators, one that restarts needs the logs of both others, or a declaration (M19).
 func TestDeclarationEndsOutageOfThreeNodes(t *testing.T) {
-	runScenario(t, clusterOptions{nodeCount: 3, durability: roamkv.DiskDurability}, func(c *cluster) {
+	runScenario(t, clusterOptions{nodeCount: 3, durability: roamkv.DiskDurability, pinsLayout: true}, func(c *cluster) {
 		c.waitUntilBalanced()
 		lost := c.pickNode()
 		c.killTogether(c.nodes...)

@@ -151,7 +151,7 @@ func (w willLedger) listUnfenced(n *node, keys []string) []string {
 
 // A failed acquire either leaves the session, or ends it and causes its will.
 func TestFailedAcquiresLeaveSessionsOrCauseTheirWills(t *testing.T) {
-	runScenario(t, clusterOptions{}, func(c *cluster) {
+	runScenario(t, clusterOptions{pinsLayout: true}, func(c *cluster) {
 		w, nodes := willLedger{}, c.listRedisNodes()
 		holder, rival := nodes[0], nodes[1]
 		keys := w.openSessions(holder, "contested")
@@ -159,6 +159,7 @@ func TestFailedAcquiresLeaveSessionsOrCauseTheirWills(t *testing.T) {
 		for _, n := range excludeNodes(c.nodes, holder, rival) {
 			n.pause()
 		}
+		c.unpinLayout()
 		attemptedAt := time.Now()
 		keys = w.attemptTakeovers(rival, keys, c.repairAll)
 		require.GreaterOrEqual(t, len(keys), 3)

@@ -1,12 +1,14 @@
 package faulttest
 
 import (
+	"errors"
 	"flag"
 	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -15,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/roamkv/roamkv/internal/testing/mutation"
+	"github.com/roamkv/roamkv/test/internal/stalls"
 )
 
 var (
@@ -67,7 +70,7 @@ func buildAndRun(m *testing.M) (exitCode int, err error) {
 	if err := builds.Wait(); err != nil {
 		return 0, err
 	}
-	if err := startStallProbe(binaryDirectory); err != nil {
+	if err := errors.Join(stalls.StartDiskProbe(binaryDirectory), stalls.StartProcessorProbes()); err != nil {
 		return 0, err
 	}
 	return m.Run(), nil
@@ -88,7 +91,7 @@ func buildBinaries(outputDirectory string, patches ...mutation.Patch) error {
 	if err != nil {
 		return err
 	}
-	overlayPath, err := mutation.WriteOverlay(rootDirectory, outputDirectory, patches)
+	overlayPath, err := mutation.WriteOverlay(rootDirectory, outputDirectory, slices.Concat(patches, readPinFile))
 	if err != nil {
 		return err
 	}

@@ -177,7 +177,7 @@ func TestLogsOutlastCrashOfAllNodes(t *testing.T) {
 // One holder of a log stays down and another has an old disk, so only the third has its last writes.
 func TestLogsOutlastCrashOfAllNodesWithOldEmptyAndMissingDisks(t *testing.T) {
 	options := newLoggingOptions(12, roamkv.DiskDurability)
-	options.bypassesProxies = true
+	options.bypassesProxies, options.pinsLayout = true, true
 	runScenario(t, options, func(c *cluster) {
 		c.waitUntilGrouped()
 		before := c.waitUntilBalanced()
@@ -238,7 +238,7 @@ func TestCrashOfAllNodesDoesNotAwaitMissingHolder(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := newLoggingOptions(12, roamkv.DiskDurability)
-			options.bypassesProxies = true
+			options.bypassesProxies, options.pinsLayout = true, true
 			runScenario(t, options, func(c *cluster) {
 				members := c.waitUntilBalanced().Nodes
 				c.crashAllNodesAndLose(pickOne(slices.DeleteFunc(members, func(member admin.Member) bool { return !matches(member) })))
@@ -272,12 +272,11 @@ func (c *cluster) crashAllNodesAndLose(member admin.Member) {
 // One copy of a log could be old, so it waits for a second or for a declaration (L8).
 func TestLogWithOneCopyWaitsForDeclaration(t *testing.T) {
 	options := newLoggingOptions(12, roamkv.DiskDurability)
-	options.bypassesProxies = true
+	options.bypassesProxies, options.pinsLayout = true, true
 	runScenario(t, options, func(c *cluster) {
 		c.waitUntilGrouped()
 		written, stop := c.startCounters()
 		c.waitUntilBalanced()
-		// A demotion changes the holders, so they are read just before the crash.
 		status := c.waitUntilGrouped()
 		var missing []*node
 		for _, member := range status.Nodes {
@@ -384,7 +383,9 @@ func runHolderFault(t *testing.T, inject func(holder *node) (repair func())) {
 
 // L3 needs no lease and no leader. The owners then crash with records that they could not flush.
 func TestLoggedWritesOutlastLossOfMostCoordinators(t *testing.T) {
-	runScenario(t, newLoggingOptions(12, roamkv.DiskDurability), func(c *cluster) {
+	options := newLoggingOptions(12, roamkv.DiskDurability)
+	options.pinsLayout = true
+	runScenario(t, options, func(c *cluster) {
 		c.waitUntilGrouped()
 		before := c.waitUntilBalanced()
 		coordinators := c.listCoordinators(before)

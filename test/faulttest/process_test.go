@@ -180,9 +180,16 @@ func (c *cluster) killTogether(nodes ...*node) {
 	c.crashMutex.Lock()
 	defer c.crashMutex.Unlock()
 	time.Sleep(time.Until(c.nextCrashAt))
+	if c.isPinned.Load() && len(nodes) > 1 {
+		// A leader that outlived one of nodes would replace it upon its exit notice (M13).
+		for _, n := range nodes {
+			n.pause()
+		}
+	}
 	for _, n := range nodes {
 		n.sendSignal(syscall.SIGKILL)
 	}
+	c.unpinLayout()
 	c.nextCrashAt = time.Now().Add(c.options.crashInterval)
 }
 

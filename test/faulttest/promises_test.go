@@ -18,6 +18,7 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 	"github.com/roamkv/roamkv/internal/testing/mutation"
 	"github.com/roamkv/roamkv/test/faulttest/internal/promises"
+	"github.com/roamkv/roamkv/test/internal/stalls"
 )
 
 var (
@@ -272,11 +273,9 @@ func (p *promiseRun) stepClock() time.Duration {
 
 func (p *promiseRun) finishRun() *promises.Report {
 	p.run.Finish()
-	machineStalls.Lock()
-	for _, stall := range machineStalls.intervals {
-		p.run.RecordStall(stall.start, stall.end)
+	for _, stall := range stalls.List() {
+		p.run.RecordStall(stall.Start, stall.End)
 	}
-	machineStalls.Unlock()
 	return p.run.Check()
 }
 

@@ -24,7 +24,7 @@ func (c *cluster) findKey(isSuitable func(voters []*node) bool) (key string, vot
 
 // The nodes' timeout exceeds the default ReadTimeout of go-redis, so only the budget of a pipeline prevents its resend.
 func TestGoRedisAtDefaultsResendsNoBlockedPipeline(t *testing.T) {
-	c := createCluster(t, clusterOptions{nodeCount: 7, timeout: 10 * time.Second, durability: roamkv.DiskDurability, bypassesProxies: true})
+	c := createCluster(t, clusterOptions{nodeCount: 7, timeout: 10 * time.Second, durability: roamkv.DiskDurability, bypassesProxies: true, pinsLayout: true})
 	c.repairAll()
 	coordinators := c.listCoordinators(c.waitUntilBalanced())
 	blockedKey, victims := c.findKey(func(voters []*node) bool {

@@ -105,7 +105,7 @@ func TestRestartAllNodes(t *testing.T) {
 				for _, isLeader := range []bool{true, false} {
 					changed := c.findLeader()
 					if !isLeader {
-						changed = c.pickNode(c.listCoordinators(c.waitUntilHealthy())...)
+						changed = c.pickNonCoordinator()
 					}
 					c.killAll()
 					changed.saveDisk()
@@ -286,7 +286,7 @@ func (c *cluster) removeNode(target *node, flags ...string) {
 
 // The third voter's disk could be old, so it is not read alone without the declarations (R4).
 func TestLostDisksAfterFullOutage(t *testing.T) {
-	runScenario(t, clusterOptions{nodeCount: 9, zoneCount: 3, durability: roamkv.DiskDurability}, func(c *cluster) {
+	runScenario(t, clusterOptions{nodeCount: 9, zoneCount: 3, durability: roamkv.DiskDurability, pinsLayout: true}, func(c *cluster) {
 		c.waitUntilBalanced()
 		lost := c.locateKey(newKey("targeted")).voters[:2]
 		c.killTogether(c.nodes...)

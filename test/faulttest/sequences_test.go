@@ -69,7 +69,7 @@ func TestRestartWithLongRaftLogAndAbsentCoordinator(t *testing.T) {
 
 // M20. The declarations accept the loss of the last writes, so the history begins after them.
 func TestDeclarationDuringSplitLeavesOneOwner(t *testing.T) {
-	c := createCluster(t, clusterOptions{durability: roamkv.DiskDurability})
+	c := createCluster(t, clusterOptions{durability: roamkv.DiskDurability, pinsLayout: true})
 	c.repairAll()
 	c.waitUntilBalanced()
 	key := newKey("declared")
@@ -78,6 +78,7 @@ func TestDeclarationDuringSplitLeavesOneOwner(t *testing.T) {
 	former := session{group[0], key, group[0].attemptUntilAnswered(call.Acquire, key).Token}
 	require.NotZero(t, former.token)
 	c.network.isolateNodes(pickOne([]linkState{linkDropping, linkDelaying}), group...)
+	c.unpinLayout()
 	for _, n := range group {
 		c.waitUntil("the declaration for "+n.name+" succeeds", func() bool {
 			err := others[0].runBinary("remove", n.name, "--disk-lost", "--accept-data-loss")

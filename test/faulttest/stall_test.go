@@ -2,17 +2,14 @@ package faulttest
 
 import (
 	"fmt"
-	"log"
-	"os"
-	"path/filepath"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/test/internal/stalls"
 )
 
 const (
@@ -20,10 +17,6 @@ const (
 	renewalInterval = 100 * time.Millisecond
 	// maxToleratedSilence is what a node that pauses for toleratedPause can cause.
 	maxToleratedSilence = toleratedPause + renewalInterval
-	probeInterval       = 20 * time.Millisecond
-	// minProbeDelay is below toleratedPause, because a machine does not delay
-	// all of its processes equally.
-	minProbeDelay = 100 * time.Millisecond
 	// maxStallRecoveryTime covers the expulsion of a stalled node, and its rejoin.
 	maxStallRecoveryTime = 2 * faultDuration
 )
@@ -37,45 +30,8 @@ func (i interval) overlaps(other interval) bool {
 	return i.start.Before(other.end) && other.start.Before(i.end)
 }
 
-// machineStalls lists the probes that were delayed.
-var machineStalls struct {
-	sync.Mutex
-	intervals []interval
-}
-
 func hasMachineStalled(during interval) bool {
-	machineStalls.Lock()
-	defer machineStalls.Unlock()
-	return slices.ContainsFunc(machineStalls.intervals, during.overlaps)
-}
-
-// startStallProbe repeats a sleep and an fsync until the process exits. It runs
-// no code of roamkv, so only the machine's processors or disk can delay it.
-func startStallProbe(directory string) error {
-	file, err := os.Create(filepath.Join(directory, "probe"))
-	if err != nil {
-		return err
-	}
-	go func() {
-		for startedAt := time.Now(); ; {
-			time.Sleep(probeInterval)
-			if _, err = file.WriteAt([]byte{0}, 0); err == nil {
-				err = file.Sync()
-			}
-			if err != nil {
-				log.Printf("the stall probe has stopped: %v", err)
-				return
-			}
-			endedAt := time.Now()
-			if endedAt.Sub(startedAt) > probeInterval+minProbeDelay {
-				machineStalls.Lock()
-				machineStalls.intervals = append(machineStalls.intervals, interval{startedAt, endedAt})
-				machineStalls.Unlock()
-			}
-			startedAt = endedAt
-		}
-	}()
-	return nil
+	return slices.ContainsFunc(stalls.List(), func(stall stalls.Stall) bool { return during.overlaps(interval{stall.Start, stall.End}) })
 }
 
 // requireUnlessStalled fails the test if isTrue is false, unless the machine stalled a node other

@@ -32,7 +32,12 @@ func TestVotersOnSubset(t *testing.T) {
 		"lost voter": func(c *cluster, voter *node) {
 			voter.isRetired = true
 			voter.kill()
-			// The replacement may be demoted for a while.
+			// While the replacement is demoted, the other voter of its zone has all of that zone's copies.
+			status, copyCounts := c.waitUntilHealthy(), map[string]int{}
+			for _, member := range status.Nodes {
+				copyCounts[member.Zone] += member.Replicas
+			}
+			require.Equal(c.t, map[string]int{"zone-0": status.Partitions, "zone-1": status.Partitions, "zone-2": status.Partitions}, copyCounts)
 			c.waitUntil("the voter is replaced", func() bool { return len(c.listVoters(c.waitUntilHealthy())) == minVoterCount })
 			// Every write now needs the replacement or the third zone.
 			c.killTogether(c.listZone(pickOne(excludeNodes(c.nodes, c.listZone(voter.zone)...)).zone)...)
@@ -52,7 +57,7 @@ func TestVotersOnSubset(t *testing.T) {
 	for _, durability := range durabilities {
 		for name, script := range scripts {
 			t.Run(string(durability)+"/"+name, func(t *testing.T) {
-				options := clusterOptions{nodeCount: 9, zoneCount: 3, nodesPerVoter: 4, durability: durability, crashInterval: getCrashInterval(durability)}
+				options := clusterOptions{nodeCount: 9, zoneCount: 3, nodesPerVoter: 4, durability: durability, crashInterval: getCrashInterval(durability), pinsLayout: true}
 				runScenario(t, options, func(c *cluster) {
 					voters := c.listVoters(c.waitUntilHealthy())
 					require.Len(t, voters, minVoterCount)

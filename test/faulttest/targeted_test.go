@@ -143,7 +143,7 @@ func runInterruptions(t *testing.T, messageType string, targets []faultTarget, b
 	for _, f := range faults {
 		for _, target := range targets {
 			t.Run(f.name+"/"+target.name, func(t *testing.T) {
-				runScenario(t, clusterOptions{}, func(c *cluster) {
+				runScenario(t, clusterOptions{pinsLayout: true}, func(c *cluster) {
 					r := c.assignRoles()
 					var hasFired func() bool
 					begin(r, func(isBegun func() bool) {
@@ -301,7 +301,9 @@ func TestBrokenLinksOfLeaderAreRelayedAndReported(t *testing.T) {
 		})
 		time.Sleep(4 * faultDuration)
 		require.Equal(c.t, call.Succeeded, kept.executeUntilAnswered(call.Increment).Outcome)
-		require.Equal(c.t, incarnation, getIncarnation(leader.getStatus(), others[0]))
+		after := leader.getStatus()
+		c.requireUnlessStalled(getIncarnation(after, others[0]) == incarnation, getDepartureInterval(after.Departures, others[0]),
+			fmt.Sprintf("%s is not expelled, but the departures are %v", others[0], after.Departures))
 	})
 }
 

@@ -118,7 +118,7 @@ func newTwoFailuresOptions(t *testing.T, nodeCount int) clusterOptions {
 	require.NoError(t, err)
 	return clusterOptions{
 		nodeCount: nodeCount, zoneCount: 3, partitionCount: twoFailuresPartitionCount, durability: roamkv.DiskDurability, binaryDirectory: directory,
-		isSerial: true, bypassesProxies: nodeCount == largeNodeCount,
+		isSerial: true, pinsLayout: true, bypassesProxies: nodeCount == largeNodeCount,
 	}
 }
 
@@ -151,6 +151,7 @@ func (f *twoFailures) failDuringWrites(inject func()) {
 	}
 	f.wasOverloaded = strings.Contains(fmt.Sprint(f.findNode(f.status.Leader).getStatus().Problems), "the cluster is overloaded")
 	inject()
+	f.unpinLayout()
 	// A call to a frozen node returns only after its timeout.
 	f.goroutines.Go(stopVictims)
 	f.goroutines.Go(stopOthers)
