@@ -24,8 +24,8 @@ import (
 
 const (
 	// Timeout limits every wait of a test, and is the nodes' Config.Timeout.
-	// It is long enough for the race detector on a busy machine.
-	Timeout = 30 * time.Second
+	// It is 30 seconds, or two minutes under the race detector.
+	Timeout = timeoutFactor * 30 * time.Second
 	// PollInterval is the interval at which tests check a condition.
 	PollInterval = 10 * time.Millisecond
 

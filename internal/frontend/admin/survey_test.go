@@ -53,7 +53,7 @@ func (c *servedCluster) requireDrainRefused(index int, isForced bool) {
 
 func TestNodeInDrainDelayCountsAsLeaving(t *testing.T) {
 	// A node without a lease accepts a forced drain if the other nodes' reports are late.
-	c := startClusterWithDrainDelay(t, 4, roamkv.ClusterSettings{LeaseDuration: testcluster.Timeout})
+	c := startClusterWithDrainDelay(t, 4, roamkv.ClusterSettings{LeaseDuration: 30 * time.Second})
 	c.beginDrainDelay(3)
 
 	// Only the report of the node shows its delay, and an overview omits a late one.

@@ -1,0 +1,5 @@
+//go:build !race
+
+package roamkvtest
+
+const timeoutFactor = 1
