@@ -10,6 +10,8 @@ type callerCounts struct {
 	acquireCount atomic.Int32
 	// shortTimeoutCount has those that began with at most maxUnwatchedTimeout left.
 	shortTimeoutCount atomic.Int32
+	// noDeadlineCount has those that began in a backlog, with the default timeout.
+	noDeadlineCount atomic.Int32
 }
 
 // maxPendingAcquires fills the window of acquires for several ticks, and leaves a group

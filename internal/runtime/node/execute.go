@@ -72,7 +72,9 @@ type callState struct {
 	batch *failureBatch
 	// hasShortTimeout is set if the caller counts in callerCounts.shortTimeoutCount.
 	hasShortTimeout bool
-	ticket          *owner.Ticket
+	// hasNoDeadline is the same for callerCounts.noDeadlineCount.
+	hasNoDeadline bool
+	ticket        *owner.Ticket
 	// contextDone is the channel that the caller watches, or nil.
 	contextDone <-chan struct{}
 }
@@ -129,6 +131,8 @@ func (n *Node) beginCall(ctx context.Context, request *owner.Request) *completio
 		request.Timeout = max(time.Until(deadline), time.Nanosecond)
 		request.FinishTimeout = min(request.Timeout/finishTimeoutDivisor, maxFinishTimeout)
 		waiter.hasShortTimeout = request.Timeout <= maxUnwatchedTimeout
+	} else {
+		waiter.hasNoDeadline = n.extendDefaultTimeout(request)
 	}
 	if waiter.hasShortTimeout && n.callers.shortTimeoutCount.Add(1) >= floodCallerCount {
 		waiter.pacer, waiter.ctx = n.failures, ctx
@@ -202,6 +206,10 @@ func (n *Node) endCall(request *owner.Request, waiter *completion) {
 	}
 	if waiter.hasShortTimeout {
 		n.callers.shortTimeoutCount.Add(-1)
+	}
+	if waiter.hasNoDeadline {
+		n.callers.noDeadlineCount.Add(-1)
+		request.Timeout = 0
 	}
 	if acquire := request.AsAcquire(); acquire != nil {
 		if n.callers.acquireCount.Add(-1); acquire.Trace != nil {

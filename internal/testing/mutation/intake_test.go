@@ -1,6 +1,6 @@
 package mutation
 
-// intakeMutations remove rules B14 to B17, and the parts of B3 and B7 that they need.
+// intakeMutations remove rules B14 to B17 and B19, and the parts of B3 and B7 that they need.
 var intakeMutations = []mutation{
 	{
 		"B14 a request waits in an origin", "owner.TestBacklogOfEachClassHasNoOrigins",
@@ -25,6 +25,10 @@ var intakeMutations = []mutation{
 	{
 		"B15 a full backlog refuses work that could start", "owner.TestFullBacklogOfOneClassRefusesNoWorkThatCanStart",
 		forceTrue("protocol/owner", "in.mayBeHeldUp(request.Key)"),
+	},
+	{
+		"B19 the default timeout never grows", "node.TestDefaultTimeoutGrowsWithWaitingCallersInOverload",
+		forceFalse("runtime/node", "timeout > n.timeout"),
 	},
 	{
 		"B16 a tick visits all blocked work", "admission.TestUnblockDoesNotVisitBacklogOfCongestedPeer",
