@@ -19,13 +19,16 @@ const (
 	overloadFailureBurst = 1 << 11
 	overloadTime         = time.Second
 	// Beyond that they return in batches of failuresPerProcessor.
-	failuresPerProcessor = 300
+	failuresPerProcessor = 64
 	// batchInterval lets the node's own goroutines run between two batches. Without it they get no work done.
 	batchInterval = time.Millisecond
 	// The processors can return maxTimelyBatches in a quarter of a second, so several go at once.
-	// With more, calls are late in any case, and single batches leave more time for useful work.
-	maxTimelyBatches      = 50
-	timelyBatchesPerRound = 4
+	// Once an overload has exceeded that, calls are late in any case. Until none waits, batches then go
+	// singly, because each hop of a commit waits for a whole round.
+	maxTimelyBatches      = 240
+	timelyBatchesPerRound = 18
+	// A late round takes one more batch for each lateBatchesPerExtraBatch that wait, so that callers cannot pile up.
+	lateBatchesPerExtraBatch = 2 * maxTimelyBatches
 )
 
 // failurePacer limits the share of the processors that failed calls and their
@@ -45,6 +48,8 @@ type failurePacer struct {
 	mutex sync.Mutex
 	// batches is not empty while releaseBatches runs.
 	batches []*failureBatch
+	// isLate is set from when batches exceeds maxTimelyBatches until it is empty.
+	isLate bool
 }
 
 type failureBatch struct {
@@ -135,11 +140,12 @@ func (p *failurePacer) joinBatch(waiter *completion) *failureBatch {
 func (p *failurePacer) releaseBatches() {
 	for hasMore := true; hasMore; {
 		// In an outage, the interval only keeps a few callers from spinning on instant refusals.
-		if p.isOverloaded() || !p.hasFullBatch() {
+		isOverloaded := p.isOverloaded()
+		if isOverloaded || !p.hasFullBatch() {
 			time.Sleep(batchInterval)
 		}
 		var released []*failureBatch
-		released, hasMore = p.takeBatches()
+		released, hasMore = p.takeBatches(isOverloaded)
 		for _, batch := range released {
 			close(batch.released)
 			for _, waiter := range batch.waiters {
@@ -152,15 +158,17 @@ func (p *failurePacer) releaseBatches() {
 	}
 }
 
-func (p *failurePacer) takeBatches() (taken []*failureBatch, hasMore bool) {
+func (p *failurePacer) takeBatches(isOverloaded bool) (taken []*failureBatch, hasMore bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	count := 1
-	if len(p.batches) <= maxTimelyBatches {
-		count = min(timelyBatchesPerRound, len(p.batches))
+	count, isLate := min(timelyBatchesPerRound, len(p.batches)), p.isLate || len(p.batches) > maxTimelyBatches
+	if isLate && isOverloaded {
+		count = min(count, 1+len(p.batches)/lateBatchesPerExtraBatch)
 	}
 	taken, p.batches = p.batches[:count], p.batches[count:]
-	return taken, len(p.batches) > 0
+	hasMore = len(p.batches) > 0
+	p.isLate = isLate && hasMore
+	return taken, hasMore
 }
 
 func (p *failurePacer) hasFullBatch() bool {

@@ -25,15 +25,15 @@ func newExhaustedPacer(t *testing.T) *failurePacer {
 }
 
 func TestFailuresArePacedAfterABurst(t *testing.T) {
-	// The first two batches go alone, and the timely ones in rounds.
-	const batchCount, roundCount = 2 + maxTimelyBatches, 2 + (maxTimelyBatches+timelyBatchesPerRound-1)/timelyBatchesPerRound
+	const timelyRoundCount = (maxTimelyBatches + timelyBatchesPerRound - 1) / timelyBatchesPerRound
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for name, test := range map[string]struct {
-		hasSuccess    bool
-		expectedDelay time.Duration
+		hasSuccess             bool
+		batchCount, pauseCount int
 	}{
-		"overload": {hasSuccess: true, expectedDelay: (roundCount - 1) * batchInterval},
-		"outage":   {},
+		"timely overload": {hasSuccess: true, batchCount: maxTimelyBatches, pauseCount: timelyRoundCount},
+		"late overload":   {hasSuccess: true, batchCount: maxTimelyBatches + 1, pauseCount: maxTimelyBatches + 1},
+		"outage":          {batchCount: maxTimelyBatches + 1, pauseCount: 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			pacer, start := newExhaustedPacer(t), time.Now()
@@ -41,14 +41,28 @@ func TestFailuresArePacedAfterABurst(t *testing.T) {
 				pacer.recordSuccess()
 			}
 			var callers sync.WaitGroup
-			for range batchCount * failuresPerProcessor * runtime.GOMAXPROCS(0) {
+			for range test.batchCount * failuresPerProcessor * runtime.GOMAXPROCS(0) {
 				callers.Go(func() { pacer.waitForPermit(t.Context()) })
 				synctest.Wait()
 			}
 			callers.Wait()
-			require.Equal(t, batchInterval+test.expectedDelay, time.Since(start), name)
+			require.Equal(t, time.Duration(test.pauseCount)*batchInterval, time.Since(start), name)
 		})
 	}
+}
+
+func TestLateRoundsGrowWithTheirBacklogAndEndWithIt(t *testing.T) {
+	pacer := &failurePacer{batches: make([]*failureBatch, 2*lateBatchesPerExtraBatch)}
+	taken, hasMore := pacer.takeBatches(true)
+	require.Len(t, taken, 3)
+	for hasMore {
+		taken, hasMore = pacer.takeBatches(true)
+	}
+	require.Len(t, taken, 1)
+
+	pacer.batches = make([]*failureBatch, maxTimelyBatches)
+	taken, _ = pacer.takeBatches(true)
+	require.Len(t, taken, timelyBatchesPerRound)
 }
 
 func TestCancellationEndsWaitForPermit(t *testing.T) {
