@@ -72,7 +72,7 @@ type pool struct {
 	mutex          sync.Mutex
 	hasNoBacklog   sync.Cond
 	idle           []*caller
-	backlog        []operation
+	backlog        operationQueue
 	goroutineCount int
 	isClosed       bool
 }
@@ -95,8 +95,8 @@ func (p *pool) submit(op *operation) {
 		return
 	}
 	if p.goroutineCount == p.goroutineLimit {
-		p.backlog = append(p.backlog, *op)
-		p.hasBacklog.Store(len(p.backlog) > p.maxBacklog)
+		p.backlog.push(op)
+		p.hasBacklog.Store(p.backlog.count > p.maxBacklog)
 		p.mutex.Unlock()
 		return
 	}
@@ -130,11 +130,8 @@ func growStack() {
 // waitForOperation sets c.op, or returns false if the goroutine must exit.
 func (p *pool) waitForOperation(c *caller) bool {
 	p.mutex.Lock()
-	if len(p.backlog) > 0 {
-		if c.op, p.backlog = p.backlog[0], p.backlog[1:]; len(p.backlog) == 0 {
-			p.backlog = nil
-		}
-		if len(p.backlog) == p.maxBacklog {
+	if p.backlog.count > 0 {
+		if p.backlog.pop(&c.op); p.backlog.count == p.maxBacklog {
 			p.hasBacklog.Store(false)
 			p.hasNoBacklog.Broadcast()
 		}
@@ -159,7 +156,7 @@ func (p *pool) waitForBacklog() {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for len(p.backlog) > p.maxBacklog {
+	for p.backlog.count > p.maxBacklog {
 		p.hasNoBacklog.Wait()
 	}
 }
