@@ -4,7 +4,6 @@ import { type EventHandler, receiveEvents } from './events.js';
 import { type ClientOptions, parseAddress, resolveSettings } from './options.js';
 import { RecordCalls } from './record.js';
 import { parseCommandTable, type RecordCommand, Request } from './request.js';
-import { retryAttempts } from './retry.js';
 import { type AcquireOptions, LeasedSession, type Session } from './session.js';
 
 /** A notice has the key as UTF-8, which has no form for a lone surrogate. */
@@ -80,7 +79,7 @@ export async function connect(addresses: string | readonly string[], options: Cl
   addressList.forEach(parseAddress);
   const core = new Core(addressList, resolveSettings(options));
   try {
-    core.commandTable = parseCommandTable(await retryAttempts(core.router, core.createRetryState(false),
+    core.commandTable = parseCommandTable(await core.runCall('', false,
       async (state) => (await core.router.getLink(state.deadline)).send([['COMMAND']])));
   } catch (error) {
     core.router.close();

@@ -1,10 +1,10 @@
 import { Redis } from 'ioredis';
 import { hasCode, OutcomeUnknownError, parseErrorReply, RoamError, UnavailableError } from './errors.js';
 import { parseAddress, type Settings } from './options.js';
+import { type Command, CommandWriter } from './writer.js';
 
 /** Every string is a Buffer. An integer is a bigint only if a number cannot hold it. */
 export type Reply = Buffer | number | bigint | null | Reply[];
-export type Command = [name: string, ...parameters: (string | Buffer)[]];
 
 interface PendingCommand {
   weight: number;
@@ -12,7 +12,7 @@ interface PendingCommand {
   reject: (error: RoamError) => void;
 }
 
-/** With stringNumbers and callBuffer, ioredis returns a JavaScript string only for an integer. */
+/** With stringNumbers and no replyEncoding, ioredis returns a JavaScript string only for an integer. */
 function decodeReply(raw: unknown): unknown {
   if (typeof raw === 'string') return Number.isSafeInteger(Number(raw)) ? Number(raw) : BigInt(raw);
   if (Array.isArray(raw)) return raw.map(decodeReply);
@@ -27,6 +27,7 @@ export class Connection {
   silentMs = 0;
   isReady = false;
   readonly #redis: Redis;
+  readonly #writer: CommandWriter;
   readonly #opening: Promise<void>;
   readonly #pending = new Map<number, PendingCommand>();
   readonly #onClose: (connection: Connection, cause: unknown) => void;
@@ -55,6 +56,7 @@ export class Connection {
       disconnectTimeout: 0,
     });
     this.#redis.on('error', (error: Error) => (this.#socketError ??= error));
+    this.#writer = new CommandWriter(this.#redis, this.#handleReply, this.#handleFailure);
     this.#opening = this.#open();
   }
 
@@ -91,17 +93,15 @@ export class Connection {
       const isRefusal = hasCode(cause, 'WRONGPASS', 'NOAUTH', 'NOPERM');
       return Promise.reject(isRefusal ? parseErrorReply(cause.message) : new UnavailableError(`no connection to ${this.address}: ${(cause as Error).message}`, { cause }));
     }
-    const { stream } = this.#redis;
-    if (stream.writableCorked === 0) {
-      // All commands of this turn of the event loop share one system call.
-      stream.cork();
-      process.nextTick(() => stream.uncork());
-    }
-    const replies = commands.map(([name, ...parameters]) => new Promise<Reply>((resolve, reject) => {
+    if (commands.length === 1) return this.#writeCommand(commands[0]!, weight);
+    return Promise.all(commands.map((command) => this.#writeCommand(command, weight))).then((replies) => replies.at(-1)!);
+  }
+
+  #writeCommand(command: Command, weight: number): Promise<Reply> {
+    return new Promise((resolve, reject) => {
       this.#pending.set(this.#nextIndex++, { weight, resolve, reject });
-      this.#redis.callBuffer(name, parameters).then(this.#handleReply, this.#handleFailure);
-    }));
-    return replies.length === 1 ? replies[0]! : Promise.all(replies).then((all) => all.at(-1)!);
+      this.#writer.send(command);
+    });
   }
 
   // ioredis gives each reply to its oldest command, but the index names the one that it belongs to.

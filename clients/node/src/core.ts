@@ -1,8 +1,9 @@
 import { setTimeout as sleep } from 'node:timers/promises';
+import { UnavailableError } from './errors.js';
 import type { Link } from './link.js';
 import type { Settings } from './options.js';
 import type { CommandTable } from './request.js';
-import { retryAttempts, type RetryState } from './retry.js';
+import { type RetryState, waitForRetry } from './retry.js';
 import { Router, type RouterListener } from './router.js';
 
 const MOVE_BATCH_SIZE = 500;
@@ -24,8 +25,8 @@ export class Core implements RouterListener {
   commandTable: CommandTable = new Map();
   /** In the order of their latest acquires, so that a second failover starts with the oldest grace periods. */
   readonly sessions = new Map<string, TrackedSession>();
-  /** Has the operations that wait, for each key that has one in progress. */
-  readonly #keyQueues = new Map<string, (() => void)[]>();
+  /** Has the operations that wait, for each key that has one in progress. It is null until another waits. */
+  readonly #keyQueues = new Map<string, (() => void)[] | null>();
 
   constructor(addresses: string[], readonly settings: Settings) {
     this.router = new Router(addresses, settings, this);
@@ -33,26 +34,32 @@ export class Core implements RouterListener {
 
   /** Runs one operation of a key at a time. Otherwise a retry could be applied after a later write. */
   async runInOrder<T>(key: string, operation: () => Promise<T>): Promise<T> {
-    let queue = this.#keyQueues.get(key);
-    if (queue === undefined) this.#keyQueues.set(key, (queue = []));
-    else await new Promise<void>((resolve) => queue!.push(resolve));
+    if (!this.#tryLockKey(key)) await this.#waitForKey(key);
     try {
       return await operation();
     } finally {
-      const startNext = queue.shift();
-      if (startNext) startNext();
-      else this.#keyQueues.delete(key);
+      this.#unlockKey(key);
     }
   }
 
-  /** The timeout starts with this call, and includes the wait for earlier calls on key. */
-  runCall<T>(key: string, isWrite: boolean, attempt: (state: RetryState) => Promise<T>): Promise<T> {
-    const state = this.createRetryState(isWrite);
-    return this.runInOrder(key, () => retryAttempts(this.router, state, attempt));
-  }
-
-  createRetryState(isWrite: boolean): RetryState {
-    return { deadline: performance.now() + this.settings.timeoutMs, isWrite, failureCount: 0, mayHaveApplied: false };
+  /** Like runInOrder, but repeats attempt until it has a final result. The timeout includes the wait for earlier calls on key. */
+  async runCall<T>(key: string, isWrite: boolean, attempt: (state: RetryState) => Promise<T>): Promise<T> {
+    const state: RetryState = { deadline: performance.now() + this.settings.timeoutMs, isWrite, failureCount: 0, mayHaveApplied: false };
+    try {
+      if (!this.#tryLockKey(key)) {
+        await this.#waitForKey(key);
+        if (performance.now() > state.deadline) throw new UnavailableError('the call has timed out behind earlier calls on its key');
+      }
+      for (;;) {
+        try {
+          return await attempt(state);
+        } catch (error) {
+          await waitForRetry(this.router, state, error);
+        }
+      }
+    } finally {
+      this.#unlockKey(key);
+    }
   }
 
   /** A notice can overtake the reply with its token, so it then waits for the acquire in progress. */
@@ -63,6 +70,24 @@ export class Core implements RouterListener {
 
   handleNewLink(link: Link): void {
     void this.#moveSessions(link);
+  }
+
+  #tryLockKey(key: string): boolean {
+    if (this.#keyQueues.has(key)) return false;
+    this.#keyQueues.set(key, null);
+    return true;
+  }
+
+  #waitForKey(key: string): Promise<void> {
+    const queue = this.#keyQueues.get(key) ?? [];
+    this.#keyQueues.set(key, queue);
+    return new Promise((resolve) => queue.push(resolve));
+  }
+
+  #unlockKey(key: string): void {
+    const startNext = this.#keyQueues.get(key)?.shift();
+    if (startNext) startNext();
+    else this.#keyQueues.delete(key);
   }
 
   /** Paces the moves by the faster half of each batch, so that unavailable keys do not slow them down. */

@@ -1,8 +1,9 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { ClusterClock } from './clock.js';
-import { type Command, Connection, type Reply } from './connection.js';
+import { Connection, type Reply } from './connection.js';
 import { UnavailableError } from './errors.js';
 import type { Settings } from './options.js';
+import type { Command } from './writer.js';
 
 const HEARTBEAT_INTERVAL_MS = 500;
 const WATCHDOG_INTERVAL_MS = 250;

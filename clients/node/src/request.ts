@@ -1,6 +1,7 @@
-import type { Command, Reply } from './connection.js';
+import type { Reply } from './connection.js';
 import { CommandError, TransactionError } from './errors.js';
 import { type Link, READ_WEIGHT } from './link.js';
+import type { Command } from './writer.js';
 
 /** A node closes the connection after a command above its limits, which by default are 4 MiB and 65,536 arguments. */
 const MAX_SHARED_REQUEST_BYTES = 2 << 20;

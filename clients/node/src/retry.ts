@@ -18,19 +18,12 @@ export function waitForBackoff(failureCount: number): Promise<void> {
   return sleep(Math.min(MIN_BACKOFF_MS * 2 ** failureCount, MAX_BACKOFF_MS) * (0.5 + Math.random() / 2));
 }
 
-/** Repeats attempt until it has a final result. The error says whether any attempt may have been applied. */
-export async function retryAttempts<T>(router: Router, state: RetryState, attempt: (state: RetryState) => Promise<T>): Promise<T> {
-  if (performance.now() > state.deadline) throw new UnavailableError('the call has timed out behind earlier calls on its key');
-  for (; ; state.failureCount++) {
-    try {
-      return await attempt(state);
-    } catch (error) {
-      if (!(error instanceof RoamError)) throw error;
-      state.mayHaveApplied ||= state.isWrite && error.mayHaveApplied;
-      if (isRetryable(error) && !router.isClosed && performance.now() < state.deadline) await waitForBackoff(state.failureCount);
-      else throw createFinalError(error, state.mayHaveApplied);
-    }
-  }
+/** Throws the call's error if no attempt may follow error. It says whether any attempt may have been applied. */
+export async function waitForRetry(router: Router, state: RetryState, error: unknown): Promise<void> {
+  if (!(error instanceof RoamError)) throw error;
+  state.mayHaveApplied ||= state.isWrite && error.mayHaveApplied;
+  if (!isRetryable(error) || router.isClosed || performance.now() >= state.deadline) throw createFinalError(error, state.mayHaveApplied);
+  await waitForBackoff(state.failureCount++);
 }
 
 function createFinalError(last: RoamError, mayHaveApplied: boolean): RoamError {

@@ -1,11 +1,12 @@
 import { setTimeout as sleep } from 'node:timers/promises';
-import type { Command, Reply } from './connection.js';
+import type { Reply } from './connection.js';
 import type { Core, TrackedSession } from './core.js';
 import { hasCode, isGenerationStale, isRetryable, isTokenFenced, SessionEndedError, StaleGenerationError, UnavailableError } from './errors.js';
 import type { Link } from './link.js';
 import { RecordCalls } from './record.js';
 import { encodeArgument, type RecordCommand, Request, wrapTransaction } from './request.js';
 import { type RetryState, waitForBackoff } from './retry.js';
+import type { Command } from './writer.js';
 
 /** A default generation is cluster time in nanoseconds, rounded down to a millisecond. The digits below count the attempts. */
 const GENERATIONS_PER_MS = 1_000_000n;

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import types
 import unittest
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
@@ -10,6 +11,7 @@ from typing import Any, TypeVar
 import redis.asyncio
 
 import roamkv
+from roamkv.parser import ReplyParser
 
 ADDRESSES = os.environ["ROAMKV_ADDRESSES"].split(",")
 WAIT_TIMEOUT_SECONDS = 120
@@ -23,6 +25,33 @@ async def wait_until(condition: Callable[[], bool]) -> None:
     async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
         while not condition():
             await asyncio.sleep(0.01)
+
+
+class ParserTest(unittest.IsolatedAsyncioTestCase):
+    async def test_replies_may_be_split_at_any_byte(self) -> None:
+        data = (
+            b"*2\r\n:10\r\n:-25\r\n*2\r\n:1\r\n*3\r\n$3\r\n\r\r\n\r\n$-1\r\n+OK\r\n"
+            b"*2\r\n:2\r\n-TRYAGAIN later\r\n*2\r\n:3\r\n:0\r\n-ERR Protocol error\r\n"
+        )
+        for chunk_length in range(1, len(data) + 1):
+            stream, parser = asyncio.StreamReader(), ReplyParser(0)
+            parser.on_connect(types.SimpleNamespace(_reader=stream, encoder=redis.asyncio.Connection().encoder))  # type: ignore[no-untyped-call]
+            feeding = asyncio.create_task(self.feed_chunks(stream, data, chunk_length))
+            self.assertEqual(
+                [repr(await parser.read_numbered_reply()) for _ in range(4)],
+                [*map(repr, [(10, -25), (1, [b"\r\r\n", None, b"OK"]), (2, redis.ResponseError("TRYAGAIN later")), (3, 0)])],
+            )
+            with self.assertRaisesRegex(redis.ResponseError, "^ERR Protocol error$"):
+                await parser.read_numbered_reply()
+            with self.assertRaises(redis.ConnectionError):
+                await parser.read_numbered_reply()
+            await feeding
+
+    async def feed_chunks(self, stream: asyncio.StreamReader, data: bytes, chunk_length: int) -> None:
+        for start in range(0, len(data), chunk_length):
+            stream.feed_data(data[start : start + chunk_length])
+            await asyncio.sleep(0)
+        stream.feed_eof()
 
 
 class ClientTest(unittest.IsolatedAsyncioTestCase):

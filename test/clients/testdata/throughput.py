@@ -1,7 +1,8 @@
-"""Usage: throughput.py MODE ADDRESS SESSION_COUNT WRITE_COUNT. It prints the seconds and the CPU seconds of the writes.
+"""Usage: throughput.py MODE ADDRESS SESSION_COUNT WRITE_COUNT VALUE_BYTES. It prints the seconds and the CPU seconds of the writes.
 
 Each session has one write in progress. MODE is "client", "bare", or "bare-with-id" for redis-py with request ids.
 redis-py would need a connection for each concurrent call, so it sends pipelines, which is its fastest form.
+A write is an HINCRBY if VALUE_BYTES is 0, and otherwise an HSET.
 """
 
 import asyncio
@@ -16,10 +17,11 @@ import roamkv
 
 PIPELINE_LENGTH = 250
 
-mode, address, session_count, write_count = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
+mode, address, session_count, write_count, value_bytes = *sys.argv[1:3], *map(int, sys.argv[3:])
 run_id, request_numbers = uuid.uuid4().hex, itertools.count()
 keys = [f"{run_id}:{index}" for index in range(session_count)]
-counts = range(1, write_count // session_count + 1)
+command_name, value = ("HSET", bytes(value_bytes)) if value_bytes else ("HINCRBY", 1)
+expected_replies = [int(count == 1) if value_bytes else count for count in range(1, write_count // session_count + 1)]
 
 
 async def measure_writers(writers):
@@ -29,29 +31,29 @@ async def measure_writers(writers):
 
 
 async def run_client():
-    async def write_counts(session):
-        for count in counts:
-            assert await session.call("HINCRBY", "messages", 1) == count
+    async def repeat_writes(session):
+        for expected in expected_replies:
+            assert await session.call(command_name, "messages", value) == expected
 
     async with await roamkv.connect(address) as client:
-        await measure_writers(map(write_counts, await asyncio.gather(*map(client.acquire, keys))))
+        await measure_writers(map(repeat_writes, await asyncio.gather(*map(client.acquire, keys))))
 
 
 async def run_bare():
-    async def write_counts(batch):
-        for count in counts:
+    async def repeat_writes(batch):
+        for expected in expected_replies:
             pipeline = bare.pipeline(transaction=False)
             for key, token in batch:
                 prefix = () if mode == "bare" else ("ROAM.ONCE", f"once@{time.time_ns() // 1_000_000}:{run_id}.{next(request_numbers)}")
-                pipeline.execute_command("ROAM.FENCED", token, *prefix, "HINCRBY", key, "messages", 1)
-            assert set(await pipeline.execute()) == {count}
+                pipeline.execute_command("ROAM.FENCED", token, *prefix, command_name, key, "messages", value)
+            assert set(await pipeline.execute()) == {expected}
 
     async with redis.asyncio.Redis.from_url(f"redis://{address}") as bare:
         acquires = bare.pipeline(transaction=False)
         for key in keys:
             acquires.execute_command("ROAM.ACQUIRE", key)
         sessions = list(zip(keys, await acquires.execute()))
-        await measure_writers(write_counts(sessions[start : start + PIPELINE_LENGTH]) for start in range(0, session_count, PIPELINE_LENGTH))
+        await measure_writers(repeat_writes(sessions[start : start + PIPELINE_LENGTH]) for start in range(0, session_count, PIPELINE_LENGTH))
 
 
 asyncio.run(run_client() if mode == "client" else run_bare())

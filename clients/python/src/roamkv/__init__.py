@@ -1,6 +1,7 @@
 """The asyncio session client of roamkv. Start with connect."""
 
 from .client import Client, connect
+from .encoding import Argument
 from .errors import (
     CommandError,
     OutcomeUnknownError,
@@ -12,7 +13,7 @@ from .errors import (
 )
 from .events import RecordEvent
 from .record import QueueEntry, QueuePage, RecordCalls
-from .request import Argument, RecordCommand
+from .request import RecordCommand
 from .session import Session
 from .settings import TlsOptions
 

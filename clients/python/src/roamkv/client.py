@@ -1,14 +1,14 @@
 """The entry points of the package."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, Self
 
-from .connection import Command
 from .core import Core
+from .encoding import encode_arguments
 from .events import EventHandler, receive_events
 from .record import RecordCalls
-from .request import RecordCommand, Request, encode_argument, parse_command_table
-from .retry import RetryState, retry_attempts
+from .request import RecordCommand, Request, parse_command_table
+from .retry import RetryState
 from .session import LeasedSession, Session, SessionCallback
 from .settings import Settings, TlsOptions, log_error, parse_address
 
@@ -18,14 +18,14 @@ class _RecordByKey(RecordCalls):
         super().__init__(key)
         self._core = core
 
-    async def _execute_commands(self, commands: Sequence[RecordCommand], is_transaction: bool) -> Any:
+    def _execute_commands(self, commands: Sequence[RecordCommand], is_transaction: bool) -> Awaitable[Any]:
         router = self._core.router
         request = Request(self._core.command_table, self._encoded_key, commands, is_transaction)
 
         async def attempt(state: RetryState) -> Any:
             return await request.send_attempt(await router.get_link(state.deadline), state.get_request_prefix(router))
 
-        return await self._core.run_call(self._encoded_key, request.is_write, attempt)
+        return self._core.run_call(self._key_bytes, request.is_write, attempt)
 
 
 class Client:
@@ -74,13 +74,13 @@ class Client:
                 exception, it runs again after a second.
             on_lost: The same, but it runs once if the session ends without release or abandon, as after a takeover.
         """
-        options: Command = () if will is None else (b"ONLOSS", encode_argument(will))
+        options = () if will is None else encode_arguments("ONLOSS", will)
         if grace_seconds is not None:
-            options += (b"GRACE", b"%d" % round(grace_seconds * 1000))
+            options += encode_arguments("GRACE", round(grace_seconds * 1000))
         if reports_expiry:
-            options += (b"ONEXPIRY",)
+            options += encode_arguments("ONEXPIRY")
         if on_change is not None:
-            options += (b"CHANGES",)
+            options += encode_arguments("CHANGES")
         session = LeasedSession(self._core, key, options, on_change, on_lost)
         await session.acquire(generation, commands)
         return session
@@ -135,10 +135,10 @@ async def connect(
     core = Core(address_list, settings)
 
     async def list_commands(state: RetryState) -> Any:
-        return await (await core.router.get_link(state.deadline)).send_commands([(b"COMMAND",)])
+        return await (await core.router.get_link(state.deadline)).send_commands([encode_arguments("COMMAND")])
 
     try:
-        core.command_table = parse_command_table(await retry_attempts(core.router, core.create_retry_state(False), list_commands))
+        core.command_table = parse_command_table(await core.run_call(b"", False, list_commands))
     except BaseException:
         await core.close()
         raise

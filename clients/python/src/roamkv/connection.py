@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from typing import Any
 
 import redis.asyncio.connection as redis_connection
 from redis.exceptions import RedisError, ResponseError
 
+from .encoding import Argument, Command, encode_arguments, join_commands
 from .errors import CommandError, OutcomeUnknownError, UnavailableError, is_access_denied, parse_error_reply
+from .parser import ReplyParser
 from .settings import Settings, parse_address
 from .tasks import TaskSet
 
@@ -18,19 +19,9 @@ CLOSE_TIMEOUT_SECONDS = 1
 # The callers run after this many replies, so that the node has their next commands while the rest are parsed.
 REPLIES_PER_TURN = 128
 
-Command = tuple[bytes, ...]
-
-
-class _VerbatimParser(redis_connection.DefaultParser):  # type: ignore[misc,valid-type]
-    """Keeps the first word of an error reply, which redis-py removes from those that it knows."""
-
-    @classmethod
-    def parse_error(cls, response: str) -> ResponseError:
-        return ResponseError(response)
-
 
 def _create_socket(address: str, settings: Settings) -> redis_connection.AbstractConnection:
-    options: dict[str, Any] = {"protocol": 2, "parser_class": _VerbatimParser, "socket_timeout": None}
+    options: dict[str, Any] = {"protocol": 2, "parser_class": ReplyParser, "socket_timeout": None}
     target = parse_address(address)
     if target is None:
         return redis_connection.UnixDomainSocketConnection(path=address, **options)
@@ -47,22 +38,6 @@ def _list_handshake_commands(settings: Settings) -> list[tuple[str, ...]]:
     return [("AUTH", settings.username or "default", settings.password), *commands] if settings.password else commands
 
 
-def _encode_commands(commands: list[Command]) -> bytes:
-    """The encoder of redis-py checks the type of each argument, which took a fifth of the time of a call."""
-    pieces = []
-    for command in commands:
-        pieces.append(b"*%d\r\n" % len(command))
-        pieces += [b"$%d\r\n%b\r\n" % (len(argument), argument) for argument in command]
-    return b"".join(pieces)
-
-
-@dataclass(slots=True)
-class _PendingBatch:
-    reply: asyncio.Future[Any]
-    last_index: int
-    weight: int
-
-
 class Connection:
     """A socket in the mode ROAM.UNORDERED, so that no reply waits for another. It never reconnects or resends."""
 
@@ -77,7 +52,8 @@ class Connection:
         self._socket = _create_socket(address, settings)
         self._on_close = on_close
         self._loop = asyncio.get_running_loop()
-        self._pending: dict[int, _PendingBatch] = {}
+        # Maps the index of a command to the result of its batch, the batch's last index, and the command's weight.
+        self._pending: dict[int, tuple[asyncio.Future[Any], int, int]] = {}
         self._next_index = 0
         self._unsent: list[Command] = []
         self._has_unsent = asyncio.Event()
@@ -87,14 +63,19 @@ class Connection:
         """Send the commands without another in between. The result is the last reply or the first error."""
         if self.close_cause is not None:
             raise UnavailableError(f"no connection to {self.address}: {self.close_cause}")
-        batch = _PendingBatch(self._loop.create_future(), self._next_index + len(commands) - 1, weight)
+        if not self._unsent:
+            self._has_unsent.set()
+        result = self._loop.create_future()
+        pending = result, self._next_index + len(commands) - 1, weight
         for command in commands:
-            self._pending[self._next_index] = batch
+            self._pending[self._next_index] = pending
             self._next_index += 1
             self.load += weight
             self._unsent.append(command)
-        self._has_unsent.set()
-        return batch.reply
+        return result
+
+    def send_command(self, *arguments: Argument) -> asyncio.Future[Any]:
+        return self.send_commands([encode_arguments(*arguments)])
 
     def close(self, cause: Exception) -> None:
         if self.close_cause is not None:
@@ -102,9 +83,9 @@ class Connection:
         self.close_cause = cause
         if self._task is not asyncio.current_task():
             self._task.cancel()
-        for batch in self._pending.values():
-            if not batch.reply.done():
-                batch.reply.set_exception(self._create_close_error(cause))
+        for result, _, _ in self._pending.values():
+            if not result.done():
+                result.set_exception(self._create_close_error(cause))
         self._pending.clear()
         self._on_close(self)
 
@@ -143,24 +124,26 @@ class Connection:
             while await self._has_unsent.wait() and self._socket.is_connected:
                 self._has_unsent.clear()
                 commands, self._unsent = self._unsent, []
-                await self._socket.send_packed_command(_encode_commands(commands), check_health=False)
+                await self._socket.send_packed_command(join_commands(commands), check_health=False)
         except RedisError as error:
             self.close(error)
 
     async def _read_replies(self) -> None:
+        parser = self._socket._parser
+        assert isinstance(parser, ReplyParser)
         for reply_count in itertools.count(1):
             if reply_count % REPLIES_PER_TURN == 0:
                 await asyncio.sleep(0)
-            index, reply = await self._socket.read_response(disconnect_on_error=False)
-            batch = self._pending.pop(index)
-            self.load -= batch.weight
+            index, reply = await parser.read_numbered_reply()
+            result, last_index, weight = self._pending.pop(index)
+            self.load -= weight
             self.silent_seconds = 0
-            if batch.reply.done():
+            if result.done():
                 continue
             if isinstance(reply, ResponseError):
-                batch.reply.set_exception(parse_error_reply(str(reply)))
-            elif index == batch.last_index:
-                batch.reply.set_result(reply)
+                result.set_exception(parse_error_reply(str(reply)))
+            elif index == last_index:
+                result.set_result(reply)
 
 
 def convert_errors(replies: list[Any]) -> list[Any]:

@@ -3,15 +3,16 @@
 import asyncio
 import contextlib
 import inspect
+import math
 from collections import deque
 from collections.abc import Callable
 from time import monotonic
 from typing import Any, Protocol, TypeVar
 
-from .errors import UnavailableError
+from .errors import RoamError, UnavailableError
 from .link import Link
 from .request import CommandTable
-from .retry import Attempt, RetryState, retry_attempts
+from .retry import Attempt, RetryState, wait_for_retry
 from .router import Router
 from .settings import Settings
 from .tasks import TaskSet
@@ -51,10 +52,15 @@ class Core:
         # Has an entry for each key with an operation in progress. It is None until another waits.
         self._key_queues: dict[bytes, deque[asyncio.Future[None]] | None] = {}
 
-    async def lock_key(self, key: bytes) -> None:
+    def try_lock_key(self, key: bytes) -> bool:
+        if key in self._key_queues:
+            return False
+        self._key_queues[key] = None
+        return True
+
+    async def lock_key(self, key: bytes, deadline: float = math.inf) -> None:
         """Admit one operation of key at a time. Otherwise a retry could be applied after a later write."""
-        if key not in self._key_queues:
-            self._key_queues[key] = None
+        if self.try_lock_key(key):
             return
         queue = self._key_queues[key] = self._key_queues[key] or deque()
         queue.append(turn := asyncio.get_running_loop().create_future())
@@ -64,6 +70,9 @@ class Core:
             if not turn.cancelled():
                 self.unlock_key(key)
             raise
+        if monotonic() > deadline:
+            self.unlock_key(key)
+            raise UnavailableError("the call has timed out behind earlier calls on its key")
 
     def unlock_key(self, key: bytes) -> None:
         queue = self._key_queues[key]
@@ -74,18 +83,17 @@ class Core:
         del self._key_queues[key]
 
     async def run_call(self, key: bytes, is_write: bool, attempt: Attempt[T]) -> T:
-        """The timeout starts with this call, and includes the wait for earlier calls on key."""
-        state = self.create_retry_state(is_write)
-        await self.lock_key(key)
+        """Repeat attempt until it has a final result. The timeout includes the wait for earlier calls on key."""
+        state = RetryState(monotonic() + self.settings.timeout_seconds, is_write)
+        await self.lock_key(key, state.deadline)
         try:
-            if monotonic() > state.deadline:
-                raise UnavailableError("the call has timed out behind earlier calls on its key")
-            return await retry_attempts(self.router, state, attempt)
+            while True:
+                try:
+                    return await attempt(state)
+                except RoamError as error:
+                    await wait_for_retry(self.router, state, error)
         finally:
             self.unlock_key(key)
-
-    def create_retry_state(self, is_write: bool) -> RetryState:
-        return RetryState(monotonic() + self.settings.timeout_seconds, is_write)
 
     async def close(self) -> None:
         self.tasks.cancel_tasks()

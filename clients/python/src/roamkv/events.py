@@ -12,7 +12,7 @@ from .link import Link
 from .retry import wait_for_backoff
 
 EVENT_WAIT_SECONDS = 1
-RECEIVE_COMMAND = b"ROAM.EVENTS", b"%d" % (EVENT_WAIT_SECONDS * 1000), b"COUNT", b"128"
+MAX_EVENT_COUNT = 128
 
 
 class RecordEvent(NamedTuple):
@@ -46,7 +46,7 @@ async def _receive_from_link(core: Core, link: Link, handler: EventHandler) -> N
     link.user_count += 1
     try:
         while link is core.router.current:
-            events = await connection.send_commands([RECEIVE_COMMAND])
+            events = await connection.send_command("ROAM.EVENTS", EVENT_WAIT_SECONDS * 1000, "COUNT", MAX_EVENT_COUNT)
             await asyncio.gather(*(_handle_event(core, connection, handler, event) for event in events))
     finally:
         link.user_count -= 1
@@ -62,7 +62,7 @@ async def _handle_event(core: Core, connection: Connection, handler: EventHandle
         core.settings.on_error(error)
         return
     try:
-        await connection.send_commands([(b"ROAM.ACK", key, token, kind)])
+        await connection.send_command("ROAM.ACK", key, token, kind)
     except RoamError as error:
         # The cluster repeats an event whose acknowledgement is lost.
         if not is_retryable(error):

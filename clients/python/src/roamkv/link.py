@@ -7,7 +7,8 @@ from time import monotonic
 from typing import Any
 
 from .clock import ClusterClock
-from .connection import Command, Connection
+from .connection import Connection
+from .encoding import Command
 from .errors import RoamError, UnavailableError
 from .settings import Settings
 from .tasks import TaskSet
@@ -17,7 +18,7 @@ WATCHDOG_INTERVAL_SECONDS = 0.25
 MIN_OPEN_TIMEOUT_SECONDS = 5
 # A connection that has had no reply for this time gets a PING. After twice this time it counts as broken.
 PING_DELAY_SECONDS = 10
-NOTICE_WAIT_MILLISECONDS = b"5000"
+NOTICE_WAIT_MILLISECONDS = 5000
 # A node stops reading from a connection that has 1,024 commands or 64 reads in progress.
 MAX_CONNECTION_LOAD = 1000
 READ_WEIGHT = 16
@@ -149,7 +150,7 @@ class Link:
     async def _create_lease(self) -> bytes:
         connection = self.open_connection()
         try:
-            lease: bytes = await connection.send_commands([(b"ROAM.LEASE", b"%d" % round(self._settings.lease_seconds * 1000))])
+            lease: bytes = await connection.send_command("ROAM.LEASE", round(self._settings.lease_seconds * 1000))
         except BaseException as error:
             # The callers that wait for the lock share the failure, instead of opening a connection each.
             self._lease_failure = (monotonic(), error) if isinstance(error, RoamError) else None
@@ -161,7 +162,7 @@ class Link:
     async def _receive_notices(self, connection: Connection, lease: bytes) -> None:
         cursor = 0
         while True:
-            cursor, notices = await connection.send_commands([(b"ROAM.NOTICES", lease, b"%d" % cursor, NOTICE_WAIT_MILLISECONDS)])
+            cursor, notices = await connection.send_command("ROAM.NOTICES", lease, cursor, NOTICE_WAIT_MILLISECONDS)
             for key, token, reason in notices:
                 self._on_notice(key, token, reason)
 
@@ -173,10 +174,10 @@ class Link:
 
     async def _send_heartbeat(self) -> None:
         """ROAM.NODES fails on a node that is cut off."""
-        self.is_draining = b"roamkv_draining:1" in await self._control.send_commands([(b"INFO", b"server")])
-        self.member_addresses = [member[2].decode() for member in await self._control.send_commands([(b"ROAM.NODES",)])]
+        self.is_draining = b"roamkv_draining:1" in await self._control.send_command("INFO", "server")
+        self.member_addresses = [member[2].decode() for member in await self._control.send_command("ROAM.NODES")]
         sent_at = monotonic()
-        seconds, microseconds = await self._control.send_commands([(b"TIME",)])
+        seconds, microseconds = await self._control.send_command("TIME")
         self._clock.add_sample(int(seconds) + int(microseconds) / 1e6, sent_at)
 
     async def _watch_silence(self) -> None:
@@ -190,4 +191,4 @@ class Link:
                     connection.close(TimeoutError(f"no reply for {timeout_seconds} s"))
                 elif connection.silent_seconds == PING_DELAY_SECONDS and connection is not self._control:
                     with contextlib.suppress(UnavailableError):
-                        connection.send_commands([(b"PING",)]).cancel()
+                        connection.send_command("PING").cancel()

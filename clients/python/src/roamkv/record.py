@@ -1,10 +1,11 @@
 """The calls that sessions and keys have in common."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from typing import Any, NamedTuple
 
-from .request import Argument, RecordCommand
+from .encoding import Argument, encode_argument
+from .request import RecordCommand
 
 
 class QueueEntry(NamedTuple):
@@ -29,10 +30,11 @@ class RecordCalls(ABC):
         if not isinstance(key, str):
             raise TypeError(f"key has the type {type(key).__name__}, but must be str")
         self.key = key
-        self._encoded_key = key.encode()
+        self._key_bytes = key.encode()
+        self._encoded_key = encode_argument(key)
 
     @abstractmethod
-    async def _execute_commands(self, commands: Sequence[RecordCommand], is_transaction: bool) -> Any: ...
+    def _execute_commands(self, commands: Sequence[RecordCommand], is_transaction: bool) -> Awaitable[Any]: ...
 
     async def call(self, name: str, *arguments: Argument) -> Any:
         """Run a Redis command, and insert the key after its name. A write is applied at most once.

@@ -1,47 +1,37 @@
 """The encoding of calls."""
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from typing import Any
 
-from .connection import Command, convert_errors
+from .connection import convert_errors
+from .encoding import Argument, BulkString, Command, encode_argument
 from .errors import CommandError, TransactionError
 from .link import READ_WEIGHT, Link
 
-Argument = str | bytes | bytearray | memoryview | int | float
 RecordCommand = tuple[str, *tuple[Argument, ...]]
 """A Redis command without its key, such as ("HINCRBY", "messages", 1)."""
-CommandTable = dict[str, bool]
-"""Maps the name of each command on one key to whether it writes."""
+CommandTable = dict[str, tuple[BulkString, bool]]
+"""Maps the name of each command on one key to its encoding and whether it writes."""
 
 # A node closes the connection after a command above its limits, which by default are 4 MiB and 65,536 arguments.
 MAX_SHARED_REQUEST_BYTES = 2 << 20
 ARGUMENT_OVERHEAD_BYTES = 64
 # These would change the state of a shared connection, or bypass the sessions.
 RESERVED_COMMANDS = {b"watch", b"roam.acquire", b"roam.release", b"roam.ack"}
-
-
-def encode_argument(value: Argument) -> bytes:
-    """Copy mutable bytes, because a retry must send the same ones."""
-    if isinstance(value, str):
-        return value.encode()
-    if isinstance(value, (int, float)) and not isinstance(value, bool):
-        return str(value).encode()
-    if isinstance(value, (bytes, bytearray, memoryview)):
-        return bytes(value)
-    raise TypeError(f"an argument has the type {type(value).__name__}, but must be str, bytes, int or float")
+MULTI, EXEC = encode_argument("MULTI"), encode_argument("EXEC")
 
 
 def parse_command_table(reply: list[Any]) -> CommandTable:
     """Parse the reply of COMMAND."""
     return {
-        name.decode().upper(): b"write" in flags
+        name.decode().upper(): (encode_argument(name.upper()), b"write" in flags)
         for name, _, flags, first_key_index, *_ in reply
         if first_key_index == 1 and name not in RESERVED_COMMANDS
     }
 
 
 def wrap_transaction(commands: Sequence[Command], prefix: Command) -> list[Command]:
-    return [(b"MULTI",), *commands, (*prefix, b"EXEC")]
+    return [(MULTI,), *commands, (*prefix, EXEC)]
 
 
 class Request:
@@ -49,30 +39,35 @@ class Request:
 
     __slots__ = ("_is_transaction", "_size", "_weight", "commands", "is_write")
 
-    def __init__(self, table: CommandTable, key: bytes, commands: Sequence[RecordCommand], is_transaction: bool) -> None:
+    def __init__(self, table: CommandTable, key: BulkString, commands: Sequence[RecordCommand], is_transaction: bool) -> None:
         self.commands: list[Command] = []
         self.is_write, self._weight, self._size, self._is_transaction = False, 1, 0, is_transaction
         for command in commands:
-            is_write = table.get(command[0].upper())
-            if is_write is None:
+            entry = table.get(command[0]) or table.get(command[0].upper())
+            if entry is None:
                 raise CommandError(f"ERR {command[0]!r} is not a command on one record")
+            name, is_write = entry
             if is_write:
                 self.is_write = True
             else:
                 self._weight = READ_WEIGHT
-            encoded = (command[0].encode(), key, *map(encode_argument, command[1:]))
-            self._size += sum(map(len, encoded)) + len(encoded) * ARGUMENT_OVERHEAD_BYTES
-            self.commands.append(encoded)
+            encoded = [name, key]
+            self._size += len(key) + 2 * ARGUMENT_OVERHEAD_BYTES
+            for value in command[1:]:
+                encoded.append(argument := encode_argument(value))
+                self._size += len(argument) + ARGUMENT_OVERHEAD_BYTES
+            self.commands.append(tuple(encoded))
 
-    async def send_attempt(self, link: Link, prefix: Command) -> Any:
+    def send_attempt(self, link: Link, prefix: Command) -> Awaitable[Any]:
         """prefix has the words of ROAM.FENCED and ROAM.ONCE."""
         batch = wrap_transaction(self.commands, prefix) if self._is_transaction else [prefix + self.commands[0]]
-        is_large = self._size > MAX_SHARED_REQUEST_BYTES
-        last_reply = await (link.send_separately(batch) if is_large else link.send_commands(batch, self._weight))
-        if not self._is_transaction:
-            return last_reply
-        replies = convert_errors(last_reply)
-        for reply in replies:
-            if isinstance(reply, CommandError):
-                raise TransactionError(replies, reply)
-        return replies
+        reply = link.send_separately(batch) if self._size > MAX_SHARED_REQUEST_BYTES else link.send_commands(batch, self._weight)
+        return _check_transaction_reply(reply) if self._is_transaction else reply
+
+
+async def _check_transaction_reply(exec_reply: Awaitable[list[Any]]) -> list[Any]:
+    replies = convert_errors(await exec_reply)
+    for reply in replies:
+        if isinstance(reply, CommandError):
+            raise TransactionError(replies, reply)
+    return replies

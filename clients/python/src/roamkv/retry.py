@@ -7,12 +7,14 @@ from dataclasses import dataclass
 from time import monotonic
 from typing import TypeVar
 
+from .encoding import Command, encode_argument
 from .errors import OutcomeUnknownError, RoamError, UnavailableError, is_retryable
 from .router import Router
 
 MIN_BACKOFF_SECONDS = 0.01
 MAX_BACKOFF_SECONDS = 1
 MAX_BACKOFF_EXPONENT = 10
+ONCE = encode_argument("ROAM.ONCE")
 
 T = TypeVar("T")
 
@@ -25,14 +27,13 @@ class RetryState:
     is_write: bool
     failure_count: int = 0
     may_have_applied: bool = False
-    request_id: bytes | None = None
+    request_prefix: Command = ()
 
-    def get_request_prefix(self, router: Router) -> tuple[bytes, ...]:
+    def get_request_prefix(self, router: Router) -> Command:
         """Return the words of ROAM.ONCE, which are the same for all attempts of a write."""
-        if not self.is_write:
-            return ()
-        self.request_id = self.request_id or router.clock.create_request_id()
-        return b"ROAM.ONCE", self.request_id
+        if self.is_write and not self.request_prefix:
+            self.request_prefix = ONCE, encode_argument(router.clock.create_request_id())
+        return self.request_prefix
 
 
 Attempt = Callable[[RetryState], Awaitable[T]]
@@ -43,17 +44,13 @@ async def wait_for_backoff(failure_count: int) -> None:
     await asyncio.sleep(backoff_seconds * random.uniform(0.5, 1))
 
 
-async def retry_attempts(router: Router, state: RetryState, attempt: Attempt[T]) -> T:
-    """Repeat attempt until it has a final result. The error says whether any attempt may have been applied."""
-    while True:
-        try:
-            return await attempt(state)
-        except RoamError as error:
-            state.may_have_applied |= state.is_write and error.may_have_applied
-            if not is_retryable(error) or router.is_closed or monotonic() >= state.deadline:
-                if isinstance(error, UnavailableError | OutcomeUnknownError) and error.may_have_applied != state.may_have_applied:
-                    raise (OutcomeUnknownError if state.may_have_applied else UnavailableError)(str(error)) from error
-                error.may_have_applied = state.may_have_applied
-                raise
-        await wait_for_backoff(state.failure_count)
-        state.failure_count += 1
+async def wait_for_retry(router: Router, state: RetryState, error: RoamError) -> None:
+    """Raise the call's error if no attempt may follow error. It says whether any attempt may have been applied."""
+    state.may_have_applied |= state.is_write and error.may_have_applied
+    if not is_retryable(error) or router.is_closed or monotonic() >= state.deadline:
+        if isinstance(error, UnavailableError | OutcomeUnknownError) and error.may_have_applied != state.may_have_applied:
+            raise (OutcomeUnknownError if state.may_have_applied else UnavailableError)(str(error)) from error
+        error.may_have_applied = state.may_have_applied
+        raise error
+    await wait_for_backoff(state.failure_count)
+    state.failure_count += 1

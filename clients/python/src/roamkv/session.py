@@ -7,8 +7,8 @@ from collections.abc import Callable, Sequence
 from time import monotonic
 from typing import Any
 
-from .connection import Command
 from .core import Core, run_callback
+from .encoding import Command, encode_arguments
 from .errors import (
     CommandError,
     OutcomeUnknownError,
@@ -24,7 +24,7 @@ from .errors import (
 from .link import Link
 from .record import RecordCalls
 from .request import RecordCommand, Request, wrap_transaction
-from .retry import RetryState, wait_for_backoff
+from .retry import RetryState, wait_for_backoff, wait_for_retry
 
 # A default generation is cluster time in nanoseconds, rounded down to a millisecond. The digits below count the attempts.
 GENERATIONS_PER_MILLISECOND = 1_000_000
@@ -75,6 +75,7 @@ class LeasedSession(Session):
         self.is_ended, self.initial_replies, self.generation = False, [], 0
         self._core, self._options, self._on_change, self._on_lost = core, options, on_change, on_lost
         self._token = b"0"
+        self._fence_prefix: Command = ()
         # Is None if the handle has ended, or may have been replaced by a continuation without a reply.
         self._link: Link | None = None
         self._attempt_count = 0
@@ -104,7 +105,7 @@ class LeasedSession(Session):
         await asyncio.shield(self._start_end(()))
 
     async def abandon(self) -> None:
-        await asyncio.shield(self._start_end((b"ABANDON",)))
+        await asyncio.shield(self._start_end(encode_arguments("ABANDON")))
 
     def handle_notice(self, token: bytes, reason: bytes) -> bool:
         """Return False if token is not the session's."""
@@ -127,8 +128,8 @@ class LeasedSession(Session):
             self._core.tasks.start_task(self._run_callback(self._on_lost))
 
     async def _repeat_acquire(self, generation: int | None, commands: Sequence[RecordCommand]) -> None:
-        core, key = self._core, self._encoded_key
-        initial_commands = Request(core.command_table, key, commands, True).commands
+        core, key = self._core, self._key_bytes
+        initial_commands = Request(core.command_table, self._encoded_key, commands, True).commands
         tolerance_end = monotonic() + CLOCK_TOLERANCE_SECONDS
         self.generation = self._read_generation() if generation is None else generation
 
@@ -157,28 +158,36 @@ class LeasedSession(Session):
         await core.run_call(key, True, attempt)
 
     async def _execute_commands(self, commands: Sequence[RecordCommand], is_transaction: bool) -> Any:
+        """Has its own loop, because Core.run_call and a closure would add a tenth to the time of a call."""
         if self._is_ending:
             raise self._create_ended_error()
         core = self._core
         request = Request(core.command_table, self._encoded_key, commands, is_transaction)
+        state = RetryState(monotonic() + core.settings.timeout_seconds, request.is_write)
+        if not core.try_lock_key(self._key_bytes):
+            await core.lock_key(self._key_bytes, state.deadline)
+        try:
+            while True:
+                try:
+                    link = self._get_open_link() or await self._restore_handle(state)
+                    # After the end, a repeat under the last token still tells whether an earlier attempt was applied.
+                    if self.is_ended and not state.may_have_applied:
+                        raise self._create_ended_error()
+                    return await request.send_attempt(link, self._fence_prefix + state.get_request_prefix(core.router))
+                except RoamError as error:
+                    await wait_for_retry(core.router, state, self._handle_call_error(state, error))
+        finally:
+            core.unlock_key(self._key_bytes)
 
-        async def attempt(state: RetryState) -> Any:
-            link = self._get_open_link() or await self._restore_handle(state)
-            # After the end, a repeat under the last token still tells whether an earlier attempt was applied.
-            if self.is_ended and not state.may_have_applied:
-                raise self._create_ended_error()
-            try:
-                return await request.send_attempt(link, (b"ROAM.FENCED", self._token, *state.get_request_prefix(core.router)))
-            except CommandError as error:
-                if not is_token_fenced(error):
-                    raise
-                state.may_have_applied = False
-                if self.is_ended:
-                    raise self._create_ended_error() from None
-                self._handle_end_of_handle()
-                raise UnavailableError(str(error)) from None
-
-        return await core.run_call(self._encoded_key, request.is_write, attempt)
+    def _handle_call_error(self, state: RetryState, error: RoamError) -> RoamError:
+        """Return the error of the attempt. A refused token proves that no attempt was applied."""
+        if not is_token_fenced(error):
+            return error
+        state.may_have_applied = False
+        if self.is_ended:
+            return self._create_ended_error()
+        self._handle_end_of_handle()
+        return UnavailableError(str(error))
 
     def _read_generation(self) -> int:
         return self._core.router.clock.read_milliseconds() * GENERATIONS_PER_MILLISECOND
@@ -197,10 +206,10 @@ class LeasedSession(Session):
         self._link = link
 
     def _attach_handle(self, link: Link, token: bytes) -> None:
-        self._token = token
+        self._token, self._fence_prefix = token, encode_arguments("ROAM.FENCED", token)
         self._set_link(link)
-        self._core.sessions.pop(self._encoded_key, None)
-        self._core.sessions[self._encoded_key] = self
+        self._core.sessions.pop(self._key_bytes, None)
+        self._core.sessions[self._key_bytes] = self
         # Writes by key cause no notice while the record has no handle.
         self._report_change()
         if link is not self._core.router.current:
@@ -209,8 +218,8 @@ class LeasedSession(Session):
     def _mark_ended(self) -> None:
         self.is_ended = True
         self._set_link(None)
-        if self._core.sessions.get(self._encoded_key) is self:
-            del self._core.sessions[self._encoded_key]
+        if self._core.sessions.get(self._key_bytes) is self:
+            del self._core.sessions[self._key_bytes]
 
     def _handle_end_of_handle(self) -> None:
         """A drain, an expired lease and a continuation also end a handle. Only a refused IFTOKEN proves a loss."""
@@ -222,7 +231,7 @@ class LeasedSession(Session):
             lease = await link.get_lease()
         except OutcomeUnknownError as error:
             raise UnavailableError(str(error)) from error
-        return b"ROAM.ACQUIRE", self._encoded_key, b"LEASE", lease, b"GENERATION", b"%d" % self.generation, *self._options
+        return encode_arguments("ROAM.ACQUIRE", self.key, "LEASE", lease, "GENERATION", self.generation) + self._options
 
     async def _send_acquire(self, link: Link, commands: Sequence[Command]) -> Any:
         try:
@@ -237,7 +246,7 @@ class LeasedSession(Session):
         """Make one attempt to continue the token on link. It requires the lock of the key."""
         acquire = await self._build_acquire(link)
         self._attempt_count += 1
-        condition = b"IFTOKEN", self._token, b"ATTEMPT", self._core.router.clock.client_id, b"%d" % self._attempt_count
+        condition = encode_arguments("IFTOKEN", self._token, "ATTEMPT", self._core.router.clock.client_id, self._attempt_count)
         try:
             self._attach_handle(link, await self._send_acquire(link, [acquire + condition]))
         except (CommandError, OutcomeUnknownError, asyncio.CancelledError) as error:
@@ -276,12 +285,12 @@ class LeasedSession(Session):
         self._move = None
 
     async def _attempt_move(self) -> None:
-        await self._core.lock_key(self._encoded_key)
+        await self._core.lock_key(self._key_bytes)
         try:
             if target := self._find_move_target():
                 await self._continue_token(target)
         finally:
-            self._core.unlock_key(self._encoded_key)
+            self._core.unlock_key(self._key_bytes)
 
     def _start_end(self, options: Command) -> asyncio.Task[None]:
         self._on_change, self._on_lost, self._is_ending = None, None, True
@@ -297,14 +306,14 @@ class LeasedSession(Session):
             link = self._get_open_link() or await self._restore_handle(state)
             try:
                 if not self.is_ended:
-                    await link.send_commands([(b"ROAM.RELEASE", self._encoded_key, self._token, *options)])
+                    await link.send_commands([encode_arguments("ROAM.RELEASE", self.key, self._token) + options])
             except CommandError as error:
                 if not is_token_fenced(error):
                     raise
             self._mark_ended()
 
         try:
-            await self._core.run_call(self._encoded_key, True, attempt)
+            await self._core.run_call(self._key_bytes, True, attempt)
         except RoamError as error:
             # The lease would keep the handle for ever, so the attempts outlast the caller's timeout.
             if is_retryable(error) and not self._core.router.is_closed:
