@@ -89,6 +89,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         await self.get_error(TypeError, record.call("SET", True))
         await self.get_error(ValueError, roamkv.connect("host"))
         await self.get_error(ValueError, roamkv.connect(ADDRESSES, lease_seconds=0.005))
+        self.assertRaisesRegex(ValueError, "absent.pem", roamkv.TlsOptions, ca_file="absent.pem")
         for name in ("WATCH", "QUIT", "ROAM.ACQUIRE", "LPUSH"):
             self.assertEqual(await self.get_code(record.call(name)), "ERR")
         await record.call("SET", "text")

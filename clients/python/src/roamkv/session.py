@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import operator
 from abc import abstractmethod
 from collections.abc import Callable, Sequence
 from time import monotonic
@@ -131,7 +132,7 @@ class LeasedSession(Session):
         core, key = self._core, self._key_bytes
         initial_commands = Request(core.command_table, self._encoded_key, commands, True).commands
         tolerance_end = monotonic() + CLOCK_TOLERANCE_SECONDS
-        self.generation = self._read_generation() if generation is None else generation
+        self.generation = self._read_generation() if generation is None else operator.index(generation)
 
         async def attempt(state: RetryState) -> None:
             link = await core.router.get_link(state.deadline)

@@ -1,6 +1,7 @@
 """The options of a client, and its addresses."""
 
 import logging
+import os
 import re
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -15,6 +16,11 @@ class TlsOptions:
     """Enables TLS on TCP connections. The authorities in ca_file are trusted besides the system's."""
 
     ca_file: str | None = None
+
+    def __post_init__(self) -> None:
+        # redis-py would report this as a failure to connect, after the timeout.
+        if self.ca_file is not None and not os.path.exists(self.ca_file):
+            raise ValueError(f"ca_file {self.ca_file!r} does not exist")
 
 
 def log_error(error: Exception) -> None:
