@@ -19,6 +19,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
 	"github.com/roamkv/roamkv/internal/support/durablefile"
+	"github.com/roamkv/roamkv/internal/support/textfile"
 )
 
 const (
@@ -71,7 +72,7 @@ func (p *changePrinter) parseFlags() error {
 	if p.cursorFile == "" {
 		return nil
 	}
-	content, err := os.ReadFile(p.cursorFile)
+	content, err := textfile.Read(p.cursorFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := os.Stat(filepath.Dir(p.cursorFile)); err != nil {
 			return fmt.Errorf("--cursor-file %q cannot be created: %w", p.cursorFile, err)

@@ -48,6 +48,9 @@ func TestChangesPrintsLinesAndContinuesFromCursor(t *testing.T) {
 
 	_, err = served.Delete(t.Context(), "empty")
 	require.NoError(t, err)
+	savedCursor, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, []byte("\ufeff\r\n"+string(savedCursor)+"\r\n"), 0o600)) // as an editor may save it
 	require.Equal(t, true, readLines("--cursor-file", path)["empty"]["deleted"])
 	require.Equal(t, true, readLines("--cursor", lines["empty"]["cursor"].(string), "--prefix", "e")["empty"]["deleted"])
 	require.Empty(t, readLines("--cursor", lines["empty"]["cursor"].(string), "--prefix", "other"))
