@@ -99,7 +99,7 @@ func writeBackup(command *cobra.Command, source backup.Connection, path string, 
 	}
 	errExists := withExitCode(exitUsage, fmt.Errorf("%s exists; choose another name, or pass --overwrite", path))
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return backup.Summary{}, withExitCode(exitUsage, fmt.Errorf("%s exists and is not a regular file or a pipe", path))
+		return backup.Summary{}, withExitCode(exitUsage, fmt.Errorf("%s exists and is not a regular file or a pipe; only --follow writes to a directory", path))
 	} else if err == nil && !isOverwrite {
 		return backup.Summary{}, errExists
 	}

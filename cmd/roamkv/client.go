@@ -60,12 +60,29 @@ func addClientFlags(command *cobra.Command, defaultTimeout time.Duration, run fu
 		if reply, found := errors.AsType[*admin.Error](err); found && (reply.IsUnanswered || reply.Code == admin.CodeUnavailable) {
 			return addDiagnosis(command.Context(), client, err, reply.IsUnanswered)
 		}
-		if reply, found := errors.AsType[*admin.Error](err); found && reply.Code == admin.CodeUnauthorized && f.passwordFile == "" {
-			return fmt.Errorf("%w; pass --password-file with the node's password_file or, if it has none, the file \"password\" in its data directory", err)
+		if isUnauthorized(err) {
+			return f.explainRefusedLogin(err)
 		}
 		return err
 	}
 	return f
+}
+
+func isUnauthorized(err error) bool {
+	reply, found := errors.AsType[*admin.Error](err)
+	return found && reply.Code == admin.CodeUnauthorized
+}
+
+// explainRefusedLogin names the flags that may be missing. The result does not wrap err, so that only one cluster's flags are named.
+func (f *clientFlags) explainRefusedLogin(err error) error {
+	message := err.Error()
+	if f.passwordFile == "" {
+		message += fmt.Sprintf("; pass --%spassword-file with the node's password_file or, if it has none, the file \"password\" in its data directory", f.flagPrefix)
+	}
+	if f.config.User == "" {
+		message += fmt.Sprintf("; a password from a users_file needs --%suser too", f.flagPrefix)
+	}
+	return errors.New(message)
 }
 
 // addFallbackFlag is for a command that makes many calls.

@@ -72,12 +72,12 @@ func runDevCluster(command *cobra.Command, config devcluster.Config) (err error)
 		}
 		return err
 	}
-	printDevCluster(command.OutOrStdout(), cluster)
+	printDevCluster(command.OutOrStdout(), cluster, config)
 	<-ctx.Done()
 	return cluster.Stop()
 }
 
-func printDevCluster(output io.Writer, cluster *devcluster.Cluster) {
+func printDevCluster(output io.Writer, cluster *devcluster.Cluster, config devcluster.Config) {
 	nodes := cluster.Manifest.Nodes
 	rows := newTable(output)
 	rows.addRow("NODE", "ZONE", "PID", "REDIS", "HTTP", "LOG")
@@ -89,6 +89,13 @@ func printDevCluster(output io.Writer, cluster *devcluster.Cluster) {
 		fmt.Fprintln(output, "\nA single node keeps only one copy of each record.")
 	}
 	fmt.Fprintf(output, "\nThe cluster is ready, and described in %s. Stop it with Ctrl-C. Try:\n", escapeText(cluster.ManifestPath()))
-	fmt.Fprintf(output, "  redis-cli -u redis://%s ROAM.ACQUIRE device:42\n", nodes[0].ClientAddress)
+	switch {
+	case config.Standby:
+		fmt.Fprintf(output, "  roamkv mirror SOURCE --address %s\n", nodes[0].HTTPAddress)
+	case config.AwaitedBackup != "":
+		fmt.Fprintf(output, "  roamkv restore BACKUP --address %s\n", nodes[0].HTTPAddress)
+	default:
+		fmt.Fprintf(output, "  redis-cli -u redis://%s ROAM.ACQUIRE device:42\n", nodes[0].ClientAddress)
+	}
 	fmt.Fprintf(output, "  roamkv status --address %s\n", nodes[0].HTTPAddress)
 }

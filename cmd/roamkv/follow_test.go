@@ -109,6 +109,7 @@ func TestBadDeployIsUndoneWhileDeviceStaysConnected(t *testing.T) {
 	_, targetWriter := serveWithPasswords(t, target)
 	require.Contains(t, runTransfer(t, exitNegative, targetWriter, "restore", path, "--until", "24h"), "precedes the end of its first full backup")
 	require.Contains(t, runTransfer(t, exitNegative, targetWriter, repair...), "accepts no other writes")
+	require.Contains(t, runTransfer(t, exitSuccess, targetWriter, "restore", path, "--until", "2100-01-01T00:00:00Z", "--dry-run"), "in the future")
 	require.Contains(t, runTransfer(t, exitSuccess, targetWriter, "restore", path, "--until", until, "--dry-run"), "Would write up to 4 records")
 	require.Contains(t, runTransfer(t, exitSuccess, targetWriter, "restore", path, "--until", until), "Wrote 4 records")
 	require.Equal(t, "good\n", runTransfer(t, exitSuccess, targetWriter, "get", "other"))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -36,7 +37,8 @@ Its status and its metric roamkv_mirror_lag_seconds show the lag.`,
 		if err != nil {
 			return err
 		}
-		source.config.Address, source.config.FallbackAddresses = arguments[0], arguments[1:]
+		sourceAddresses := strings.Split(strings.Join(arguments, ","), ",") // commas work as in --fallback-address
+		source.config.Address, source.config.FallbackAddresses = sourceAddresses[0], sourceAddresses[1:]
 		client, err := source.newClient()
 		if err != nil {
 			return withExitCode(exitUsage, err)
@@ -55,13 +57,23 @@ Its status and its metric roamkv_mirror_lag_seconds show the lag.`,
 			defer client.Close()
 			mirror.Standby = append(mirror.Standby, backup.Connection{Client: client, Timeout: timeout})
 		}
-		if err := mirror.Run(command.Context()); command.Context().Err() == nil {
-			return err
+		if err = mirror.Run(command.Context()); command.Context().Err() != nil {
+			return nil
 		}
-		return nil
+		if isUnauthorized(err) && isLoginRefused(command.Context(), client) {
+			return source.explainRefusedLogin(err)
+		}
+		return err
 	})
 	standby.addFallbackFlag(command)
 	command.Flag("fallback-address").Usage = "HTTP `addresses` of other nodes of the standby, separated by commas; the writes are spread over all"
 	command.Flag("timeout").Usage = "how long a cluster may fail before a warning"
 	return command
+}
+
+func isLoginRefused(ctx context.Context, client *admin.Client) bool {
+	ctx, cancel := context.WithTimeout(ctx, defaultClientTimeout)
+	defer cancel()
+	_, err := client.GetStatus(ctx)
+	return isUnauthorized(err)
 }

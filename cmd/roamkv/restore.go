@@ -101,6 +101,9 @@ func (c *restoreCommand) checkTime(summary backup.Summary, openErr error) error 
 	if openErr != nil || c.until.IsZero() {
 		return openErr
 	}
+	if ahead := time.Until(c.until.Time); ahead > time.Minute {
+		c.PrintErrf("Warning: --until is %v in the future, so it selects the latest states; check its time zone\n", ahead.Round(time.Minute))
+	}
 	// Nothing can be missing from the future.
 	err := summary.CheckRecent(slices.MinFunc([]time.Time{c.until.Time, time.Now()}, time.Time.Compare))
 	if err != nil && c.isOverwrite {

@@ -4,15 +4,32 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/frontend/access/accesstest"
+	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 	"github.com/roamkv/roamkv/server"
 )
+
+func TestRefusalsNameMissingFlagOrRole(t *testing.T) {
+	served := serveWithUsers(t, testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0))
+	reader := served.buildFlags("reader")
+
+	require.Contains(t, runTransfer(t, exitFailure, slices.Delete(slices.Clone(reader), 2, 4), "status"), "needs --user too")
+	require.Contains(t, runTransfer(t, exitFailure, reader, "set", "key", "value"), "needs the role write")
+
+	standby := serveWithUsers(t, backuptest.StartStandby(t, testcluster.Options{Nodes: 1}).Node(0))
+	sources := served.listeners.HTTPAddress() + "," + served.listeners.HTTPAddress()
+	output := runTransfer(t, exitFailure, standby.buildFlags("all"), "mirror", sources)
+	require.Regexp(t, "pass --source-password-file .* needs --source-user too\n$", output)
+	output = runTransfer(t, exitFailure, standby.buildFlags("all")[:2], served.buildMirrorArguments("reader")...)
+	require.Regexp(t, "pass --password-file .* needs --user too\n$", output)
+}
 
 func TestUserBacksUpAndRestoresOnlyItsKeys(t *testing.T) {
 	node, directory := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), t.TempDir()

@@ -26,6 +26,16 @@ const (
 
 var rolesByName = map[string]Role{"read": RoleReadOnly, "write": RoleReadWrite, "admin": RoleAdmin}
 
+// GetName returns the name of r in a users file, or "" for RoleNone.
+func (r Role) GetName() string {
+	for name, role := range rolesByName {
+		if role == r {
+			return name
+		}
+	}
+	return ""
+}
+
 // userEntry is one table of a users file.
 type userEntry struct {
 	name      string

@@ -36,7 +36,8 @@ func (s *Server) requireRole(required access.Role, next http.Handler) http.Handl
 			writer.Header().Set("WWW-Authenticate", `Basic realm="roamkv", charset="UTF-8"`)
 			writeError(writer, newError(CodeUnauthorized, "the user name or the password is missing or wrong"))
 		case role < required:
-			writeError(writer, newError(CodeForbidden, "%s is not permitted to %s %s", user.Describe(), request.Method, request.URL.Path))
+			writeError(writer, newError(CodeForbidden, "%s is not permitted to %s %s, which needs the role %s",
+				user.Describe(), request.Method, request.URL.Path, required.GetName()))
 		default:
 			if err := checkKeys(user, request.URL.Query()["key"]...); err != nil {
 				writeError(writer, err)
