@@ -182,6 +182,7 @@ func runRandomFaults(t *testing.T, seed uint64) *clustermap.Map {
 func TestRandomFaultsKeepRulesAndConverge(t *testing.T) {
 	for seed := range uint64(600) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			final := runRandomFaults(t, seed)
 			require.True(t, Diagnose(final).IsSettled, "%+v", Diagnose(final))
 			zones := map[string]bool{}
