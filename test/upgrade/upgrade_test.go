@@ -81,7 +81,7 @@ func startCluster(t *testing.T, executable, dataDirectory string, basePort int, 
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
 	c := &cluster{t: t, executable: executable, httpAddress: freeport.FormatAddress(basePort + 2)}
-	c.client = redis.NewClient(&redis.Options{Addr: freeport.FormatAddress(basePort + 1), ReadTimeout: time.Minute})
+	c.client = redis.NewClient(&redis.Options{Addr: freeport.FormatAddress(basePort + 1), ReadTimeout: time.Minute, IdentitySuffix: "read_timeout=1m"})
 	c.stop = sync.OnceFunc(func() {
 		cancel()
 		assert.ErrorIs(t, command.Wait(), context.Canceled)
@@ -115,6 +115,11 @@ func (r testRecord) getKind() recordKind { return recordKind(r) % kindCount }
 
 func (r testRecord) getValue() string { return strings.Repeat(r.getKey()+"\x00\xff", int(r%97)) }
 
+// mayResultFromExpulsion also accepts a TRYAGAIN without a reason, which is all that go-redis gets from v0.4.0 on.
+func mayResultFromExpulsion(err error) bool {
+	return err.Error() == "TRYAGAIN" || strings.Contains(err.Error(), "the node has left the cluster")
+}
+
 // runPipelines returns the commands that addCommands has added for each record. Those must be
 // idempotent, because a batch is repeated if a busy machine has caused an expulsion.
 func (c *cluster) runPipelines(addCommands func(redis.Pipeliner, testRecord)) (commands []redis.Cmder) {
@@ -126,7 +131,7 @@ func (c *cluster) runPipelines(addCommands func(redis.Pipeliner, testRecord)) (c
 			}
 			return nil
 		})
-		if err != nil && strings.Contains(err.Error(), "the node has left the cluster") && attemptCount < maxAttemptCount {
+		if err != nil && mayResultFromExpulsion(err) && attemptCount < maxAttemptCount {
 			c.t.Logf("repeating the batch from record %d: %v", first, err)
 			continue
 		}
