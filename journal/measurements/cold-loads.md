@@ -58,3 +58,21 @@ So the slow set was not the only cause. The next leads are the cost of the refus
 
 **Question.** What limits a node to 3,000 loads a second after a power cut? One machine cannot say: its nodes share a page cache and a disk, and killing them leaves both warm.
 The smallest cluster with the same work for each node has twelve: two triples of voters, and 6 million records.
+
+One run at 13c1487e, with a CPU profile of each node every 15 s. Two of the eleven survivors lost 36% to 64% of their time to the hypervisor. The run was ended before its history was checked.
+
+| A node, 40 to 60 s after its restart | |
+|---|---|
+| Loads; commits; timeouts, a second | 5,000 to 6,000; 9,000 to 12,000; 27,000 to 33,000 |
+| Goroutines | About 200,000: 131,000 acquires, and the calls by key |
+| Its machine: user; kernel; idle | 36%; 23%; 30% |
+| Shards' loops; callers; reads of the disk | 26%; 20%; 12% of the process's CPU |
+| Poller; ticks; garbage collection | 10%; 9%; 10% |
+
+- **The callers, the ticks and the collections, about 40%, mostly serve the waiting calls and their timeouts.** The rest is flat.
+- **The writes to closed sets were a wrong guess.** A voter gets three copies of each commit of two nodes, and a node commits about twice for each load. That explains the eight writes.
+- The disks answered in 0.2 to 0.8 ms, at up to 15,000 reads a second. They were not the limit.
+- One voter took the writes of both triples, 100,000 a second, and so set the pace: [K1480](../bugs/k1480-long-list-keeps-voter-out.md).
+
+With K1480 fixed, `dense-half-power-loss` ran again on 24 machines, of which ten lost 20% to 51%. It had 0 violations in 193 million calls, and 0 false expulsions. The benchmark needed 25 s to generate its schedule again, and the nodes served 3 s after that.
+Each voter kept one triple. A node loaded 2,200 to 7,300 records a second, half of the devices had resumed about 75 s after the nodes' start, and 36 million operations were unfinished.
