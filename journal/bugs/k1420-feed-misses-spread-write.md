@@ -11,12 +11,15 @@ The voter returns and keeps its copy (R6). A copy or a repair (R9) gives it to t
 **Effect.** The feed, a followed backup and a standby keep the state from before that write, until a read or a write of the key gives it a new time. A spread deletion can stay missing after its tombstone is purged.
 The write's client never got an acknowledgement, and its retry ends the difference. So does a scan between the voter's return and the repair, for which the key is doubtful.
 
-**No fix was tried.** A voter cannot tell such a copy from a committed one, if it copies from a single source.
+**Partial fix (F8).** A voter hints at each version that it holds and a read quorum of the others lacks, and at each that it fetches in a repair. One crash no longer suffices.
+The bug remains if all those hints are lost, if the write is under a second old at the comparison, or if its voter is the only source of every later voter before it has compared. A voter that copies from a single source cannot tell such a copy from a committed one.
 
 | Option | Why not |
 |---|---|
 | A voter gives each copied version a new time | Every replaced voter would repeat all records in the feed |
 | A cursor returns to the time of a failure when a node joins | It would repeat all changes since then at each step of a roll. A node can also become a voter again long after its join |
-| A repair hints (H12) at each key for which it fetches a higher version | It would cover one crash, but not a copy between sets, and a hint can be lost. It is the cheapest way to make the bug rarer |
+| The copy does not finish until the hints have succeeded | Redundancy, drains and readiness would then depend on loads, which a blocked log or a full memory can stop |
 
-**Test.** `TestFeedReturnsUncommittedWriteThatRepairHasSpread`, an expected failure with three nodes and one crash.
+**Wrong guess.** The first version ignored the orphans of a node that had just restarted: it has no cluster time yet, so every write seemed recent.
+
+**Tests.** `TestFeedAgreesWithScanAfterOrphanAndRoll` and `TestFeedReturnsOrphanThatRepairHasSpread`. `TestFeedReturnsOrphanWhoseHintsAreLost` is the expected failure.

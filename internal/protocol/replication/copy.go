@@ -95,13 +95,16 @@ func (v *Voter) hasEnoughReplies(task *copyTask, replies []sourceReply) bool {
 	case configuration.IsRepairing():
 		return len(replies) == len(task.peers)
 	}
-	sources := []clustermap.Source{v.makeSource(task.partition)}
+	return v.clusterMap.CanReadFrom(task.configuration, append(v.listReplySources(replies), v.makeSource(task.partition)))
+}
+
+func (v *Voter) listReplySources(replies []sourceReply) (sources []clustermap.Source) {
 	for _, reply := range replies {
 		if member := v.clusterMap.FindMember(reply.source); member != nil {
 			sources = append(sources, clustermap.Source{Member: member, Marks: reply.DiskMarks})
 		}
 	}
-	return v.clusterMap.CanReadFrom(task.configuration, sources)
+	return sources
 }
 
 // listHealthyPeers returns the peers of task that are not demoted, or nil if they may not suffice.
@@ -234,6 +237,7 @@ func (v *Voter) finishComparison(task *copyTask) {
 	}
 	highest := selectHighestVersions(replies, page.lastHash, keepsLocal)
 	v.copies.budget.spend(len(highest))
+	v.findLocalOrphans(task, replies, highest)
 	if slices.Contains(keepsLocal, false) {
 		v.removeUnlistedKeys(task, highest, keepsLocal)
 	}
@@ -257,6 +261,14 @@ func selectHighestVersions(replies []sourceReply, lastHash uint32, keepsLocal []
 		return cmp.Or(strings.Compare(a.Key, b.Key), b.Version.Compare(a.Version))
 	})
 	return slices.CompactFunc(listed, func(a, b fetch) bool { return a.Key == b.Key })
+}
+
+// findFetch returns the element of sorted that has key, or nil.
+func findFetch(sorted []fetch, key string) *fetch {
+	if index, found := slices.BinarySearchFunc(sorted, key, func(f fetch, key string) int { return strings.Compare(f.Key, key) }); found {
+		return &sorted[index]
+	}
+	return nil
 }
 
 // needsCopy reports whether candidate must replace the local copy. In format 5, a local copy
@@ -307,6 +319,9 @@ func (v *Voter) handleFetchReply(from clustermap.Incarnation, reply *FetchReply)
 			v.trackStoredCopy(task.partition, entry.Key)
 			v.partitions[task.partition].recentChanges.add(entry.Key, entry.Copy.Time)
 			v.unsettled.recordSequence(task.partition, entry.Key, entry.Copy.Version.Sequence, !found)
+			if task.configuration.IsRepairing() {
+				v.recordOrphan(entry.Key, entry.Copy.Header)
+			}
 		}
 		byteCount += entry.countBytes()
 		v.stats.FetchedCopies++

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
@@ -87,7 +86,7 @@ func (v *Voter) removeUnlistedKeys(task *copyTask, listed []fetch, keepsLocal []
 		if keepsLocal[entry.getBucket(len(keepsLocal))] || task.hasAcceptedWrite(entry.Key) {
 			continue
 		}
-		if _, found := slices.BinarySearchFunc(listed, entry.Key, func(f fetch, key string) int { return strings.Compare(f.Key, key) }); !found {
+		if findFetch(listed, entry.Key) == nil {
 			unlisted = append(unlisted, entry.Key)
 		}
 	}

@@ -19,6 +19,14 @@ var feedMutations = []mutation{
 		append(forceFalse("protocol/feed#checkRequest", "!current.HasWriteTimes()"), forceFalse("protocol/core#CloseTime", "!plane.view.clusterMap.HasWriteTimes()")...),
 	},
 	{
+		"F8 a restarted voter keeps its orphans", "simulator.TestFeedAgreesWithScanAfterOrphanAndRoll",
+		replaceText("protocol/replication", "v.findLocalOrphans(task, replies, highest)", ""),
+	},
+	{
+		"F8 a repair spreads an orphan without a hint", "simulator.TestFeedReturnsOrphanThatRepairHasSpread",
+		forceFalse("protocol/replication#handleFetchReply", "task.configuration.IsRepairing()"),
+	},
+	{
 		"F2 a time is closed while a write is in flight", "simulator.TestRaceWriteIsInFlightWhileRoundBegins",
 		forceFalse("protocol/owner#CloseTime", "p.sent.Time <= closedTime"),
 	},
