@@ -9,4 +9,4 @@ State: fixed
   Its counters, which take the same locks, were also sampled only every 10 to 20 s. A map of the same incarnation is instead installed by whoever locks the shard next (S1).
 - **Excluded.** `Shard.Close` is linear: 2, 10 and 30 ms for 8,000, 32,000 and 125,000 calls that wait for their resumes.
 - **Fix.** Both steps are pending in every shard, like a map, and whoever locks the shard next runs them.
-- **Test.** `core.TestLockedShardDelaysNoOtherEndOfIncarnation` shows that the shards no longer wait for each other. It does not reproduce the duration.
+- **Test.** `core.TestLockedShardDelaysNoOtherEndOfIncarnation` shows that the shards no longer wait for each other. It does not reproduce the duration. In [a later roll](../measurements/dense-roll.md#the-run-after-k1323-and-k1480), a node that lost 63% needed at most 5.8 s.

@@ -46,3 +46,9 @@ With K1320 to K1322 fixed, the same workload ran again on other machines, and **
 In each of the first five drains, 99% of the devices had resumed after 10.0 to 10.3 s, of which 10 s are the spread of their reconnects.
 The machine of node 8 lost 46% to 67% of its time to the hypervisor from 110 to 440 s. The node was expelled 13 times, and in each of the last seven drains the slowest takeover was on it.
 The workload kept sending it its share of the devices, as a load balancer without health checks would. Node 20, whose machine lost over 40% from 275 s on, was expelled twice.
+
+## The run after K1323 and K1480
+
+At a51ad1cb, on machines that hashed from 4,199 to 13,156 MB/s, all 24 nodes rolled with 0 violations in 388 million calls and 0 lost handles. It had 7.8 million errors, 2.5 million unfinished operations and one false expulsion.
+A restarted pair was ready after 0.4 to 85 s, with a median of 17 s. In the last eight drains, 99% of the devices had resumed after 10.0 to 11.5 s, except once after 20 s.
+Node 8, whose machine lost 63% in the first 160 s, was expelled 13 times: eleven as `slow`, and twice as `silent`. Its longest installation of such a map took 5.8 s, against 31 s in the first run.

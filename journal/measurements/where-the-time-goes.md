@@ -57,3 +57,24 @@ Such a machine is home to 2% of the lost devices and receives another 2%, so it 
 ## The other faults, at half size
 
 **Question.** Does the dense fleet meet its targets for a storm, two lost machines and a lost zone? One machine runs six such nodes on shared cores, which says nothing about 24 machines of uneven speed.
+
+Three runs on 24 machines at the steady load. None had a violation or a false expulsion.
+
+**The first was void from 72 s on.** `dense-half-faults` at 33b8da91 had its data on disks of 8 GiB, which is 2.3 times what a voter stores, and below the manual's three times. Substitutes filled 21 of the 24 disks, and the cluster stopped serving.
+Before that, its storm completed 120,000 takeovers a second, with the others' p99 at 1.0 s, and its crash at peak took 2.6 s for half of the devices and 19 s for 99%. One machine lost 61% to 66% to the hypervisor.
+
+The other two had 24 GB on each machine, and only its last two events. They ran on the same machines, 17 minutes apart.
+
+| | a51ad1cb | With [longer default timeouts in an overload](../design/deadlines.md) |
+|---|---|---|
+| Survivors that lost over 30% to the hypervisor after the zone's loss | 0 | 4 |
+| Two machines are lost: half; 99%; all of their devices write again, s | 2.9; 8.1; 8.9 | 2.8; 12; 17 |
+| A zone is lost: half of its 4.3 million devices, s | 26 | 21 |
+| 99%, within the 75 s that remained | No | No |
+| A survivor's loads, 10 to 25 s after that: median (range), thousand a second | 5.2 (1.6 to 11) | 8.0 (3.0 to 12) |
+| Its timeouts, thousand a second | 44 (24 to 52) | 3.1 (1.8 to 7.5) |
+| Connected devices' operations a second | 272,000 | 328,000 |
+| Errors; unfinished operations, million | 58; 4.8 | 6.5; 1.8 |
+
+In the first of them, half of the survivors stayed in a state that sustained itself: 393,000 waiting callers timed out 60,000 times a second, which took four cores, and left 3,000 loads a second.
+In the second, 12 of the 16 survivors had all their devices within 65 s. The other four had lost a third to half of their time.
