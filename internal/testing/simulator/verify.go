@@ -116,8 +116,8 @@ type requestPool struct {
 
 const (
 	maxVerificationFailures = 3
-	// pendingRequestBytes is what B15 counts for a request, beside its operations.
-	pendingRequestBytes = 2304
+	// pendingRequestBytes is what B15 counts for a request whose key waits for a slot, beside its operations.
+	pendingRequestBytes = 2304 + 256
 )
 
 // isExpectedRefusal reports whether err is the refusal of B15, and the visits' own requests in pool exceed its limit.
