@@ -17,10 +17,12 @@ var slowVoterExperiments = []experimentKind{
 	{"voter that is slow for a short time", 7, 8, slowDownVoterBriefly},
 }
 
-// reserveSlotsOfLateVoters lets a demotion end long before a substitute would copy.
+// reserveSlotsOfLateVoters lets a demotion end long before a substitute would copy. It also gives DemotionDelay
+// about its ratio to LatenessDelay in production, since one missing signal restarts only the latter (D6).
 func reserveSlotsOfLateVoters(s *settings, random *rand.Rand) {
 	separateVotersFromCoordinators(s, random)
 	s.config.Membership.Placement.RetirementDelay = time.Minute
+	s.config.Membership.DemotionDelay = 5 * s.config.Membership.Health.LatenessDelay
 }
 
 // blockNewVoters keeps the nodes without replicas from finishing a copy.
