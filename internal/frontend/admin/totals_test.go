@@ -33,10 +33,12 @@ func TestCopiesOfFormerVoterAreNotCountedAsRecords(t *testing.T) {
 	}
 	c.Add()
 
-	overview := c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) {
+	// The estimate is inexact while the reports are from an earlier map.
+	c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) {
 		require.Equal(t, admin.StateHealthy, overview.Status.State)
+		require.Equal(t, c.Len(), overview.Totals.ReportingNodes)
 		require.Greater(t, overview.Totals.ReplicaRecords, 3*keyCount+keyCount/2)
+		require.LessOrEqual(t, overview.Totals.Records, keyCount)
+		require.GreaterOrEqual(t, overview.Totals.Records, keyCount*2/3, "a write can have missed one voter")
 	})
-	require.LessOrEqual(t, overview.Totals.Records, keyCount)
-	require.GreaterOrEqual(t, overview.Totals.Records, keyCount*2/3, "a write can have missed one voter")
 }
