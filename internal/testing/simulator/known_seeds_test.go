@@ -8,16 +8,28 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
-// A seed repeats its schedule only while the protocol is unchanged, so the test may also pass.
-func TestWriteMeetsBoundAfterTwoBrokenLinks(t *testing.T) {
+// runKnownSeed returns the failure of seed, which must contain expectedMessage. A seed repeats
+// its schedule only while the protocol is unchanged, so it may also pass.
+func runKnownSeed(t *testing.T, seed uint64, expectedMessage string) error {
 	if testing.Short() {
 		t.Skip("the schedule takes several seconds")
 	}
 	t.Parallel()
-	err := Run(1100000353, nil).Err
+	err := Run(seed, nil).Err
 	if err != nil {
-		require.ErrorContains(t, err, "M15: the write of")
+		require.ErrorContains(t, err, expectedMessage)
 	}
+	return err
+}
+
+func TestWriteMeetsBoundAfterTwoBrokenLinks(t *testing.T) {
+	err := runKnownSeed(t, 1100000353, "M15: the write of")
 
 	knownissue.AllowFailure(t, "K793", func(t knownissue.T) { require.NoError(t, err) })
+}
+
+func TestNodeWhoseOnlyLinkIsSlowRejoinsAtMostOnce(t *testing.T) {
+	err := runKnownSeed(t, 4100204537, "M8: n1 was expelled 3 times")
+
+	knownissue.AllowFailure(t, "K1443", func(t knownissue.T) { require.NoError(t, err) })
 }
