@@ -1,4 +1,4 @@
-// Package hugepages has the kernel back the dense parts of a large Go heap with transparent huge pages.
+// Package hugepages has the kernel back the dense parts of a Go heap with transparent huge pages.
 //
 // A node reads records at random, so with small pages nearly every access also misses the TLB. In a
 // virtual machine that almost doubles its cost. The package changes neither the contents of the heap nor
@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// Below minHeapBytes, the collapses take minutes to pay off.
-	minHeapBytes = 512 << 20
-	passInterval = 2 * time.Second
+	// Below minHeapBytes, the collapses pay off only in a steady load, whose wake-ups each find the TLB cold.
+	minHeapBytes, minSteadyHeapBytes = 512 << 20, 16 << 20
+	passInterval                     = 2 * time.Second
 	// A pause is pauseFactor times as long as the work before it, or busyPauseFactor times while goroutines wait for processors.
 	pauseFactor, busyPauseFactor = 2, 50
 )
@@ -27,7 +27,7 @@ var passMutex sync.Mutex
 
 // CollapseHeapUntil collapses the small pages of the heap until stop is closed. It returns
 // early if the system uses huge pages by itself, or if it or the process has turned them off.
-func CollapseHeapUntil(stop <-chan struct{}) {
+func CollapseHeapUntil(stop <-chan struct{}, hasSteadyLoad func() bool) {
 	sleep := func(duration time.Duration) (isStopped bool) {
 		select {
 		case <-time.After(duration):
@@ -43,11 +43,15 @@ func CollapseHeapUntil(stop <-chan struct{}) {
 		return sleep(pauseFactor * workTime)
 	}
 	for isUseful := isOnRequest(); isUseful && !sleep(passInterval); {
-		if readMetric("/memory/classes/heap/objects:bytes") >= minHeapBytes && passMutex.TryLock() {
+		if isWorthCollapsing(readMetric("/memory/classes/heap/objects:bytes"), hasSteadyLoad()) && passMutex.TryLock() {
 			isUseful = !errors.Is(collapseHeap(pause), syscall.EINVAL) // Other errors, such as a lack of descriptors, may pass.
 			passMutex.Unlock()
 		}
 	}
+}
+
+func isWorthCollapsing(heapBytes uint64, hasSteadyLoad bool) bool {
+	return heapBytes >= minHeapBytes || hasSteadyLoad && heapBytes >= minSteadyHeapBytes
 }
 
 func readMetric(name string) uint64 {
