@@ -83,7 +83,8 @@
 // # Handle errors
 //
 // Every call honours its context, or [Config.Timeout] if the context has no
-// deadline. It returns later only while the process has no CPU to spare.
+// deadline, which an overload can extend. It returns later only while the
+// process has no CPU to spare.
 // [Handle.Release] and [Handle.Abandon] treat an ended context as one without a deadline.
 // During a recovery, a call waits instead of failing at once. Test
 // errors with [errors.Is]:
