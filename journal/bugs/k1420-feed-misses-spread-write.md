@@ -12,7 +12,7 @@ The voter returns and keeps its copy (R6). A copy or a repair (R9) gives it to t
 The write's client never got an acknowledgement, and its retry ends the difference. So does a scan between the voter's return and the repair, for which the key is doubtful.
 
 **Partial fix (F8).** A voter hints at each version that it holds and a read quorum of the others lacks, and at each that it fetches in a repair. One crash no longer suffices.
-The bug remains if all those hints are lost, if the write is under a second old at the comparison, or if its voter is the only source of every later voter before it has compared. A voter that copies from a single source cannot tell such a copy from a committed one.
+The bug remains if all those hints are lost, if a shard has over 4,096 orphans at once, if the write is under a second old at the comparison, or if its voter is the only source of every later voter before it has compared. A voter that copies from a single source cannot tell such a copy from a committed one.
 
 | Option | Why not |
 |---|---|
