@@ -20,6 +20,8 @@ The bug remains if all those hints are lost, if a shard has over 4,096 orphans a
 | A cursor returns to the time of a failure when a node joins | It would repeat all changes since then at each step of a roll. A node can also become a voter again long after its join |
 | The copy does not finish until the hints have succeeded | Redundancy, drains and readiness would then depend on loads, which a blocked log or a full memory can stop |
 
+With three hints a second apart, the independent check's harshest mix of faults still differed in 2 of 4 runs, against 2 of 5 without F8. So the hints now go on for a minute.
+
 **Wrong guess.** The first version ignored the orphans of a node that had just restarted: it has no cluster time yet, so every write seemed recent.
 
 **Tests.** `TestFeedAgreesWithScanAfterOrphanAndRoll` and `TestFeedReturnsOrphanThatRepairHasSpread`. `TestFeedReturnsOrphanWhoseHintsAreLost` is the expected failure.

@@ -12,9 +12,9 @@ import (
 // time, which the change feed may have passed. So a voter hints at it, and the write-back gets a new time (F8).
 
 const (
-	// A hint may be dropped, and the first load of an absent key writes nothing back (O17).
-	hintsPerOrphan = 3
-	maxOrphanCount = 4096
+	// An overload or an outage drops hints, and the first load of an absent key writes nothing back (O17).
+	hintsPerOrphan, orphanHintRounds = 12, 5
+	maxOrphanCount                   = 4096
 )
 
 type orphan struct {
@@ -61,7 +61,7 @@ func (v *Voter) findLocalOrphans(task *copyTask, replies []sourceReply, highest 
 	}
 }
 
-// hintAtOrphans takes the orphans in turn, and forgets those that a write has replaced.
+// hintAtOrphans takes the orphans in turn, and forgets those that a write has replaced. A new one waits behind the repeats.
 func (v *Voter) hintAtOrphans(now time.Duration) {
 	for range v.config.MaxExpiryHintsPerTick {
 		if len(v.orphans) == 0 || v.orphans[0].nextHintAt > now {
@@ -75,7 +75,7 @@ func (v *Voter) hintAtOrphans(now time.Duration) {
 		}
 		v.orphans = v.orphans[1:]
 		if next.hintCount++; isStored && next.hintCount < hintsPerOrphan {
-			next.nextHintAt = now + v.config.ExpiryInterval
+			next.nextHintAt = now + orphanHintRounds*v.config.ExpiryInterval
 			v.orphans = append(v.orphans, next)
 		}
 	}

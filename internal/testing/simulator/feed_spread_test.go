@@ -82,7 +82,7 @@ func TestFeedReturnsOrphanWhoseHintsAreLost(t *testing.T) {
 		s.startNode(writer)
 		s.network.intercept = func(sent *packet) bool { return sent.getKind() == replication.KindLoadRequest }
 		s.await("a repair", func() bool { return s.haveEqualVersions(orphanKey) })
-		s.runFor(30 * s.settings.leaseDuration)
+		s.runFor(60 * s.settings.leaseDuration)
 	}, func(t *testing.T, scanned, changed any) {
 		knownissue.ExpectFailure(t, "K1420", func(t knownissue.T) { require.Equal(t, scanned, changed) })
 	})
