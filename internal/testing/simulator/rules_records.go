@@ -105,7 +105,12 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 // has taken over (H25). It must not if a client has the token of that request, and no client has a token between those two.
 func (h *history) mayDropExpiryRequest(key string, previous, next *recordVersion) bool {
 	before, after := &previous.getMetadata().Token, &next.getMetadata().Token
-	if before.LossToken == 0 || before.Unproven == after.Unproven && before.DeliveredToken == after.DeliveredToken {
+	expiryToken, isDiscarded := before.ExpiryToken, before.LossToken != 0
+	if !isDiscarded && before.Inherited.ExpiryToken != 0 {
+		// The discard may share its commit with the proof.
+		expiryToken, isDiscarded = before.Inherited.ExpiryToken, after.LossToken != 0
+	}
+	if !isDiscarded || before.Unproven == after.Unproven && before.DeliveredToken == after.DeliveredToken {
 		return false
 	}
 	var lastDeliveredToken uint64
@@ -116,7 +121,7 @@ func (h *history) mayDropExpiryRequest(key string, previous, next *recordVersion
 			}
 		}
 	}
-	return lastDeliveredToken != before.ExpiryToken
+	return lastDeliveredToken != expiryToken
 }
 
 // checkTombstoneDeadline asserts that the cutoff of a purge will cover the batches that ran on key (O19).
