@@ -33,3 +33,15 @@ func TestNodeWhoseOnlyLinkIsSlowRejoinsAtMostOnce(t *testing.T) {
 
 	knownissue.AllowFailure(t, "K1443", func(t knownissue.T) { require.NoError(t, err) })
 }
+
+func TestPartitionsRecoverFromPowerLossAtRiseOfFormat(t *testing.T) {
+	err := runKnownSeed(t, 4100220922, "a node is not ready")
+
+	knownissue.AllowFailure(t, "K1444", func(t knownissue.T) { require.NoError(t, err) })
+}
+
+func TestOnlyMeasuredMemberOfDistantZonesIsNotDemoted(t *testing.T) {
+	err := runKnownSeed(t, 4100227262, "D2: n3 is still demoted")
+
+	knownissue.AllowFailure(t, "K1445", func(t knownissue.T) { require.NoError(t, err) })
+}

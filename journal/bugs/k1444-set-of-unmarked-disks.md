@@ -1,0 +1,10 @@
+# K1444: a power loss at the rise of the format leaves a set without a current disk
+
+State: open
+
+- **Found by** the simulator, in seed 4100220922 at d26ff3af. No check of safety failed.
+- **Symptom.** A cluster in format 5 lost power while two partitions had two voters. The next leader raised the format, and gave them a set of three other members before it found those dead. Both partitions then waited, with all data intact.
+- **Cause.** A node stores its first process only in format 6, so each of those three disks counted as new (R8), and the set had no source although it had never taken a write. R20 postpones only a set of two whose members may be dead.
+- **In production** the format rises a minute after the start, long after the dead members are expelled. By the code, it then takes a power loss between the rise and the members' next sync, and a new set without any earlier voter.
+- **Tried.** Postponing a set in which no member is a voter or has renewed recently broke the simulator's check of R20, which expects the replacement of a faulty voter in the same map. It was dropped, since it changes failovers and had no run on real processes.
+- **Test.** `TestPartitionsRecoverFromPowerLossAtRiseOfFormat` runs that seed.
