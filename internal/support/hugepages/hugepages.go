@@ -36,14 +36,17 @@ func CollapseHeapUntil(stop <-chan struct{}, hasSteadyLoad func() bool) {
 			return true
 		}
 	}
+	isDue := func() bool {
+		return isWorthCollapsing(readMetric("/memory/classes/heap/objects:bytes"), hasSteadyLoad())
+	}
 	pause := func(workTime time.Duration) (isStopped bool) {
 		if readMetric("/sched/goroutines/runnable:goroutines") >= uint64(runtime.GOMAXPROCS(0)) {
-			return sleep(busyPauseFactor * workTime)
+			return sleep(busyPauseFactor*workTime) || !isDue()
 		}
-		return sleep(pauseFactor * workTime)
+		return sleep(pauseFactor*workTime) || !isDue()
 	}
 	for isUseful := isOnRequest(); isUseful && !sleep(passInterval); {
-		if isWorthCollapsing(readMetric("/memory/classes/heap/objects:bytes"), hasSteadyLoad()) && passMutex.TryLock() {
+		if isDue() && passMutex.TryLock() {
 			isUseful = !errors.Is(collapseHeap(pause), syscall.EINVAL) // Other errors, such as a lack of descriptors, may pass.
 			passMutex.Unlock()
 		}
