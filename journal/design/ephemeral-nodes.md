@@ -48,6 +48,15 @@ An idle one beside three stable nodes took 0.02 cores and 35 MB.
 
 On 10 saturated cores, the crash also lost nothing, but had one false expulsion and `healthy_s` 13.8: a stable node was demoted as saturated, and its homes moved back afterwards.
 
+Later runs shared the 32 cores with other tests, at a lower priority. None lost a write or a handle. The benchmark drains through the Go API, so one run of each used `roamkv serve` and real signals.
+It had 12,000 sessions of the Node.js client, each writing every 2 s. All continued on the remaining nodes, with no error and no will.
+
+| Seconds until `healthy` | Load average | Drain or SIGTERM | SIGKILL |
+|---|---|---|---|
+| The benchmark | 115 | 2.8 | 2.0 |
+| The benchmark | 370 to 420 | 3.5, with 1,775 failed attempts | 9.8, with 59 |
+| `roamkv serve` | 115 to 130 | 3.7 | 0.9 |
+
 ## Left open
 
 - A node remembers 4,096 departures. While more than that leave within one grace period, the sessions of a crashed node do not end. A bound for each range of incarnations would fix that, and needs a change of the message of H15.

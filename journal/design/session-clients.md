@@ -44,7 +44,7 @@ The first time includes that round of writes and, for a drain or a roll, the sto
 | Node.js | 17; 12 | 19; 11 | 21; 14 | 59; 4 | 253,349 |
 | Python | 28; 27 | 28; 29 | 34; 23 | 50; 2 | 227,515 |
 
-With the faster clients below, and any of 32 cores at a load average of 100 to 200, one run of both at once gave:
+With the faster clients below, and any of 32 cores at a load average of 100 to 200, one run of both at once gave the following. A second, at about 250, also passed, and took up to 40% longer until all had written.
 
 | The same | Crash | Freeze | Drain | Roll | Writes checked |
 |---|---|---|---|---|---|
