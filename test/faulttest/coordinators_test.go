@@ -147,12 +147,14 @@ func (c *cluster) killCoordinators(before admin.Status, dead []*node) (isUnchang
 	c.network.healLinks()
 	time.Sleep(faultDuration)
 	// The epoch may rise, because a periodic repair (R9) reconfigures partitions without moving them.
-	isUnchanged = slices.EqualFunc(c.pickNode().getStatus().Nodes, before.Nodes, func(member, expected admin.Member) bool {
+	after := c.pickNode().getStatus()
+	isUnchanged = slices.EqualFunc(after.Nodes, before.Nodes, func(member, expected admin.Member) bool {
 		member.ClockOffsetSeconds = expected.ClockOffsetSeconds
 		return reflect.DeepEqual(member, expected)
 	})
 	// Any stall since network.resetSilence can have changed a role.
-	c.requireUnlessStalled(isUnchanged, newIntervalSince(time.Time{}), "the members and their roles do not change, so the records' locations are known", dead...)
+	c.requireUnlessStalled(isUnchanged, newIntervalSince(time.Time{}),
+		fmt.Sprintf("the members keep their roles, so the records' locations are known, but %+v became %+v", before.Nodes, after.Nodes), dead...)
 	return isUnchanged
 }
 
