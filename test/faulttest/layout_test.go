@@ -25,6 +25,8 @@ var readPinFile = []mutation.Patch{
 		Old:   "return isMemberHealthy(n, incarnation)",
 		New:   "_, err := os.Stat(filepath.Join(n.config.DataDir, `..`, `" + pinFileName + "`)); return err == nil",
 	},
+	// A silent coordinator keeps its vote too. The check above ignores its argument.
+	{Scope: "protocol/membership/leader#isDead", Old: "*5/4", New: "*5/4 && !l.isKnownHealthy(0)"},
 }
 
 func (c *cluster) getPinPath() string { return filepath.Join(c.directory, pinFileName) }
