@@ -121,11 +121,11 @@ func TestPurgeBetweenWatchAndExecCausesConflict(t *testing.T) {
 	for _, action := range []call.Action{call.Increment, call.Delete} {
 		require.Equal(t, call.Succeeded, writer.attemptUntilAnswered(action, key).Outcome)
 	}
+	require.Positive(t, c.sumGauges("roamkv_storage_keys"), "copies of the tombstone")
 	// A tombstone that WATCH has read stays for a minute.
 	time.Sleep(time.Minute)
-	for _, n := range c.nodes {
-		c.waitUntil(n.name+" purges the tombstone", func() bool { return n.readCounter("roamkv_replica_purged_tombstones_total") > 0 })
-	}
+	// The counter of purges would not do, because it starts again with each incarnation.
+	c.waitUntil("no node stores the tombstone", func() bool { return c.sumGauges("roamkv_storage_keys") == 0 })
 
 	require.NoError(t, transaction.Do(t.Context(), "MULTI").Err())
 	require.NoError(t, transaction.Do(t.Context(), "SET", key, "value").Err())
