@@ -13,6 +13,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
 	"github.com/roamkv/roamkv/internal/testing/mutation"
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
@@ -195,7 +196,9 @@ func TestLogsOutlastCrashOfAllNodesWithOldEmptyAndMissingDisks(t *testing.T) {
 		var status admin.Status
 		c.waitUntil("the logs are recovered or blocked", func() bool {
 			status = c.pickNode().getStatus()
-			return len(status.Nodes) == len(c.nodes)-1 && status.Health.SealedLogs == status.Health.BlockedLogs
+			// Beside a blocked log, the others stay sealed too (L10).
+			isOldDiskDetected := slices.ContainsFunc(status.Health.Waiting, func(wait placement.Waiting) bool { return wait.Node == old.name && wait.AdvisesDeclaration() })
+			return len(status.Nodes) == len(c.nodes)-1 && (status.Health.SealedLogs == status.Health.BlockedLogs || isOldDiskDetected)
 		})
 		// A log may wait only if the map names an incarnation or a sync mark that the old disk lacks (L8).
 		if status.Health.BlockedLogs > 0 && !isMapUnchanged {
@@ -308,9 +311,12 @@ func TestLogWithOneCopyWaitsForDeclaration(t *testing.T) {
 		c.waitUntil("the metrics show the blocked logs", func() bool {
 			return int(survivor.readGauge("roamkv_owner_logs_blocked")) == survivor.getStatus().Health.BlockedLogs
 		})
-		blocked := survivor.getStatus()
+		var blocked admin.Status
+		c.waitUntil("only the missing holders are absent", func() bool {
+			blocked = survivor.getStatus()
+			return len(blocked.Absent) == len(missing) && len(blocked.Nodes) == len(c.nodes)-len(missing) && blocked.State != admin.StateUnknown
+		})
 		require.Equal(t, admin.StateUnavailable, blocked.State)
-		require.Len(t, blocked.Absent, len(missing))
 		require.False(t, blocked.Self.IsReady, "a roll must not restart the node that has the only copy")
 		require.Error(t, runBinary("safe-to-stop", survivor.name, "--address", survivor.process.Load().httpAddress))
 

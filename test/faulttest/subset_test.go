@@ -38,6 +38,7 @@ func TestVotersOnSubset(t *testing.T) {
 				copyCounts[member.Zone] += member.Replicas
 			}
 			require.Equal(c.t, map[string]int{"zone-0": status.Partitions, "zone-1": status.Partitions, "zone-2": status.Partitions}, copyCounts)
+			c.pinLayout()
 			c.waitUntil("the voter is replaced", func() bool { return len(c.listVoters(c.waitUntilHealthy())) == minVoterCount })
 			// Every write now needs the replacement or the third zone.
 			c.killTogether(c.listZone(pickOne(excludeNodes(c.nodes, c.listZone(voter.zone)...)).zone)...)
