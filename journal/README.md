@@ -169,6 +169,7 @@ Each file `bugs/kN-TITLE.md` has one bug that was known at 54dce99 or found late
 - [A roll of 24 dense nodes waited for full copies](measurements/dense-roll.md)
 - [Why the dense fleet waited with idle cores](measurements/dense-fleet-waiting.md)
 - [Loads from cold disks after a power cut](measurements/cold-loads.md)
+- [Both fleets on separate machines, for the fifth release](measurements/fleets-fifth-release.md)
 - [The figures that the second release published](measurements/second-release-figures.md)
 - [The third release against the second, on one machine](measurements/third-release-figures.md)
 - [The fifth release against the fourth and the baseline, on one machine](measurements/fifth-release-figures.md)

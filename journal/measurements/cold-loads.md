@@ -74,5 +74,5 @@ One run at 13c1487e, with a CPU profile of each node every 15 s. Two of the elev
 - The disks answered in 0.2 to 0.8 ms, at up to 15,000 reads a second. They were not the limit.
 - One voter took the writes of both triples, 100,000 a second, and so set the pace: [K1480](../bugs/k1480-long-list-keeps-voter-out.md).
 
-With K1480 fixed, `dense-half-power-loss` ran again on 24 machines, of which ten lost 20% to 51%. It had 0 violations in 193 million calls, and 0 false expulsions. The benchmark needed 25 s to generate its schedule again, and the nodes served 3 s after that.
-Each voter kept one triple. A node loaded 2,200 to 7,300 records a second, half of the devices had resumed about 75 s after the nodes' start, and 36 million operations were unfinished.
+With K1480 fixed, `dense-half-power-loss` ran again on 24 machines, of which ten lost 20% to 51%. It had 0 violations in 193 million calls, and 0 false expulsions. The benchmark needed about 20 s to generate its schedule again. The nodes joined about 5 s after their start, and the first devices wrote after about 12 s.
+Each voter kept one triple. A node loaded 2,200 to 7,300 records a second, half of the devices had resumed about 80 s after the nodes' start, and 36 million operations were unfinished.
