@@ -34,3 +34,19 @@ Figures are the CPU seconds in each node's profile.
 - The first version began at 128 MiB and took a third of a core regardless of the load. That was 4% of `write-peak-3`, and 9% of a small cluster's recovery from a crash.
   So it now begins at 512 MiB, and takes a fiftieth of a core while goroutines wait for processors.
 - **Profile-guided optimization gained nothing,** and was not kept. The time goes to memory, not to calls.
+
+## Small heaps in a steady load
+
+A lightly loaded node wakes thousands of times a second, probably with a cold TLB each time. Nine nodes with owner logs ran [at `steady-24`'s load](light-load.md#a-second-search), with about 115 MB each, and about half of them began to collapse after 22 s.
+Each figure is a node's CPU in the next 16 s after the collapses, over that in the 16 s before them.
+
+| Run | Small pages | Collapsed | Change of the mean |
+|---|---|---|---|
+| 1 | 0.968 to 0.982 | 0.918 to 0.945 | -4.3% |
+| 2 | 0.975 to 0.988 | 0.916 to 0.945 | -5.0% |
+| 3 | 0.973 to 1.002 | 0.933 to 0.958 | -3.5% |
+
+So a heap is now collapsed from 16 MiB, while the node's log paces its batches. The resident size did not change. In the third run, the p99 of one 100 ms was 142 ms, soon after the collapses began. Other runs had such stalls without them.
+
+The first version delayed the last device after a crash, among nine nodes with 25,000 records each: 1.35, 1.16 and 1.27 s against 1.19, 1.03 and 1.11. A small heap is therefore left alone while requests wait.
+Seven further pairs then took 0.93 to 1.86 s with a median of 1.12, against 1.01 to 1.97 s with a median of 1.19.

@@ -58,3 +58,31 @@ The hypervisor withheld up to 3 cores in the last two columns, more of them befo
 - **A read's p50 stays above 2 ms.** Polls 0.7 ms apart cost 9% more CPU.
 - **1.5 times Valkey's operations per CPU-second** would be 6.8 cores. The [roofline](../measurements/many-processors.md#roofline) with 8 processors is about 9.
 - **One sequential caller** has the same path in the profiles of both releases. The owner's own sync runs beside the other two, and the write waits for the slowest of three instead of two. It was also [paced by mistake](pacing.md#one-sequential-caller-is-not-paced).
+
+## A second search
+
+Nine nodes with 8 processors each and `steady-24`'s load for each node ran on six cores of a busy guest, with a patch that gives nine members owner logs.
+In three alternating runs of 20 s, 596ef666 did 6,277, 6,505 and 6,214 operations per CPU-second, and this release 6,055, 6,143 and 6,266. With [huge pages for small heaps](huge-pages.md#small-heaps-in-a-steady-load) it did 6,489, 6,179 and 6,146.
+Such runs cannot resolve a few percent, so the other changes were switched within a run, every 250 ms.
+
+| Percent of the samples | 596ef666 | This release |
+|---|---|---|
+| The poller | 32 | 37 |
+| The callers | 18 | 20 |
+| The Go scheduler | 19 | 19 |
+| The loops that sync | 15 | 8 |
+| The data tick | 4 | 5 |
+
+| Change | CPU | A read's mean, ms | |
+|---|---|---|---|
+| None | | 2.3 | The standard error is 0.6% |
+| Polls 1.5 ms apart | -2.8% | 2.6 | Not adopted: the target for reads is missed too |
+| Polls 2 ms apart | -5.7% | 3.9 | Likewise |
+| The poller sets no deadline, and yields from 128 frames | -1.0% | 2.3 | |
+| That, and only the poller sends batches and writes to sockets | -1.3% | 2.3 | |
+| One read request in flight to a witness; requests 2 ms apart | -1.5%; -1.6% | +0.1; +0.4 | In a run with a standard error of 1.7% |
+| One shard instead of four | -3% and -7% | | Two pairs of separate runs |
+
+**The shards are most of the remaining cost.** Each sends its own append in every round, and has its own tick and its own cold tables. No single function accounts for it. Their count is fixed at the start, and a dense node needs four.
+
+Several runs of this release had a p99 of 70 ms to 1.6 s, and none of the five of 596ef666. The disk and the host were shared, and the cause was not traced.
