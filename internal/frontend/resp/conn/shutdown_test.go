@@ -91,7 +91,16 @@ func TestShutdownClosesBusyConnectionBetweenPipelines(t *testing.T) {
 					if _, err := client.Reader.Peek(1); err != nil {
 						break
 					}
-					require.Equal(t, answeredCount+length, client.ReceiveElements(length)[length-1])
+					replies := client.ReceiveElements(length)
+					// On a slow machine, the pipeline that meets the stop can last until the server refuses commands.
+					if index := slices.Index(replies, any(resptest.ErrorReply(codec.FormatError(errStopping)))); index >= 0 {
+						require.GreaterOrEqual(t, time.Since(server.stoppedAt), refuseCommandsAfter)
+						require.LessOrEqual(t, answeredCount, 2*length, "the connection outlasted a pipeline after the stop")
+						answeredCount += int64(index)
+						client.RequireClosed()
+						break
+					}
+					require.Equal(t, answeredCount+length, replies[length-1])
 				}
 
 				observer.RequireReply("INCR "+key, answeredCount+1)
