@@ -65,7 +65,7 @@ Before that, its storm completed 120,000 takeovers a second, with the others' p9
 
 The other two had 24 GB on each machine, and only its last two events. They ran on the same machines, 17 minutes apart.
 
-| | a51ad1cb | With [longer default timeouts in an overload](../design/deadlines.md) |
+| | a51ad1cb | With [longer default timeouts in an overload](../design/timeouts-in-overload.md) |
 |---|---|---|
 | Survivors that lost over 30% to the hypervisor after the zone's loss | 0 | 4 |
 | Two machines are lost: half; 99%; all of their devices write again, s | 2.9; 8.1; 8.9 | 2.8; 12; 17 |
