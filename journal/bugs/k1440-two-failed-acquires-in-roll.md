@@ -20,3 +20,4 @@ State: open
 
 - **Workaround.** Finish the roll: the format rises a minute after the last node was upgraded. An application that stores each session's token can ignore an event whose token it never received, but does not get the missing one.
 - **Test.** `TestFormat5PassesOnEventOfHolderPastTwoFailedAcquires`. The simulator's check of H21 allows such an event only for an acquire of format 5 whose record was loaded again.
+  Its check for a missing event allows nothing, so the bug fails a seed now and then, such as 4101010534 at 23de76d3, in which a full disk made both acquires fail.

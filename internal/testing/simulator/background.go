@@ -66,7 +66,7 @@ func (w *workload) startScan(p *process) {
 // logs skips the barrier, and checkScan covers its pages.
 func (w *workload) awaitBarrier(p *process, scope clustermap.PartitionID, timeout time.Duration, then func()) {
 	committed := maps.Clone(w.invariants.commits)
-	if installed := p.core.Map(); installed == nil || !installed.MayHaveLogs() {
+	if installed := p.step.before.installed; installed == nil || !installed.MayHaveLogs() {
 		clear(committed)
 	} else if scope != ownerlog.AllPartitions {
 		maps.DeleteFunc(committed, func(key string, _ versioned.Header) bool { return installed.HashKey(key) != scope })

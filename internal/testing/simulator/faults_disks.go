@@ -68,7 +68,9 @@ func (j *injector) mayOpenSetOfTwo() bool {
 // has failed (R8). The next leader may make any member a voter before it finds that member dead.
 func (j *injector) hasUnmarkedMember() bool {
 	return slices.ContainsFunc(j.invariants.newest.Members, func(member clustermap.Member) bool {
-		n := j.findNode(member.Incarnation)
-		return !member.Ephemeral && n != nil && n.disk.clone(0).replicas.GetSyncMark(j.settings.partitionCount) == 0
+		// A member may not have learnt its incarnation yet.
+		return !member.Ephemeral && slices.ContainsFunc(j.nodes, func(n *node) bool {
+			return n.name == member.Name && !n.isEphemeral && n.disk.clone(0).replicas.GetSyncMark(j.settings.partitionCount) == 0
+		})
 	})
 }
