@@ -21,6 +21,8 @@ The bug remains if all those hints are lost, if a shard has over 4,096 orphans a
 | The copy does not finish until the hints have succeeded | Redundancy, drains and readiness would then depend on loads, which a blocked log or a full memory can stop |
 
 With three hints a second apart, the independent check's harshest mix of faults still differed in 2 of 4 runs, against 2 of 5 without F8. So the hints now go on for a minute.
+With that, 1 of 4 such runs differed after 75 s, in five keys, and 1 of 21 other runs in one key. In both, all nodes had lost power twice within about 15 s of the write.
+That fits hints that were lost with their processes, but the histories cannot tell it from the other exceptions. No acknowledged write was missing.
 
 **Wrong guess.** The first version ignored the orphans of a node that had just restarted: it has no cluster time yet, so every write seemed recent.
 

@@ -283,3 +283,93 @@ A model looked up the check of each promise that a history of calls cannot show.
 | `-run TestSoak -soak 30m` | f072940c | 1,566,401 | 0 |
 
 Of about 160,000 simulator seeds on six commits, those that failed led to K531, K611, the undoing of a change for K34, and three corrections of checks. Seeds 910019910 and 950000518 failed with a late cluster time after clocks had stepped back. The first was traced to K494, and the second only resembles it.
+
+## Replica sets, shards, the feed and the standby
+
+A model that wrote none of the product made this check, so it is model-checked. Its checker is outside the repository, and uses only the Go API, the Redis protocol, the HTTP port and the command line.
+
+### Method
+
+- Clusters of 3 to 9 stable processes, or of 24, ran with up to three ephemeral ones behind TCP proxies. They shared five cores of a busy machine, usually two clusters at a time, and had their data on tmpfs.
+  Except at 24 nodes and in the longest run, each process drew `GOMAXPROCS` from 1 to 16 at its start, so the shards differed between nodes and across restarts.
+- Every client logged each call and its reply. Shared keys were searched for a linearization. In the others, unique queue entries give the order of the commits. Each node also held up to 600 idle handles, for reclaims.
+- The feed had a Go reader, which was checked against each watermark, and a Redis reader, which changed its node for each page. In 12 runs a followed backup and a mirror ran too, and were killed at random, as were the standby's nodes. Each copy was compared with the history and with a final scan.
+- The 65 kinds of fault overlapped in about half of the runs. Besides crashes, pauses, broken links, bad disks and overloads, they were: power cuts with closed sets, in a recovery, or with an old and an empty disk;
+  the loss of two disks, or of a zone and a node; takeovers and crashes during a pause; crashes beside a `late` member; and rolls of a zone in an overload. A power cut reverts the unsynced writes, or a random part of their sectors.
+
+### Result
+
+On 23de76d3, 25 runs made 5,275,332 calls during 710 faults. Most had 40 to 70 s of faults, and one had 11 minutes. The calls of the overloads, and those that a client checked against its own model, are not in that count.
+
+| Promises | Checks | Violations |
+|---|---|---|
+| P1: no acknowledged write is lost | 2,121,033 | 0 |
+| P2: no earlier handle reads or writes | 2,231,127 | 0 |
+| P3, P4: linearizable, never stale | 3,756,194 | 0 |
+| P5: every record moves afterwards | 250,218 | 0 |
+| An error says whether a write was applied | 1,983,232 | 0 |
+| Service without an operator after two failures, or a power cut and one | 11 | 0 |
+| Tokens rise | 1,538,693 | 0 |
+| Acquires are final, and a handle ends only for a cause | 45,908 | 0 |
+| Conditional acquires and generations | 44,640 | 0 |
+| Loss and expiry events have a cause, and arrive | 17,628 | 0 |
+| Planned stops give the real result | 15,152 | 0 |
+| Request ids | 222,798 | 0 |
+| Locks | 26,915 | 0 |
+| Deletions, expiries and idle timeouts | 56,882 | 0 |
+| Notices, client leases and departures | 129,121 | 0 |
+| Queues and cursors | 942,744 | 0 |
+| Scans, also with filters | 889,164 | 0 |
+| Pipelines, transactions and `WATCH` | 57,396 | 0 |
+| Users keep to their role and prefixes | 64,764 | 0 |
+| Feed: committed states, in order, up to the watermark | 8,310,529 | 0 |
+| Feed: the last change arrives | 379,357 | **6** |
+| Followed backup and restore to a time | 1,166,337 | 0 |
+| Standby and promotion | 802,879 | 0 |
+| Times to recover | 161 | 0 |
+
+All six violations are [K1420](../bugs/k1420-feed-misses-spread-write.md), which this check found: the feed lacked a write that was never acknowledged, and that a scan returned.
+
+The bounds in time were looser than the manual's. After two lost disks the limit was 10 s, and six such faults took 0.8, 0.9, 0.9, 1.3, 2.9 and **3.4 s** to serve 300 keys, against the manual's 3 s. That probe repeats a blocked pipeline only after 2 s.
+
+About 50 earlier runs, on four commits from 13c1487e on, made 8.6 million calls during 940 faults. One had wrong clocks, and three the race detector, which reported nothing. Besides K1420, they showed:
+
+| Report | Cause |
+|---|---|
+| A pause of the leader stalled another node's handle for 1.03 s | The checker had the former bound of 1 s. The manual's is 3 s |
+| A cluster with the race detector and 4,096 partitions was not healthy 110 s after its faults, and kept changing its leader | Not traced. Its cores were saturated, as in K31. Two runs with 32 partitions passed |
+| 15 runs ended because a node could not listen | Another program had taken the port. The nodes now have their own loopback address |
+| In one run, 15 counters of an overload differed in a backup and a standby | Probably K1420. The checker did not yet log those replies; in all later runs the copies had every acknowledged value |
+
+### Broken builds
+
+The checker rejected 35 of 38 broken builds of 59ab6dad, all but two after 15 s of faults.
+
+| Rules | Rejected builds |
+|---|---|
+| Commits | On one copy, or on a majority; before a voter's or a holder's sync; a sent write reported as not applied |
+| Loads | The value before a quorum of headers; the first header; a kept copy of any version; an empty disk as a source; a new set that replaces a closed one; a load that ignores the log; a start position that passes another shard's entry |
+| Reclaims | Whoever owns the record; after a grant and a release; from any home |
+| Reads | Without a lease; without a round of the barrier; with an earlier round; a scan without a barrier |
+| Sessions | Half of the grace period; an event after a release; no inherited event; a close that fails its requests |
+| Records | A request id that runs twice, or returns the latest record; a lock, a revision or a queue's numbering that is ignored |
+| Feed and copies | No deletions; no barrier; a follower that drops changes; a restore that passes its time; a promotion that ignores the source's tokens |
+| Users | A prefix that is ignored, for keys and for events |
+
+The kept copy needed a new fault, a power cut while an ephemeral node is paused. The earlier round needed 40 s of overlapping faults. The read without a round and the reclaim from any home each caused only one stale read.
+
+These three passed:
+
+| Build | Probable reason |
+|---|---|
+| A reclaim ignores the owner's tail (H27), in two runs | The records that it reclaims were idle, and so already flushed |
+| A time is closed while a write is in flight (F2), in two runs | The write arrives before the round's scan, which needs the same voters |
+| A promotion ignores the source's clock and the time since the last report, and owners keep their records (M31) | The last reported term still exceeded every token |
+
+### Not covered
+
+- More than 25 nodes, more than about 20,000 records, and so checkpoints, cold segments and full windows of loads (B18), on which safety does not depend.
+- Real disks and real power cuts, asynchronous syncs in the runs with disk faults, TLS for clients, and client libraries.
+- The roll from format 5, declarations that lose data, imports, changes of the users' file, and the hour of a cursor or an event.
+- That a loss event comes only once without faults, and that a node is demoted in time.
+- A restore to a time was checked in 6 runs. In 6 others the command refused, with exit code 3.
