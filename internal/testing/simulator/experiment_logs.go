@@ -8,6 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -150,6 +151,9 @@ func overlapWrites(e *experiment) {
 	e.awaitTruncation()
 	e.awaitLogging()
 	e.runFor(e.lease)
+	e.expectWithin(verificationTimeout, "the end of all writes", func() bool {
+		return !slices.ContainsFunc(p.core.ListOwned(), func(owned owner.OwnedRecord) bool { return !owned.IsIdle })
+	})
 	before := p.core.Stats().OwnerLog.Entries
 	for expectedCount, key := range []string{"lone", "overlapping"} {
 		write := &operation{key: key, action: actionIncrement}
