@@ -37,6 +37,43 @@ Most later failures on stalled hosts were of this kind. Tests had answered it on
 With the test binary stopped for half of the time on one core, twelve runs of four tests then expelled and demoted only the nodes that they had stopped. Elections and late renewals remain, so two of those tests repeat a call whose error advises that.
 These tests no longer notice work that starves a node's own renewals. The fault suite and `busyhost` still do.
 
+## Roles that changed before a scenario's fault
+
+On a virtual machine that lost time to its hypervisor, about one scenario of the fault suite failed in each run, each time another. Most had chosen their targets by their roles, and a stall then changed those.
+
+| Option | Result |
+|---|---|
+| Read the roles just before the fault, or wait until a demotion ends | Done for single tests. A window remains, and on a busy machine some node is always demoted |
+| No demotions in the whole suite | Not built. The other scenarios would no longer check histories beside them |
+| **Pin the layout until the first fault** | Chosen. An overlay makes the leader treat all members as in a `node.Group` while a file exists, so the product has no such switch |
+
+The first pin covered expulsions and demotions. A coordinator that stalled for 625 ms still lost its vote, which two skipped checks showed. `waitUntilBalanced` had also waited for 1.5 s, and the planner delays a rebalance by 2 s.
+
+A hypervisor stops single processors, and the suite's one probe could run on another. Each processor now has a probe. `busyhost` had none, and a test of broken links did not use it.
+
+Real-time spinners imitated the hypervisor on eight cores of a shared machine. CI runs one scenario for each core.
+
+| Stalls | Scenarios at once | Code | Result |
+|---|---|---|---|
+| None | 10 | First pin | 229 passed |
+| Two to eight cores for up to 0.7 s, every 4 s | 11 | First pin | 233 passed, 1 skipped. `busyhost` failed once, before it had probes |
+| The same for up to 0.8 s, every 3 s | 14 | First pin | 229 passed |
+| One core for up to 0.6 s, every 0.6 s, with a sixteenth of the nodes bound to it | 8, of those that choose by role | Before | 15 passed, 2 failed |
+| The same | 11 | First pin | 226 passed, 2 skipped, 1 failed |
+| The same, beside up to ten further clusters and their builds | 8, of those that choose by role | Whole pin | 3 of 51 failed |
+| The same for up to 0.5 s, every 0.9 s | 12 | With the fixes below | 233 passed, 1 skipped. Those that choose by role then passed twice more |
+
+Spinners alone found nothing in the fault suite, probably because the kernel moves threads away from them, which it cannot do for a stopped virtual processor. No run found a fault in the product.
+
+| Failure | Cause | Now |
+|---|---|---|
+| A purge was never counted | A node's counter starts again with each incarnation. The first guess, that the node had discarded its copy instead, led to a fix that failed 1 of 6 runs | The test waits until no node stores the key, and passed 10 of 10 |
+| Five or four voters in a healthy cluster, for two minutes | That status is right: each zone has a copy of every partition. An overload prolongs demotions | The test checks the copies of each zone, and pins the layout while it waits for the sixth voter |
+| A third node was absent beside two missing holders | It had just been expelled | The test waits for its return |
+| Logs were neither recovered nor blocked | The old disk was detected, which blocks three logs, and the other nine then stay sealed. The test's branch for that case could not be reached | It waits for the advice to declare, and passed 3 of 3 runs that forced the case |
+
+`TestOneRepairPurgesAllDueTombstones` could only end as skipped once the change feed kept tombstones for an hour, so its build now has no retention. The soak's limit on tombstones counts that hour too; no soak has run with it.
+
 ## Faults in the product
 
 | Fault | Fix |
