@@ -51,7 +51,7 @@ The first pin covered expulsions and demotions. A coordinator that stalled for 6
 
 A hypervisor stops single processors, and the suite's one probe could run on another. Each processor now has a probe. `busyhost` had none, and a test of broken links did not use it.
 
-Real-time spinners imitated the hypervisor on eight cores of a shared machine. CI runs one scenario for each core.
+Real-time spinners imitated the hypervisor on eight cores of a shared machine. CI runs one scenario for each core. The counts include the tests that only hold subtests.
 
 | Stalls | Scenarios at once | Code | Result |
 |---|---|---|---|
@@ -60,8 +60,8 @@ Real-time spinners imitated the hypervisor on eight cores of a shared machine. C
 | The same for up to 0.8 s, every 3 s | 14 | First pin | 229 passed |
 | One core for up to 0.6 s, every 0.6 s, with a sixteenth of the nodes bound to it | 8, of those that choose by role | Before | 15 passed, 2 failed |
 | The same | 11 | First pin | 226 passed, 2 skipped, 1 failed |
-| The same, beside up to ten further clusters and their builds | 8, of those that choose by role | Whole pin | 3 of 51 failed |
-| The same for up to 0.5 s, every 0.9 s | 12 | With the fixes below | 233 passed, 1 skipped. Those that choose by role then passed twice more |
+| The same, beside up to ten further clusters and their builds | 8, of those that choose by role | Whole pin | 50 passed, 4 failed, which are three scenarios |
+| The same for up to 0.5 s, every 0.9 s | 12 | With the fixes below | 233 passed, 1 skipped. |
 
 Spinners alone found nothing in the fault suite, probably because the kernel moves threads away from them, which it cannot do for a stopped virtual processor. No run found a fault in the product.
 
