@@ -74,6 +74,36 @@ Spinners alone found nothing in the fault suite, probably because the kernel mov
 
 `TestOneRepairPurgesAllDueTombstones` could only end as skipped once the change feed kept tombstones for an hour, so its build now has no retention. The soak's limit on tombstones counts that hour too; no soak has run with it.
 
+## The load of CI itself
+
+Under the race detector, a write of 4 MiB to a single node timed out after 30 s, in a job with 19 minutes of system time. The same job had 3.6 minutes in a run that passed, so the host's page faults were probably slower.
+
+Samples of the passing run showed that its load came in bursts, because every package started at once with 32 processors and 32 parallel tests.
+The load average reached 225 on 32 cores beside the compilers. The raced packages filled the machine for 20 s, and then left about three quarters of it idle: most of their time is waiting.
+In a profile of that job, page faults were the largest part of the system time. A write to a shadow page that was only read before copies it, and interrupts every processor that runs the process.
+
+| Change | Effect by itself |
+|---|---|
+| Compiling, linting and simulating end before any node starts | Not measured. Priorities had not been enough; they do not reduce steal time or the cost of page faults |
+| The build cache is filled first, also for `-trimpath` | The tests of upgrades had compiled the dependencies for each release at once. With the tests of deployments they took 15 minutes of CPU, and 3 with a filled cache |
+| Five packages at a time on 32 cores, the slowest first | The two stages with nodes took about 8.5 minutes together |
+| `GOMAXPROCS=8` instead of 32 | Raced `backup`, one run each on seven cores: 1.32 to 1.05 million page faults, and 76 to 56 s of CPU |
+| `GORACE=clear_shadow_mmap_threshold` of 1 GiB | The same again: 1.05 to 0.48 million page faults, and 7.3 to 4.0 s of system time |
+| `roamkvtest.Timeout` of two minutes under the race detector | Runs without the detector keep 30 s, because some tests tell a prompt result from a late one by it |
+
+Dedicated cores for each package were not built: they would idle, and a burst could not use the others'.
+
+Then the tests with nodes ran six times on seven cores, as 31 or 32 jobs in all three builds. CI's share of seven cores is two or three jobs at a time.
+
+| Jobs at a time, and disturbance | Failed jobs |
+|---|---|
+| 5, beside simulations | 1: a test used `roamkvtest.Timeout` as its lease, which has a maximum of 30 s |
+| 9, and busy loops at the highest priority for up to 1 s in about every 5 s | 0 |
+| 10, and pauses of all processes of up to 1.2 s about every 4 s | 2: the estimate of the record count below, and a port in the fixed range of another program |
+| 14, and such pauses of up to 2.2 s | 0 |
+| 10, beside the whole first stage, at 12 to 19 runnable threads per core | 1: the pipeline at a stop below |
+| 13, and pauses of up to 0.8 s | 0 |
+
 ## Faults in the product
 
 | Fault | Fix |
@@ -119,9 +149,12 @@ Three nodes on four shared cores counted 48,600 records repeatedly, beside 600 w
   With 32 test processes on five cores, 12 of 16 failed within 15 repetitions before the fix, and none after it.
 - A test healed a node as soon as it was isolated, and then expected its expulsion. An overload excuses a node without a watcher for longer than that.
 - A pipeline of several hundred proxied commands had one timeout for all of its replies.
+- A test checked the estimate of the record count in the first healthy overview, whose reports can be from the map before a move.
+- A test expected a stopping server to run a pipeline of 2,000 commands, although it refuses commands after 2 s. It now accepts that refusal after 2 s, in the pipelines that meet the stop.
 - One test had 30 s to move tens of megabytes, and another rejected an unknown outcome that O13 allows.
 
 ## Left
 
 - etcd did not finish its benchmark within the grace period once, at a load of 25 runnable threads per core.
 - Four scenarios of demotion fail under a lasting overload signal, which suspends demotions and their ends (D3, D4). CI runs them alone.
+- `node.Group` does not keep a stalled coordinator in its role, so a test that lists the coordinators and then stops some can miss a replacement. No run above did.
