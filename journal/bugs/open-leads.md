@@ -10,6 +10,7 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - In simulator seed 486 at 02d6eba2, a node joined on a new disk and became a voter in the same map. All lost power 4 ms later, before that disk had stored its first process, so it counted as empty (R8). Beside two emptied disks, its sets awaited a declaration. Beside one node that stays down, they would await that node.
 - In simulator seed 4100208156 at d26ff3af, two of three nodes lost their disks, and 115 ms later the leader got a false notice of its own exit. The lease table's time had stopped with its rounds, so both still seemed to renew, and it apparently proposed a set of those two (R20).
   That set committed once they had returned, and awaited a declaration (R8). It takes three failures at once. Judging the renewals by the monotonic clock would narrow the window to half a lease.
+- In simulator seed 4101071905 at 23de76d3, all nodes became slow together, and two were demoted as `late` after 230 ms, while the usual round trip still was the earlier one (D6). It was not traced further.
 
 ## From the code
 
