@@ -178,3 +178,4 @@ Each file `bugs/kN-TITLE.md` has one bug that was known at 54dce99 or found late
 - [A fair set-up for Valkey and etcd](measurements/peer-setup.md)
 - [The commit that later ones are compared with](measurements/baseline.md)
 - [A check of the promises that shares no code with the tests](measurements/independent-check.md)
+- [Earlier bugs, power cuts and upgrades on the build with three copies](measurements/earlier-reproductions.md)
