@@ -6,7 +6,7 @@ The [manual](../../docs/performance.md) has this release's figures. This entry c
 
 The binaries took turns, three times, on otherwise idle guests of 32 AMD EPYC cores. Both ran `scripts/bench-figures BINARY CASE... --runs 1` with this release's script and workloads.
 No run is left out. The hosts withheld up to 11 cores, and the second guest's speed varied by a half even without steal time, so compare within a row.
-The samples, with each run's steal time, are in [reports/](reports): `samples-596ef666.txt`, `samples-ba06e184.txt` and `samples-1b24de03.txt`. Cells are medians and ranges.
+The samples, with each run's steal time, are in [reports/](reports): `samples-596ef666.txt`, `samples-ba06e184.txt`, `samples-1b24de03.txt` and `samples-73fe86a8.txt`. Cells are medians and ranges.
 
 ## Against v0.4.0
 
@@ -27,6 +27,9 @@ The samples, with each run's steal time, are in [reports/](reports): `samples-59
 | `steady-24`, a read's p50, ms | `steady/roamkv` | 4.5 (4.5 to 5.7) | 2.2 | 2: missed |
 | Its cores | | 10.3 (10.1 to 10.9) | 10.3 (9.8 to 10.4) | At most 8% more: met |
 | Its operations per CPU-second | | 5,230 (4,300 to 5,330) | 4,880 (4,850 to 5,060) | 1.5 times Valkey's 5,070, and no fewer than before: missed |
+
+At `73fe86a8`, which [collapses small heaps to huge pages](../../docs/memory.md), `steady-24` was timed again on another guest. It took 10.1 cores (9.6 to 10.2) against 10.0 (9.8 to 11.0).
+It did 5,020 operations per CPU-second (4,950 to 5,270) against 5,410 (4,940 to 5,510), and Valkey did 5,020. The latencies had not changed.
 
 ### What got worse
 
@@ -53,6 +56,35 @@ Four more figures are worse than those that v0.4.0 published, from another guest
 A pause should delay no write by more than its own length. The longest took 23 ms more than the pause, where a write's p99 without one is 15 ms. No spare hides a slow disk any more, so some writes wait until its voter is replaced.
 
 One run each of `laptop`, `faults-24` and `stalls-12` at `1b24de03` had no violation, false expulsion, lost handle or unfinished operation.
+
+## Dense nodes
+
+Cells are the three runs at `73fe86a8`, with at most 0.1 cores withheld. None had a violation, a false expulsion or a lost handle, and only the overload left operations unfinished.
+
+| Figure | Runs | Target |
+|---|---|---|
+| `dense-6`: 99% write again, s | 12.9, 7.7, 7.5 | 5: missed |
+| Its backlog is gone after the peak, s | 6.9, 1.7, 1.4 | 3: met in two runs |
+| `dense-zone-loss-6`: all write again, s | 12.0, 12.9, 16.4 | 40: met |
+| `dense-pause-6`: all write again after the pause's end, s | 11.5, 6.1, 7.2 | 5: missed |
+| `dense-drain-6`: p99 outside its events, ms | 75, 36, 38 | |
+| During the status poll | 16, 10, 12 | Twice that: met |
+| During the drain | 90, 102, 71 | Twice that: met in two runs |
+| `dense-restart-3`: ready, s | 6.8, 7.0, 7.1 | 20: met |
+| `dense-offline-6`: p99 of a first takeover, ms | 39, 19, 20 | 50: met |
+| `dense-overload-3`: goodput, thousands/s | 160, 215, 247 | 90% of the peak: missed |
+| Its unfinished operations, millions | 5.8, 5.3, 4.2 | Recovery within 3 s: missed |
+
+**The overload does not end with its burst.** Three more runs of `scripts/bench-variant` show the completed operations of each second, in thousands. The load is 62,500/s, and 25 times that in the seconds marked in bold.
+
+| Goodput | Unfinished | Timeline |
+|---|---|---|
+| 139,000 | 6.9 million | 63 62 62 62 **227 156 205 100 5** 4 0 1 8 0 0 0 0 0 0 2 |
+| 202,000 | 4.6 million | 63 62 62 62 **397 200 255 78 79** 46 51 23 124 27 95 130 35 113 85 37 |
+| 188,000 | 5.6 million | 63 62 62 62 **368 222 247 80 21** 60 108 19 10 13 25 136 64 13 11 31 |
+
+The burst leaves about 7 million operations, which even the first second's rate would need 17 s or more for. But the rate falls to a fraction of that, and in the first run to nearly zero, with 4 to 16 cores busy. The cause was not traced.
+Each call has a deadline of 1 s, so the [longer default timeout](../design/timeouts-in-overload.md) does not apply.
 
 ## Against the baseline
 
