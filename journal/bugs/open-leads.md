@@ -4,6 +4,9 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## Seen once
 
+- With 100,000 sessions on starved cores, the Python client ended one that should have stayed after a failover, in one of three runs. It may have missed its lease and its grace period, and it was not traced.
+- Under injected stalls of single cores, a voter's replacement stayed `late` for 127 s. Only an overload or further signals should keep that beyond 64 s (D6), and neither was shown.
+- Some steady runs of nine nodes on a busy host had a p99 of 70 ms to 1.6 s, and none of five runs of 596ef666 did.
 - After random faults had ended, one node's acquires timed out for over 15 s, on overloaded cores. It did not repeat after 59 bursts of kills, pauses, cuts and packet loss, with 5, 6 and 24 processes on four shared cores: no acquire failed later than 0.9 s after a burst.
 - A slow node that could not receive and had no watcher was expelled after 5.1 s, against a stated 4 s, on saturated cores. Twenty repeats took at most 2.4 s.
 - Two runs of d015576's MQTT example on this library refused connections on overloaded cores. No logs were kept, and four repeats passed.
