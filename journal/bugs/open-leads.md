@@ -4,6 +4,7 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## Seen once
 
+- In simulator seed 4102002470 at 872c918e, the holders of a log failed twice within half a second, and all three members of one closed set restarted. The partition's copy had not finished 20 s later, so a node was not ready. No check of safety failed, and it was not traced.
 - With 100,000 sessions on starved cores, the Python client ended one that should have stayed after a failover, in one of three runs. It may have missed its lease and its grace period, and it was not traced.
 - Under injected stalls of single cores, a voter's replacement stayed `late` for 127 s. Only an overload or further signals should keep that beyond 64 s (D6), and neither was shown.
 - Some steady runs of nine nodes on a busy host had a p99 of 70 ms to 1.6 s, and none of five runs of 596ef666 did.

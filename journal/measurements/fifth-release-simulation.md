@@ -1,6 +1,6 @@
 # New simulator seeds and all mutations, for the fifth release
 
-The target was 100,000 new seeds on the final protocol code. **It was missed: 62,008 ran on it,** at 23de76d3, on a machine that other tests saturated. A seed takes about 0.27 s of CPU.
+The target was 100,000 new seeds on the final protocol code. 100,253 ran on it: 62,008 at 23de76d3, and the rest with the corrected checks at 872c918e. A seed takes about 0.27 s of CPU.
 No seed showed two owners, a lost write or a stale read. One showed the wrong loss event of [K1440](../bugs/k1440-two-failed-acquires-in-roll.md).
 
 | Commit | First seeds | Seeds | Failed |
@@ -9,6 +9,7 @@ No seed showed two owners, a lost write or a stale read. One showed the wrong lo
 | 8a3778a2 | 4100020000 | 20,486 | 2 |
 | d26ff3af | 4100200000 | 49,107 | 5 |
 | 23de76d3 | 4101000000, 4101050000, 4101200000 | 62,008 | 8 |
+| 872c918e | 4102000000, 4102100000 | 38,245 | 1 |
 
 ## Failures of the product
 
@@ -19,7 +20,7 @@ No seed showed two owners, a lost write or a stale read. One showed the wrong lo
 | 4100204537 | [K1443](../bugs/k1443-rejoin-after-withdrawn-resignation.md), open |
 | 4100220922 | [K1444](../bugs/k1444-set-of-unmarked-disks.md), open. By its maps, so is 4101209084, in which the one earlier voter of the set had an old disk |
 | 4100227262 | [K1445](../bugs/k1445-only-measured-member-is-slow.md), open |
-| 4100208156, 4101071905 | [Open leads](../bugs/open-leads.md#seen-once) |
+| 4100208156, 4101071905, 4102002470 | [Open leads](../bugs/open-leads.md#seen-once) |
 
 ## Failures of the simulator
 
