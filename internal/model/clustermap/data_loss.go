@@ -77,3 +77,7 @@ func (m *Map) AssessDeclaration(names []string, minRisk LossRisk) (loss DataLoss
 	}
 	return loss
 }
+
+// GetLossEpoch returns the epoch of the last map from which on acknowledged writes may be missing, or 0 (M22).
+// It never falls, and an operator's acknowledgement leaves it. Format 6 also raises it when cluster time is stepped back.
+func (m *Map) GetLossEpoch() uint64 { return m.Settings.FeedResetEpoch }
