@@ -144,7 +144,7 @@ The [write path](design/write-path.md) found that syncs and wake-ups dominate th
 
 ## Bugs
 
-Each file `bugs/kN-TITLE.md` has one bug that was known at 54dce99 or found later: who found it, its cause, its fix or the attempts at one, and its test. The manual lists the [open ones](../docs/known-issues.md).
+Each file `bugs/kN-TITLE.md` has one bug that was known at 54dce99 or found later: who found it, its cause, its fix or the attempts at one, and its test. The README lists the [open ones](../README.md#known-issues).
 
 - [What those fixes cost in speed](measurements/cost-of-fixes.md)
 - [Leads that were not run, and limits of fixes](bugs/open-leads.md)

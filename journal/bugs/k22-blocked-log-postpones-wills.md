@@ -10,4 +10,4 @@ State: open
 - **What remains:** scans, backups, purges, and the keys of re-homed partitions wait. The log's owner may have created or written any key, and only its holders have that write. Take two runs that differ only in one such acknowledged write: every running node has the same state in both, so any answer for that key, or any complete scan, is wrong in one. After a crash of all nodes no directory says which keys that owner had. While any holder keeps running, a block takes three absent holders. After a crash of all nodes it takes two, because the one restarted disk may be old (R4). Narrowing the wait would need a durable list of each log's partitions before each first write.
   A whole scan or backup needs the partitions whose home was that owner, and no directory of those survives. A purge waits because the tail may have an obsolete entry of a key that the owner once had (L14).
 - **Cost:** the end of a block restarts the periods of all records once. Hints for blocked records fail, and use the voters' windows meanwhile.
-- **Test:** `TestBlockedLogPostponesNoOtherWill`, `TestEndOfBlockRestartsGracePeriods`. The wait of scans is an expected failure.
+- **Test:** `TestBlockedLogPostponesNoOtherWill`, `TestEndOfBlockRestartsGracePeriods`. The wait of scans is the expected failure `TestBlockedLogDelaysNeitherWillsNorScans`.

@@ -21,7 +21,7 @@ The other 14 passed after these changes:
 | K44, and three of K71 | No node had the required roles | There are more coordinators now. K44 cuts off all three voters, and K71 observes from a voter |
 | K110 | Its example is gone | It runs the Python client with 100,000 devices, whose failover and checks took 35 s |
 
-K22's wills come in time, and its backup still fails, as [listed](../../docs/known-issues.md). K91 passed without reaching its trigger, and then also with five of the nine coordinators down.
+K22's wills come in time, and its backup still fails, as [listed](../../README.md#known-issues). K91 passed without reaching its trigger, and then also with five of the nine coordinators down.
 Each removed command, option and setting of the Redis protocol and of `serve` gave an error that says what to do instead.
 
 **A wrong guess.** K76 looked like a regression: a record of 900 kB never reached a node behind 1 Mbit/s, although the link carried 4.9 MB.

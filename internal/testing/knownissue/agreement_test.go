@@ -6,7 +6,6 @@ import (
 	"go/token"
 	"go/types"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -19,17 +18,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const (
-	rootDirectory = "../../.."
-	// notReproduced replaces the tests in the row of a bug that no test shows.
-	notReproduced = "Not reproduced"
-)
+const rootDirectory = "../../.."
 
 var (
-	rowPattern       = regexp.MustCompile(`(?m)^\| \[(K\d+)\]\(\.\./(\S+)\) \|.+\| ([^|]+) \|$`)
-	testNamePattern  = regexp.MustCompile(`Test\w+`)
+	listItemPattern  = regexp.MustCompile(`(?m)^- \[(K\d+)\]\((\S+)\) .+$`)
 	journalPattern   = regexp.MustCompile(`^k(\d+)-`)
 	openStatePattern = regexp.MustCompile(`(?im)^\W*State\W+open\b`)
+	noTestPattern    = regexp.MustCompile(`(?im)^\W*Test\W+none\b`)
 )
 
 func readFile(t *testing.T, path string) string {
@@ -94,16 +89,25 @@ func listMarks(t *testing.T, function *ast.FuncDecl) (bugIDs []string) {
 }
 
 func TestListJournalAndMarksAgree(t *testing.T) {
-	markedTests, linkedPaths := listMarkedTests(t), map[string]string{}
-	for _, row := range rowPattern.FindAllStringSubmatch(readFile(t, "docs/known-issues.md"), -1) {
-		bugID, testCell := row[1], row[3]
-		assert.NotContains(t, linkedPaths, bugID, "known-issues.md has two rows for it")
-		linkedPaths[bugID] = row[2]
-		assert.ElementsMatch(t, markedTests[bugID], testNamePattern.FindAllString(testCell, -1), "the marked tests of %s, and those in known-issues.md", bugID)
-		assert.True(t, len(markedTests[bugID]) > 0 || testCell == notReproduced, "%s has no expected failure", bugID)
+	_, knownIssues, _ := strings.Cut(readFile(t, "README.md"), "\n## Known issues\n")
+	linkedPaths := map[string]string{}
+	for _, item := range listItemPattern.FindAllStringSubmatch(knownIssues, -1) {
+		assert.Empty(t, linkedPaths[item[1]], "README.md has two lines for %s", item[1])
+		linkedPaths[item[1]] = item[2]
 	}
-	assert.Equal(t, listOpenJournalFiles(t), linkedPaths, "the journal's files with 'State: open', and the links in known-issues.md")
-	for _, bugID := range slices.Sorted(maps.Keys(markedTests)) {
-		assert.NotEmpty(t, linkedPaths[bugID], "%s has a mark in %s, but no row in known-issues.md", bugID, markedTests[bugID])
+	markedTests, openPaths := listMarkedTests(t), listOpenJournalFiles(t)
+	for bugID, path := range linkedPaths {
+		assert.NotEmpty(t, openPaths[bugID], "README.md lists %s, but %s lacks 'State: open'", bugID, path)
+	}
+	for bugID, testNames := range markedTests {
+		assert.NotEmpty(t, openPaths[bugID], "%s has a mark in %s, but no journal file with 'State: open'", bugID, testNames)
+	}
+	for bugID, path := range openPaths {
+		assert.Equal(t, path, linkedPaths[bugID], "the link of %s in the known issues of README.md", bugID)
+		entry := readFile(t, path)
+		assert.Equal(t, len(markedTests[bugID]) == 0, noTestPattern.MatchString(entry), "%s must say 'Test: none' if and only if no test has its mark", path)
+		for _, testName := range markedTests[bugID] {
+			assert.True(t, strings.Contains(entry, "`"+testName+"`"), "%s does not name the marked test `%s`", path, testName)
+		}
 	}
 }

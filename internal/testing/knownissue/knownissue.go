@@ -9,7 +9,8 @@
 //		require.NoError(t, holder.Err())
 //	})
 //
-// Each id needs a row in docs/known-issues.md, and an open file in journal/bugs/.
+// Each id needs a line in the known issues of README.md, and an open file in journal/bugs/
+// that names the test.
 package knownissue
 
 import (
@@ -41,7 +42,7 @@ type Test interface {
 func ExpectFailure(t Test, bugID string, check func(T)) {
 	t.Helper()
 	if !skipOnFailure(t, bugID, check) {
-		t.Fatalf("the check of known issue %s passed; if the bug is fixed, remove this mark and its row in docs/known-issues.md, and close its journal file", bugID)
+		t.Fatalf("the check of known issue %s passed; if the bug is fixed, remove this mark and its line in README.md, and close its journal file", bugID)
 	}
 }
 

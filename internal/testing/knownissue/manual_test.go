@@ -1,7 +1,6 @@
 package knownissue
 
 import (
-	"fmt"
 	"maps"
 	"path/filepath"
 	"regexp"
@@ -29,8 +28,4 @@ func TestManualLinksOnlyToOpenBugs(t *testing.T) {
 		}
 	}
 	require.Positive(t, linkCount)
-}
-
-func TestReadmeCountsOpenBugs(t *testing.T) {
-	require.Contains(t, readFile(t, "README.md"), fmt.Sprintf("There are %d [known issues]", len(listOpenJournalFiles(t))))
 }
