@@ -72,7 +72,7 @@ type clusterOptions struct {
 	bypassesProxies bool
 	// binaryDirectory, if set, holds the executables of the nodes.
 	binaryDirectory string
-	// isPreviousRelease is set if those executables are of an earlier release.
+	// isPreviousRelease is set if those executables are of release.Commit.
 	isPreviousRelease bool
 }
 

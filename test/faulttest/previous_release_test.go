@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -21,29 +22,38 @@ import (
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
-// previousLoggingPatches are setMinLogMemberCount and logUnbatchedWrites for the source of the previous release.
-var previousLoggingPatches = []mutation.Patch{
-	{Scope: "protocol/placement", Old: "p.config.MinLogMemberCount", New: strconv.Itoa(logHolderCount)},
-	{Scope: "protocol/ownerlog", Old: "w.config.OverlapTimeout", New: "0"},
+// previousLoggingPatches are setMinLogMemberCount and logUnbatchedWrites for the source of each release that can roll.
+var previousLoggingPatches = map[string][]mutation.Patch{
+	release.Commit: {
+		{Scope: "protocol/placement", Old: "p.config.MinLogMemberCount", New: strconv.Itoa(logHolderCount)},
+		{Scope: "protocol/ownerlog", Old: "w.config.OverlapTimeout", New: "0"},
+	},
+	release.LatestCommit: {
+		{Scope: "protocol/placement", Old: "p.config.MinLogMemberCount", New: strconv.Itoa(logHolderCount)},
+		{Scope: "protocol/commit", Old: "r.config.OverlapTimeout", New: "0"},
+	},
 }
 
 // M12, with the real code of both releases. Much of the time is the minute before the format rises.
 func TestRollFromPreviousRelease(t *testing.T) {
-	previousDirectory := buildPreviousRelease(t)
-	loggingPreviousDirectory := buildPreviousRelease(t, previousLoggingPatches...)
-	t.Parallel()
-	for name, roll := range map[string]struct{ fromDirectory, toDirectory string }{
-		"without logs": {previousDirectory, binaryDirectory},
-		"with logs":    {loggingPreviousDirectory, loggingBinaryDirectory},
-	} {
-		options := clusterOptions{binaryDirectory: roll.fromDirectory, isPreviousRelease: true, timeout: retryWindow / 2}
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, options, func(c *cluster) { c.rollFromPreviousRelease(roll.toDirectory) })
-		})
-		t.Run(name+", after a crash of all nodes", func(t *testing.T) {
-			runScenario(t, options, func(c *cluster) { c.upgradeAfterCrash(roll.toDirectory) })
-		})
+	for commit, formatVersion := range release.RollableFormats {
+		previousDirectory := buildPreviousRelease(t, commit)
+		loggingPreviousDirectory := buildPreviousRelease(t, commit, previousLoggingPatches[commit]...)
+		for name, roll := range map[string]struct{ fromDirectory, toDirectory string }{
+			"without logs": {previousDirectory, binaryDirectory},
+			"with logs":    {loggingPreviousDirectory, loggingBinaryDirectory},
+		} {
+			name = fmt.Sprintf("format %d %s", formatVersion, name)
+			options := clusterOptions{binaryDirectory: roll.fromDirectory, isPreviousRelease: commit == release.Commit, timeout: retryWindow / 2}
+			t.Run(name, func(t *testing.T) {
+				runScenario(t, options, func(c *cluster) { c.rollFromPreviousRelease(roll.toDirectory, formatVersion) })
+			})
+			t.Run(name+", after a crash of all nodes", func(t *testing.T) {
+				runScenario(t, options, func(c *cluster) { c.upgradeAfterCrash(roll.toDirectory) })
+			})
+		}
 	}
+	t.Parallel() // The builds precede the other scenarios, which compilers would stall.
 }
 
 // upgradeAfterCrash kills the previous release under load, while a node with outdated copies is rejoining.
@@ -69,7 +79,7 @@ func (c *cluster) upgradeAfterCrash(directory string) {
 }
 
 // rollFromPreviousRelease begins with the previous release, and ends with the executables in directory on every node.
-func (c *cluster) rollFromPreviousRelease(directory string) {
+func (c *cluster) rollFromPreviousRelease(directory string, previousFormatVersion int) {
 	t, previousDirectory := c.t, c.options.binaryDirectory
 	u := startUpgrade(c)
 	// Each release gets nodes of both interfaces, and a coordinator.
@@ -84,7 +94,7 @@ func (c *cluster) rollFromPreviousRelease(directory string) {
 	u.rollNodes(previousDirectory, first[0])
 	first[1].binaryDirectory = previousDirectory
 	u.crashNode(first[1])
-	require.EqualValues(t, release.FormatVersion, c.waitUntilHealthy().FormatVersion)
+	require.EqualValues(t, previousFormatVersion, c.waitUntilHealthy().FormatVersion)
 
 	u.rollNodes(directory, slices.Concat(last, first)...)
 	c.waitUntil("the format rises", func() bool { return c.waitUntilHealthy().FormatVersion == wire.Version })
@@ -113,11 +123,11 @@ func (c *cluster) rollFromPreviousRelease(directory string) {
 }
 
 // buildPreviousRelease returns a value for clusterOptions.binaryDirectory.
-func buildPreviousRelease(t *testing.T, patches ...mutation.Patch) (outputDirectory string) {
+func buildPreviousRelease(t *testing.T, commit string, patches ...mutation.Patch) (outputDirectory string) {
 	if testing.Short() {
 		t.Skip("the fault suite does not run with -short")
 	}
-	suiteDirectory, outputDirectory := filepath.Join(release.Extract(t, release.Commit), "test/faulttest"), t.TempDir()
+	suiteDirectory, outputDirectory := filepath.Join(release.Extract(t, commit), "test/faulttest"), t.TempDir()
 	sources, err := mutation.Apply(filepath.Join(suiteDirectory, "../../internal"), patches)
 	require.NoError(t, err)
 	for path, source := range sources {

@@ -9,7 +9,9 @@ import (
 // visits a field that version N added only if Codec.Version is at least N.
 const (
 	// Version is the newest format that this release reads and writes.
-	Version = 6
+	Version = 7
+	// Format7 is the first format after that of v0.5.0.
+	Format7 = 7
 	// MinVersion is the oldest format of a cluster that it can join.
 	MinVersion = 5
 	// MaplessVersion is the format of the frames that a node of format 5 sends until it has a map.

@@ -15,7 +15,11 @@ import (
 )
 
 const (
-	// Commit is the previous release, the only one whose clusters can roll to this one.
+	// LatestCommit is the fifth and latest release.
+	LatestCommit = "581ae35d42a1e64e4757a1e6573890ca1b01c41d"
+	// LatestFormatVersion is the newest format of LatestCommit.
+	LatestFormatVersion = 6
+	// Commit is the fourth release, the oldest one whose clusters can roll to this one.
 	Commit = "596ef6667ea8c7b8838bbe4b31e5c44253111d8e"
 	// FormatVersion is the newest format of Commit.
 	FormatVersion = 5
@@ -27,13 +31,16 @@ const (
 	FirstCommit = "57e5915c1bdfc31b70e631f7c9a91b1fa4e4a89c"
 )
 
+// RollableFormats maps each release whose clusters can roll to this one to its newest format.
+var RollableFormats = map[string]int{Commit: FormatVersion, LatestCommit: LatestFormatVersion}
+
 // RunOnEach runs test in parallel on the files of each earlier release.
 func RunOnEach(t *testing.T, test func(t *testing.T, commit, sourceDirectory string)) {
 	if testing.Short() {
 		t.Skip("builds other programs")
 	}
 	t.Parallel()
-	for _, commit := range []string{FirstCommit, SecondCommit, ThirdCommit, Commit} {
+	for _, commit := range []string{FirstCommit, SecondCommit, ThirdCommit, Commit, LatestCommit} {
 		t.Run(commit[:7], func(t *testing.T) {
 			t.Parallel()
 			test(t, commit, Extract(t, commit))

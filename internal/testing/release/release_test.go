@@ -11,7 +11,9 @@ import (
 
 // .ci/run prints the outcome of this test, which is skipped whenever the tests of the upgrade are.
 func TestPreviousReleaseIsAvailable(t *testing.T) {
-	source, err := os.ReadFile(filepath.Join(Extract(t, Commit), "internal/model/wire/version.go"))
-	require.NoError(t, err)
-	require.Contains(t, string(source), fmt.Sprintf("\tVersion = %d\n", FormatVersion))
+	for commit, formatVersion := range RollableFormats {
+		source, err := os.ReadFile(filepath.Join(Extract(t, commit), "internal/model/wire/version.go"))
+		require.NoError(t, err)
+		require.Contains(t, string(source), fmt.Sprintf("\tVersion = %d\n", formatVersion))
+	}
 }

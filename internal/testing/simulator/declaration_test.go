@@ -93,7 +93,7 @@ func TestPeakMemberCountFallsOnceNoReplicaIsAwaited(t *testing.T) {
 func TestVotersCutOffInFormerFormatCommitNothingAfterDeclaration(t *testing.T) {
 	chosen := newStaticSettings(9)
 	chosen.partitionCount = 16
-	chosen.config.Membership.MaxFormatVersion, chosen.config.Membership.FormatRaiseDelay = wire.Version-1, time.Hour
+	chosen.config.Membership.MaxFormatVersion, chosen.config.Membership.FormatRaiseDelay = wire.MinVersion, time.Hour
 	runOnHealthyCluster(t, chosen, func(s *script) {
 		s.settings.config.Membership.MaxFormatVersion = wire.Version
 		for _, n := range s.nodes {
@@ -104,7 +104,7 @@ func TestVotersCutOffInFormerFormatCommitNothingAfterDeclaration(t *testing.T) {
 		key, voters := s.findKeyWithTwoPlainVoters()
 		token := s.acquireAndIncrement(voters[0], key)
 		s.runFor(s.settings.leaseDuration)
-		require.EqualValues(t, wire.Version-1, s.invariants.newest.GetFormatVersion())
+		require.EqualValues(t, wire.MinVersion, s.invariants.newest.GetFormatVersion())
 		s.requireNoCommitAfterDeclaration(voters[:2], key, token)
 	})
 }

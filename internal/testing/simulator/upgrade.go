@@ -10,11 +10,14 @@ import (
 // begins in an earlier format, and raises it among the faults (M12).
 const upgradeRate = 0.3
 
-// configureForUpgrade is configure for a cluster that the former release has created.
+// configureForUpgrade is configure for a cluster that a former release has created.
 // It starts up to two nodes with that release. All later processes run the current one.
 func (c *cluster) configureForUpgrade(chosen settings) (outdated []*process) {
 	membership := &chosen.config.Membership
-	membership.MaxFormatVersion, chosen.counterBits = wire.MinVersion, 0
+	membership.MaxFormatVersion = drawOne[uint32](c.random, wire.MinVersion, wire.MinVersion, wire.Version-1)
+	if membership.MaxFormatVersion == wire.MinVersion {
+		chosen.counterBits = 0
+	}
 	membership.FormatRaiseDelay = c.drawDuration(0, chosen.faultPhase/2)
 	c.configure(chosen)
 	for range drawOne(c.random, 0, 1, 1, 2) {
