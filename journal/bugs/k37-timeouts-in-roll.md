@@ -15,5 +15,6 @@ State: open
   | 4df1c2a6, drains of 20 s, every node a voter | 118,730 of 227 million | 31 of the 32 logged refusals were on machines with 1.3 to 3.2 of 4 cores stolen. Timeouts elsewhere coincided with the worst period of one of those. Two draining nodes of another were expelled as silent |
 
 - **[A roll of 24 dense nodes](../measurements/dense-roll.md)** was aborted, since readiness and a drain waited for full copies. Those causes are fixed (K1320 to K1323).
+- **Dense rolls are far worse.** A whole roll of 24 dense nodes had 7.8 million errors, and an earlier one cost a starved node 22,957 sessions. At 581ae35d, five steps had 164,644 errors, mostly on restarted nodes, to which `leastconn` sends all of a step's million devices.
 - **What remains:** the benchmark's balancer keeps a full share of devices on a machine that cannot serve them. A roll on even machines has not been run at this load.
 - **Test:** none, since it needs separate machines.

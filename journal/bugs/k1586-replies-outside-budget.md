@@ -1,0 +1,9 @@
+# K1586: pages of the feed, `HSCAN` and waiting commands are outside the memory budget
+
+State: open
+
+- **Found by** a model, as a tester of 581ae35d.
+- **Symptom.** 500 slow readers of one `ROAM.CHANGES` each take 2.6 to 3.2 GiB, and 300 of one `HSCAN` of 120,000 fields 2.3 to 2.6 GiB. 200 connections with 1,000 `ROAM.EVENTS` each added 1 GiB, of which 128 MiB were counted.
+- **Cause.** `runReadChanges` sets no `ChangeQuery.Reserve`, and its reply keeps the page. `writeHashScan` keeps a slice of all names and values while the reply waits. A waiting command is charged 2 KiB, but has two goroutines.
+- **Proposed fix,** untried. Charge the page and the goroutines, and write the matches in a second pass.
+- **Test.** None. It has not been written.
