@@ -22,7 +22,8 @@ const (
 	minPresentPageCount = hugePageBytes / smallPageBytes * 31 / 32
 	// An entry of /proc/self/pagemap describes one small page.
 	pageEntryBytes = 8
-	presentBit     = 1 << 63
+	// presentBits are "present" and "exclusively mapped". The shared zero page, which a read of untouched memory maps, lacks the latter.
+	presentBits = 1<<63 | 1<<56
 	// minWorkTime precedes each pause, which a timer could not make shorter.
 	minWorkTime = 500 * time.Microsecond
 )
@@ -129,7 +130,7 @@ func countPresentPages(pageMap *os.File, address uintptr) (count int, err error)
 	var entries [hugePageBytes / smallPageBytes * pageEntryBytes]byte
 	_, err = pageMap.ReadAt(entries[:], int64(address/smallPageBytes*pageEntryBytes))
 	for entry := range slices.Chunk(entries[:], pageEntryBytes) {
-		if binary.NativeEndian.Uint64(entry)&presentBit != 0 {
+		if binary.NativeEndian.Uint64(entry)&presentBits == presentBits {
 			count++
 		}
 	}

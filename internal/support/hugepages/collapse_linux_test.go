@@ -37,6 +37,9 @@ func TestCollapseKeepsContentsAndLeavesSparseMemoryAlone(t *testing.T) {
 	expected := bytes.Repeat([]byte{7}, len(dense))
 	copy(dense, expected)
 	copy(sparse, expected)
+	// A kernel with multi-size huge pages has mapped more than was written.
+	require.NoError(t, unix.Madvise(aligned[len(dense):hugePageBytes], unix.MADV_DONTNEED))
+	require.NoError(t, unix.Madvise(aligned[hugePageBytes+len(sparse):2*hugePageBytes], unix.MADV_DONTNEED))
 
 	start := uintptr(unsafe.Pointer(&aligned[0]))
 	if err = collapseRange(start, start+2*hugePageBytes, skipPause); errors.Is(err, unix.EINVAL) {
@@ -53,6 +56,18 @@ func TestCollapseKeepsContentsAndLeavesSparseMemoryAlone(t *testing.T) {
 		}
 		require.NoError(t, collapseRange(start, start+2*hugePageBytes, skipPause))
 	}
+}
+
+func TestMemoryThatWasOnlyReadIsNotPresent(t *testing.T) {
+	mapping, err := unix.Mmap(-1, 0, 2*hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+	_ = unix.Madvise(mapping, unix.MADV_NOHUGEPAGE) // fails only in a kernel without huge pages
+	sparse := alignToHugePage(mapping)[:hugePageBytes]
+	sparse[0] = 1
+	require.Equal(t, 1, bytes.Count(sparse, []byte{1}))
+
+	require.Equal(t, 1, readPresentPageCount(t, uintptr(unsafe.Pointer(&sparse[0]))))
 }
 
 func readPresentPageCount(t *testing.T, address uintptr) int {
