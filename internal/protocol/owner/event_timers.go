@@ -18,8 +18,9 @@ type eventTimers struct {
 	// dueAt has each key's one valid timer, in Unix milliseconds.
 	dueAt map[string]int64
 	queue timerHeap
-	// hints are in the order of their times.
-	hints []eventHint
+	// hints are in the order of their times. Each key of isHintQueued has exactly one.
+	hints        []eventHint
+	isHintQueued map[string]bool
 }
 
 // eventHint is for a record that has left while its header may name this node (N11).
@@ -106,13 +107,19 @@ func (s *sessionEditor) scheduleEventHint(e *entry) {
 	}
 }
 
+// queueEventHint keeps an earlier hint of key. Each hint causes the next, so a second would repeat for ever.
 func (s *sessionEditor) queueEventHint(key string, deliveries []*events.Delivery) {
+	if s.timers.isHintQueued[key] {
+		return
+	}
+	s.timers.isHintQueued[key] = true
 	s.timers.hints = append(s.timers.hints, eventHint{key, s.now.Monotonic + s.config.EventRetryInterval, deliveries})
 }
 
 func (shard *Shard) startEventHints() {
 	for hints := &shard.sessions.timers.hints; len(*hints) > 0 && (*hints)[0].dueAt <= shard.now.Monotonic && shard.scheduler.CountFreeSlots(admission.Hints) > 0; {
 		hint := collections.TakeFirst(hints)
+		delete(shard.sessions.timers.isHintQueued, hint.key)
 		if !shard.isPartitionAvailable(hint.key) {
 			shard.sessions.queueEventHint(hint.key, hint.deliveries)
 			continue

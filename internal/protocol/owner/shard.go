@@ -145,7 +145,7 @@ func (shard *Shard) connectParts(router *events.Router) {
 	shard.work = workBudget{shardState: node}
 	shard.sessions = sessionEditor{
 		shardState: node, handles: &shard.handles, router: router,
-		timers: eventTimers{dueAt: map[string]int64{}}, stalls: stallTable{shardState: node},
+		timers: eventTimers{dueAt: map[string]int64{}, isHintQueued: map[string]bool{}}, stalls: stallTable{shardState: node},
 	}
 	shard.steps = stepRunner{shardState: node, memory: shard.memory, work: &shard.work, sessions: &shard.sessions}
 	shard.sweeper = sweeper{shardState: node, entries: &shard.entries, memory: shard.memory, replicator: shard.replicator, reporter: shard.reporter, owner: shard}
