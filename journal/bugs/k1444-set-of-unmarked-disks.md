@@ -9,4 +9,4 @@ State: open
 - **It needs no roll.** A model, as a tester, showed it on processes with a lease of 10 s: a frozen node misses 42 maps, becomes a substitute, and the power fails. `findDiskEpoch` assumes that every member has stored the epoch of 32 maps ago, so that intact disk counts as empty. A node that joins and becomes a voter in one map does too. The simulator's `damageTwoDisks` was narrowed five times to avoid that.
 - **Proposed fix,** untried. Let a set name only an epoch that its member has reported as durable.
 - **Tried.** Postponing a set in which no member is a voter or has renewed recently broke the simulator's check of R20, which expects the replacement of a faulty voter in the same map. It was dropped, since it changes failovers and had no run on real processes.
-- **Test.** `TestPartitionsRecoverFromPowerLossAtRiseOfFormat` runs that seed.
+- **Test.** `TestPartitionRecoversFromPowerLossBeforeFirstSyncOfNewVoter` is the expected failure. `TestPartitionsRecoverFromPowerLossAtRiseOfFormat` runs that seed, which no longer reaches the bug.

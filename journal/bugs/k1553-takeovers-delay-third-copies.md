@@ -6,4 +6,4 @@ State: open
 - **Symptom.** Four nodes store 800,000 records. One is killed, and its 12,000 devices reconnect at 150 a second. Three copies are back after 67 s, while the survivors use 0.3 cores in all. That takes 9 s without reconnects, and 8.9 s with v0.4.0. In the dense fleet, they were not back after a minute.
 - **Cause.** `copyPace.recordLoad` calls a voter busy from 32 loads of attached tokens in half a second, whatever its load. `refillCopyBudget` then divides the budget by 32 for 6,000 ticks (B12). Starvation stretches those ticks, and each incarnation starts them again.
 - **Proposed fix,** untried. Yield only while loads wait or are late, or only for the first 10 s.
-- **Test.** None. It has not been written.
+- **Test.** `TestCopyDoesNotYieldToFewTakeovers` is the expected failure.

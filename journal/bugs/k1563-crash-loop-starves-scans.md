@@ -6,4 +6,4 @@ State: open
 - **Symptom.** With four starts and crashes a second, `SCAN` gets `TRYAGAIN` repeatedly, a backup takes 26 s, and the feed lags for as long as the loop lasts. With two a second it lags by 9.6 s.
 - **Cause.** `barrierRound.listLimits` also awaits the members that joined after the round began, and their sealed logs. Polls back off to 1 s, and each finds new ones.
 - **Proposed fix,** untried. Await only the incarnations that could have logged a write before the round.
-- **Test.** None. It has not been written.
+- **Test.** `TestScanDoesNotAwaitNodeThatJoinedLaterAndCrashed` is the expected failure.

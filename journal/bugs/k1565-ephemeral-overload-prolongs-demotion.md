@@ -6,4 +6,4 @@ State: open
 - **Symptom.** Seven ephemeral nodes beside six stable ones run for an eighth of the time. A stable node that was briefly slow is still demoted after 60 s instead of 5, and the status calls the cluster overloaded, although writes take 2 ms.
 - **Cause.** `Detector.CompareReports` records an overload if half of all members are late, and an overload prolongs every demotion (D3).
 - **Proposed fix,** untried. Let only the stable members' overload govern stable members.
-- **Test.** None. It has not been written.
+- **Test.** `TestSlowEphemeralMembersDoNotProlongDemotionOfStableOne` is the expected failure.

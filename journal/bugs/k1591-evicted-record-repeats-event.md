@@ -6,4 +6,4 @@ State: open
 - **Symptom.** A subscriber reads each key 0.5 s after its event, and acknowledges after 1 s. Beside a scan, 80 to 94 of 100 events come again. If the owner drains while the handlers run, 200 of 200 do.
 - **Cause.** `Shard.EvictRecords` ignores pending events. The next request loads the record, and `chooseAdoptionDelay` gives no delay after a load.
 - **Proposed fix,** untried. Also delay after a load if the event's owner is still a member, and keep such records in `EvictRecords`.
-- **Test.** None. It has not been written.
+- **Test.** `TestEvictedRecordDoesNotRepeatEventEarly` is the expected failure.

@@ -132,3 +132,15 @@ func TestFormatAwaitsUnreportedCrashBeforeRoll(t *testing.T) {
 	c.run(3 * testRaiseDelay)
 	knownissue.ExpectFailure(t, "K561", func(t knownissue.T) { require.EqualValues(t, wire.Version, c.latestMap.GetFormatVersion()) })
 }
+
+func TestFormatAwaitsNodeThatStopsInOrderToGoBack(t *testing.T) {
+	c, last, _ := startUpgrade(t)
+	last.restartWithDisk(last.disk)
+	c.waitUntilStable()
+	last.layer.Leave()
+	c.waitUntil("the node has left", last.layer.HasLeft)
+	last.crash()
+	c.requireFormatAfter(0, wire.Version)
+	c.run(2 * testRaiseDelay)
+	knownissue.ExpectFailure(t, "K1607", func(t knownissue.T) { require.EqualValues(t, wire.Version, c.latestMap.GetFormatVersion()) })
+}

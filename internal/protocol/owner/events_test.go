@@ -13,6 +13,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/events"
 	"github.com/roamkv/roamkv/internal/protocol/session"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // eventRetryInterval includes the wait for a better subscriber (N12).
@@ -256,4 +257,34 @@ func TestUnclaimedEventIsRoutedAgainAtOnce(t *testing.T) {
 
 		require.Equal(t, []uint64{token}, c.takeDelivered())
 	}
+}
+
+// N11
+func TestEvictionsOfRecordWithEventAddNoRepeats(t *testing.T) {
+	c := newEventCluster(t)
+	c.moveSubscriber(0)
+	c.abandonSession(nodeA)
+	for range 10 {
+		c.nodes[nodeA].EvictRecords([]string{testKey})
+		c.runFor(time.Second)
+		c.execute(nodeA, record.Get())
+	}
+	require.Len(t, c.nodes[nodeA].sessions.timers.hints, 1)
+
+	c.runFor(eventRetryInterval)
+	c.nodes[nodeA].EvictRecords([]string{testKey})
+	require.Len(t, c.nodes[nodeA].sessions.timers.hints, 1, "the hint has run, and the record has left again")
+}
+
+func TestEvictedRecordDoesNotRepeatEventEarly(t *testing.T) {
+	c := newEventCluster(t)
+	token := c.abandonSession(nodeA)
+	require.Equal(t, []uint64{token}, c.takeDelivered())
+
+	c.nodes[nodeA].EvictRecords([]string{testKey})
+	c.runUntilIdle()
+	c.execute(nodeA, record.Get())
+
+	repeated := c.takeDelivered()
+	knownissue.ExpectFailure(t, "K1591", func(t knownissue.T) { require.Empty(t, repeated) })
 }

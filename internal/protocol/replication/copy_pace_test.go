@@ -10,6 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/replication/replicationtest"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // pacedCopy is a cluster in which d copies the set abc, after a crash of the named nodes.
@@ -128,4 +129,14 @@ func TestCopyThatDelaysFormerVoterDoesNotYield(t *testing.T) {
 		voter := c.getNode("d").voter
 		require.Equal(t, expected.isUrgent, voter.isCopyUrgent(voter.newCopyTask(0)), name)
 	}
+}
+
+// One load in each tick of 10 ms leaves the voters idle.
+func TestCopyDoesNotYieldToFewTakeovers(t *testing.T) {
+	fullCount := startPacedCopy(t, "c", "abd", attachedHolder).countCopiesDuring(0)
+	c := startPacedCopy(t, "c", "abd", attachedHolder)
+	c.countCopiesDuring(1)
+
+	copiedCount := c.countCopiesDuring(1)
+	knownissue.ExpectFailure(t, "K1553", func(t knownissue.T) { require.Greater(t, copiedCount, fullCount/2) })
 }

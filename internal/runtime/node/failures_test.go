@@ -12,6 +12,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/support/wakeup"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // newExhaustedPacer returns the pacer of a backlogged node, after its burst.
@@ -113,5 +114,29 @@ func TestBurstOfFailuresIsSmallerInOverload(t *testing.T) {
 		for range unthrottledFailureBurst - overloadFailureBurst {
 			require.True(t, pacer.takeCredit())
 		}
+	})
+}
+
+// One simulated processor runs the failed calls, and the node's own goroutines get only the remaining time.
+func TestFailuresLeaveBackloggedNodeHalfOfItsTime(t *testing.T) {
+	const failureCount, failureCost = 100_000, 20 * time.Microsecond
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var elapsed time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		pacer, start := newExhaustedPacer(t), time.Now()
+		pacer.recordSuccess()
+		batches := make([]*failureBatch, failureCount)
+		for index := range batches {
+			batches[index] = pacer.joinBatch(nil)
+		}
+		for _, batch := range batches {
+			<-batch.released
+			time.Sleep(failureCost)
+			batch.callers.Done()
+		}
+		elapsed = time.Since(start)
+	})
+	knownissue.ExpectFailure(t, "K1470", func(t knownissue.T) {
+		require.LessOrEqual(t, float64(failureCount*failureCost)/float64(elapsed), 0.5, "the failures' share of the time")
 	})
 }

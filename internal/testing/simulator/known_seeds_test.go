@@ -45,3 +45,9 @@ func TestOnlyMeasuredMemberOfDistantZonesIsNotDemoted(t *testing.T) {
 
 	knownissue.AllowFailure(t, "K1445", func(t knownissue.T) { require.NoError(t, err) })
 }
+
+func TestLeaderKeepsOnlyIntactVoterBesideDeadMembers(t *testing.T) {
+	err := runKnownSeed(t, 4100208156, "a node is not ready")
+
+	knownissue.AllowFailure(t, "K1559", func(t knownissue.T) { require.NoError(t, err) })
+}

@@ -1,0 +1,142 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
+)
+
+// The window of hints is narrow, so that a few records stand for a million.
+func TestMassExpiryDoesNotDelayWill(t *testing.T) {
+	const keyCount, timeToLive = 1200, 8 * time.Second
+	chosen := newStaticSettings(4)
+	chosen.skipsRules, chosen.partitionCount, chosen.config.Ownership.MaxHints = true, 16, 1
+	chosen.config.Ownership.GracePeriod = 4 * chosen.leaseDuration
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		expiresAt := s.now + timeToLive
+		for index := range keyCount {
+			s.execute(s.nodes[0].process, &operation{key: fmt.Sprint(index), action: actionSetExpiring, timeToLive: expiresAt - s.now})
+		}
+		// The restart leaves the records without owners.
+		s.cutPower(s.nodes...)
+		s.startNodes()
+		s.awaitHealth()
+		require.Less(t, s.now, expiresAt)
+		s.runFor(expiresAt - s.now)
+		key := s.findKeyWhere(func(partition *clustermap.Partition) bool {
+			return partition == s.invariants.newest.Partitions[chosen.partitionCount-1]
+		})
+		lost, lostAt := s.loseHolder(s.listOthers()[0], key, true), s.now
+
+		s.await("the will", func() bool { return s.history.reportedAt[lost] != 0 })
+		knownissue.ExpectFailure(t, "K1554", func(t knownissue.T) { require.Less(t, s.now-lostAt, 2*chosen.config.Ownership.GracePeriod) })
+	})
+}
+
+func TestSlowOwnerIsNotExpelledInLoop(t *testing.T) {
+	runOnOrderedNetwork(t, newOrderedSettings(6, time.Millisecond), func(s *script) {
+		slow, epoch := s.nodes[4], s.invariants.newest.Epoch
+		s.takeOver(slow.process, "device")
+		s.startLookups(s.nodes)
+		s.runFor(time.Second)
+		slow.process.beginSlowLink(700 * time.Millisecond)
+		s.runFor(time.Minute)
+
+		expulsions := s.nodes[5].process.core.ListExpulsions(epoch)
+		knownissue.ExpectFailure(t, "K1555", func(t knownissue.T) { require.Less(t, len(expulsions), 3) })
+	})
+}
+
+// A crash loop always has such a node.
+func TestScanDoesNotAwaitNodeThatJoinedLaterAndCrashed(t *testing.T) {
+	runWithEphemeralNodes(t, newStaticSettings(3), 1, func(s *script, stable, _ []*node) {
+		held := s.holdMessages("ownerlog.BarrierReply")
+		hasPassed := s.startBarrier(stable[0])
+		late := s.startEphemeralNodes(1)
+		s.await("the join", late[0].process.core.HasLease)
+		s.loseNodes(late)
+		s.runFor(tickInterval)
+		*held = slices.DeleteFunc(*held, func(sent *packet) bool { return sent.fromAddress == late[0].address })
+		require.NotEmpty(t, *held)
+		s.releaseMessages(held)
+		s.runFor(s.settings.leaseDuration / 4)
+
+		knownissue.ExpectFailure(t, "K1563", func(t knownissue.T) { require.True(t, hasPassed()) })
+	})
+}
+
+// M26, with D3
+func TestSlowEphemeralMembersDoNotProlongDemotionOfStableOne(t *testing.T) {
+	runWithEphemeralNodes(t, newProductionSettingsWithThreeZones(), 7, func(s *script, stable, ephemeral []*node) {
+		s.startTraffic()
+		recovered := stable[5:]
+		endFault := recovered[0].process.beginSlowLink(150 * time.Millisecond)
+		s.await("the demotion", func() bool { return s.countSlowMembers(recovered) == 1 })
+		for _, n := range ephemeral {
+			n.process.beginSlowLink(60 * time.Millisecond)
+		}
+		s.runFor(2 * time.Second)
+		endFault()
+		s.runFor(15 * time.Second)
+
+		knownissue.ExpectFailure(t, "K1565", func(t knownissue.T) { require.Zero(t, s.countSlowMembers(recovered)) })
+	})
+}
+
+func TestDrainOfEphemeralNodeSealsNoLog(t *testing.T) {
+	runWithEphemeralNodes(t, newStaticSettings(3), 1, func(s *script, _, ephemeral []*node) {
+		s.acquireAndIncrement(ephemeral[0], "key")
+		ephemeral[0].process.beginDrain(0)
+		s.awaitExpulsion(ephemeral[0])
+
+		// The status is degraded while any log is sealed.
+		knownissue.ExpectFailure(t, "K1611", func(t knownissue.T) { require.Empty(t, s.invariants.newest.ListSealedLogs()) })
+	})
+}
+
+// L16
+func TestEphemeralNodeLeavesStableMembersNoLogs(t *testing.T) {
+	chosen := newStaticSettings(6)
+	chosen.config.Membership.Placement.MinLogMemberCount = 8
+	runWithEphemeralNodes(t, chosen, 1, func(s *script, _, ephemeral []*node) {
+		s.drainAndStop(ephemeral[0])
+		s.runFor(20 * chosen.leaseDuration)
+
+		knownissue.ExpectFailure(t, "K1561", func(t knownissue.T) { require.Zero(t, len(s.invariants.newest.Logs)) })
+	})
+}
+
+// R8
+func TestPartitionRecoversFromPowerLossBeforeFirstSyncOfNewVoter(t *testing.T) {
+	chosen := newStaticSettings(9)
+	chosen.immediateNoticeRate = 1
+	runWithPlainVoters(t, chosen, func(s *script, key string, voters []*node) {
+		s.acquireAndIncrement(voters[0], key)
+		s.runFor(5 * s.settings.leaseDuration)
+		added := s.addNode()
+		added.zone = voters[2].zone
+		s.startNode(added)
+		added.process.beginStall(&added.process.syncStall)
+		s.await("the join", added.process.core.HasLease)
+		s.stopNode(voters[2], false)
+		s.await("the set of the new node", func() bool { return clustermap.HasReplica(s.getPartition(key).Voters, added.process.core.Self()) })
+		syncedDisk := added.disk.clone(0)
+		s.cutPower(s.nodes...)
+		added.disk = syncedDisk
+		for _, n := range s.nodes {
+			if n != voters[1] {
+				s.startNode(n)
+			}
+		}
+		s.runFor(20 * s.settings.leaseDuration)
+
+		err := s.awaitResult(s.startOperation(voters[0], &operation{key: key}))
+		knownissue.ExpectFailure(t, "K1444", func(t knownissue.T) { require.NoError(t, err) })
+	})
+}
