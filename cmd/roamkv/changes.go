@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -166,7 +167,7 @@ func (p *changePrinter) readPages(ctx context.Context, client *admin.Client, pag
 	return nil
 }
 
-// printPage takes the cursor from which page was read. It saves the next one only after the lines have been written.
+// printPage takes the cursor from which page was read. It saves the next one only after the lines have been written and synced.
 func (p *changePrinter) printPage(cursor string, page bulk.ChangePage) error {
 	const bufferBytes = 64 << 10
 	output := bufio.NewWriterSize(p.command.OutOrStdout(), bufferBytes)
@@ -183,5 +184,28 @@ func (p *changePrinter) printPage(cursor string, page bulk.ChangePage) error {
 	if err := output.Flush(); err != nil || p.cursorFile == "" {
 		return err
 	}
+	if len(page.Changes) > 0 {
+		if err := syncOutput(p.command.OutOrStdout()); err != nil {
+			return fmt.Errorf("sync the output before --cursor-file: %w", err)
+		}
+	}
 	return durablefile.Write(p.cursorFile, []byte(page.Next+"\n"))
+}
+
+// syncableFile is the part of an os.File that syncOutput needs.
+type syncableFile interface {
+	Stat() (fs.FileInfo, error)
+	Sync() error
+}
+
+// syncOutput does nothing unless output is a regular file.
+func syncOutput(output io.Writer) error {
+	file, isFile := output.(syncableFile)
+	if !isFile {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
 }

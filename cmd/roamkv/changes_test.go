@@ -88,3 +88,38 @@ func TestInterruptEndsChangesWhileOutputIsBlocked(t *testing.T) {
 
 	require.NoError(t, command.ExecuteContext(ctx))
 }
+
+// syncObserver is a regular file that calls onSync before each sync.
+type syncObserver struct {
+	*os.File
+	onSync func()
+}
+
+func (o syncObserver) Sync() error {
+	o.onSync()
+	return o.File.Sync()
+}
+
+// K1524.
+func TestChangesSyncsOutputBeforeCursor(t *testing.T) {
+	served, directory := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), t.TempDir()
+	reader, _ := serveWithPasswords(t, served)
+	cursorPath := filepath.Join(directory, "cursor")
+	flags := append([]string{"--once", "--cursor-file", cursorPath}, reader...)
+	runTransfer(t, exitSuccess, flags, "changes")
+	require.NoError(t, served.Set(t.Context(), "key", "value"))
+	output, err := os.Create(filepath.Join(directory, "output"))
+	require.NoError(t, err)
+	defer output.Close()
+	var cursorsAtSync []string
+	command := newChangesCommand()
+	command.SetArgs(flags)
+	command.SetOut(syncObserver{output, func() {
+		cursor, _ := os.ReadFile(cursorPath) // The check below fails without it.
+		cursorsAtSync = append(cursorsAtSync, strings.TrimSpace(string(cursor)))
+	}})
+
+	require.NoError(t, command.ExecuteContext(t.Context()))
+	require.NotEmpty(t, cursorsAtSync)
+	require.Contains(t, runTransfer(t, exitSuccess, reader, "changes", "--once", "--cursor", cursorsAtSync[0]), `"key":"key"`)
+}

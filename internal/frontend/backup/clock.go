@@ -21,3 +21,10 @@ func (c Clock) Now() time.Time { return c.At(time.Now()) }
 
 // At returns the cluster time, in UTC, at which time.Now returned local.
 func (c Clock) At(local time.Time) time.Time { return c.clusterTime.Add(local.Sub(c.readAt)).UTC() }
+
+func selectLater(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

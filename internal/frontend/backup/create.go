@@ -87,19 +87,20 @@ func exportCluster(ctx context.Context, source Connection, terms admin.Terms, ou
 	if err != nil {
 		return Summary{}, err
 	}
-	clock, err := source.ReadClock(ctx)
-	if err != nil {
-		return Summary{}, err
-	}
-	startedAt, cursors := clock.Now(), listRanges(Selection{}, terms.PartitionCount)
+	cursors := listRanges(Selection{}, terms.PartitionCount)
 	e := exporter{counter: newPartitionCounter(cursors, progress), writer: writer}
 	if err := source.visitPages(ctx, terms, cursors, e.writePage); err != nil {
 		return Summary{}, err
 	}
+	// Only a reading that follows the scan bounds its states, whatever the delays of the replies and the rate of cluster time.
+	finalTerms, err := source.readTermsOf(ctx, terms.CreationID)
+	if err != nil {
+		return Summary{}, err
+	}
 	summary := Summary{
 		ClusterID:   terms.ClusterID,
-		StartedAt:   startedAt,
-		FinishedAt:  clock.Now(),
+		StartedAt:   terms.ClusterTime.UTC(),
+		FinishedAt:  selectLater(terms.ClusterTime, finalTerms.ClusterTime).UTC(),
 		RecordCount: e.recordCount,
 		Ceiling:     terms.Ceiling,
 		Prefixes:    terms.Prefixes,

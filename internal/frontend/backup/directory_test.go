@@ -385,3 +385,14 @@ func FuzzDirectory(f *testing.F) {
 		}
 	})
 }
+
+// K1526.
+func TestAgeOfManifestIsItsLag(t *testing.T) {
+	const lag = time.Hour
+	directory, savedAt := t.TempDir(), time.Now().Add(24*time.Hour) // The cluster's clock differs from this host's.
+	m := manifest{Position: Position{CompleteAt: savedAt.Add(-lag), SavedAt: savedAt}}
+	require.NoError(t, m.writeTo(directory))
+	info, err := os.Stat(filepath.Join(directory, manifestName))
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add(-lag), info.ModTime(), lag/2)
+}

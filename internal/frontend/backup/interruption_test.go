@@ -48,6 +48,16 @@ func startProxy(t *testing.T, getTarget func() string, serve func(http.ResponseW
 	return backup.Connection{Client: client, Timeout: testcluster.Timeout}
 }
 
+// forwardAndThen calls beforeReply once the node has answered request, and then passes that reply on.
+func forwardAndThen(writer http.ResponseWriter, request *http.Request, forward http.Handler, beforeReply func()) {
+	reply := httptest.NewRecorder()
+	forward.ServeHTTP(reply, request)
+	beforeReply()
+	maps.Copy(writer.Header(), reply.Header())
+	writer.WriteHeader(reply.Code)
+	_, _ = reply.Body.WriteTo(writer) // The client may have left.
+}
+
 func serveHTTP(t *testing.T, served *roamkv.Node) (address string) {
 	address = testcluster.PickAddress(t)
 	server := must(admin.Listen(admin.Config{Address: address}, served))(t)

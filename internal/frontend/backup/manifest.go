@@ -172,6 +172,7 @@ func (m *manifest) checkSize(name string, byteCount, expectedByteCount int64) er
 	return nil
 }
 
+// writeTo makes the age of the file the lag of m.Position, by this host's clock, because operators monitor that.
 func (m *manifest) writeTo(directory string) error {
 	payload, err := json.Marshal(m)
 	if err != nil {
@@ -188,7 +189,8 @@ func (m *manifest) writeTo(directory string) error {
 	if err != nil {
 		return err
 	}
-	return durablefile.Write(filepath.Join(directory, manifestName), encoded.Bytes())
+	lag := max(m.Position.SavedAt.Sub(m.Position.CompleteAt), 0)
+	return durablefile.WriteWithTime(filepath.Join(directory, manifestName), encoded.Bytes(), time.Now().Add(-lag))
 }
 
 // readManifest returns an error that matches fs.ErrNotExist if the directory has none.

@@ -24,7 +24,7 @@ const (
 	mirrorReaderCount = 8
 	// mirrorSaveInterval limits the changes of the standby's map. The reported lag exceeds the true one by up to this much.
 	mirrorSaveInterval = 250 * time.Millisecond
-	// clockReadInterval is how long a mirror uses one reading of the clusters' times and of the source's terms.
+	// clockReadInterval is how long a mirror uses one reading of the source's time and terms.
 	clockReadInterval = 10 * time.Second
 	// pruneConcurrency is the number of the standby's partitions that are searched for extra keys at once.
 	pruneConcurrency = 64
@@ -61,7 +61,7 @@ type standbySink struct {
 	logger     *slog.Logger
 
 	standbyTerms, sourceTerms admin.Terms
-	standbyClock, sourceClock Clock
+	sourceClock               Clock
 	report                    clustermap.MirrorReport
 	overwriter                *Overwriter
 }
@@ -111,17 +111,18 @@ func formatSourceID(terms admin.Terms) string {
 	return fmt.Sprintf("%s with prefixes %x", terms.CreationID, xxh3.HashString(fmt.Sprintf("%q", terms.Prefixes)))
 }
 
-// computeSourceTerm returns a home term that the source has not exceeded by now, with a margin for wrong clocks (M31).
+// computeSourceTerm returns a home term that the source has not exceeded by now (M31).
 func computeSourceTerm(terms admin.Terms, now time.Time) uint64 {
+	if terms.Ceiling != nil {
+		// A margin would put the promoted standby above the ceiling, at which a later restore begins (M23).
+		return terms.Ceiling.GetTerm(now)
+	}
 	// HighestTerm is rounded down, so the margin is one of its units at least.
 	return computeTokenFloor(terms, (terms.HighestTerm+2)<<clustermap.WideCounterBits, now) >> clustermap.CounterBits
 }
 
-// readClocks errs towards a higher lag: the source's clock is ahead by up to a round trip, and the standby's behind.
-func (s *standbySink) readClocks(ctx context.Context) (err error) {
-	if s.standbyClock, err = s.standby[0].ReadClock(ctx); err != nil {
-		return err
-	}
+// readSourceClock errs towards a higher lag: the clock is ahead by up to a round trip.
+func (s *standbySink) readSourceClock(ctx context.Context) error {
 	return s.source.retryCall(ctx, func(ctx context.Context) error {
 		requestedAt := time.Now()
 		terms, err := s.source.Client.GetTerms(ctx)
@@ -135,7 +136,7 @@ func (s *standbySink) readClocks(ctx context.Context) (err error) {
 // sendReport adds the source's identity and terms to the report, and stores it in the standby.
 func (s *standbySink) sendReport(ctx context.Context) error {
 	if time.Since(s.sourceClock.readAt) > clockReadInterval {
-		if err := s.readClocks(ctx); err != nil {
+		if err := s.readSourceClock(ctx); err != nil {
 			return err
 		}
 	}
@@ -244,7 +245,12 @@ func (s *standbySink) SavePosition(ctx context.Context, position Position) error
 	if err != nil {
 		return err
 	}
-	lag := max(s.sourceClock.Now().Sub(position.CompleteAt), 0)
-	s.report.Position, s.report.CompleteAt = string(encoded), s.standbyClock.Now().Add(-lag).UnixMilli()
+	// An earlier reading of either clock may precede a step of that cluster's time.
+	standbyClock, err := s.standby[0].ReadClock(ctx)
+	if err != nil {
+		return fmt.Errorf("standby: %w", err)
+	}
+	lag := max(selectLater(s.sourceClock.Now(), position.SavedAt).Sub(position.CompleteAt), 0)
+	s.report.Position, s.report.CompleteAt = string(encoded), standbyClock.Now().Add(-lag).UnixMilli()
 	return s.sendReport(ctx)
 }

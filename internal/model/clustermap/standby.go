@@ -19,6 +19,9 @@ const (
 	maxSourceIDBytes       = 256
 )
 
+// maxReportLead allows for the difference between the leader's cluster time and the estimate that a mirror has read.
+const maxReportLead = 250 * time.Millisecond
+
 // ErrNotStandby refuses a mirror or a promotion.
 var ErrNotStandby = errors.New("this cluster is no standby; a standby is a new cluster that 'roamkv init --standby' has created")
 
@@ -129,12 +132,20 @@ func (s *Settings) ApplyMirrorReport(report *MirrorReport, now time.Time) {
 		return
 	}
 	next := report.MirrorState
-	if next.Position == "" {
-		next.CompleteAt = s.Standby.CompleteAt // A further copy makes no record older.
+	// A further copy makes no record older. A time in the future was read before a step back (T8).
+	if next.Position == "" || next.CompleteAt > now.Add(maxReportLead).UnixMilli() {
+		next.CompleteAt = s.Standby.CompleteAt
 	}
 	next.SourceTerm = max(next.SourceTerm, s.Standby.SourceTerm)
 	// The raise covers the difference between the clocks of the two clusters.
 	s.Standby.MirrorState, s.TermCeiling = next, max(s.TermCeiling, report.SourceCeiling).RaiseTo(report.SourceTerm, now)
+}
+
+// StepStandbyBack keeps the lag of a standby when its cluster time goes back by step.
+func (s *Settings) StepStandbyBack(step time.Duration) {
+	if state := &s.Standby; s.IsStandby() && state.CompleteAt != 0 {
+		state.CompleteAt = max(state.CompleteAt-step.Milliseconds(), 1)
+	}
 }
 
 // RequireFullCopy stops the present mirror of a standby, and makes the next one copy every record.

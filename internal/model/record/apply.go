@@ -34,6 +34,8 @@ type Context struct {
 	MaxBytes int
 	// Work, if not nil, gets the work of the step, and limits it to MaxStepWork.
 	Work *WorkMeter
+	// CreationID is that of the cluster. It is part of the id of a restored queue (Q3).
+	CreationID uint64
 	// newQueueID, unless it is zero, replaces Version as the id of a new queue.
 	newQueueID versioned.Version
 }

@@ -85,6 +85,9 @@ func (e *editor) continueQueue(restored Queue) Queue {
 		previous = Queue{}
 	}
 	restored = restored.renumberAfter(previous.lastSequence)
-	restored.id = e.context.selectQueueID(previous)
+	// The queue's source may have issued the same version, and cursors with it (Q3).
+	context := e.context
+	context.Version.Counter ^= context.CreationID
+	restored.id = context.selectQueueID(previous)
 	return restored
 }

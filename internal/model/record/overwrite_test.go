@@ -71,3 +71,20 @@ func TestRepairRefusesMalformedOrLargeSource(t *testing.T) {
 	require.ErrorIs(t, o.run(Repair(buildRecord(t, Set("large", 0)))).Err(), ErrTooLarge)
 	require.Equal(t, "live", o.record.Value())
 }
+
+// K1516.
+func TestRestoredQueueRefusesCursorOfClusterWithSameVersions(t *testing.T) {
+	source := newOwner(t)
+	source.context.CreationID = 1 << 50
+	source.runStep(Enqueue("mirrored"))
+	mirrored := source.record.WithPortableQueue()
+	source.runStep(Enqueue("lagging"))
+	for _, overwrite := range []Operation{Restore(mirrored), Repair(mirrored)} {
+		standby := newOwner(t)
+		standby.context.CreationID = 1 << 51
+		standby.runStep(overwrite)
+		standby.runStep(Enqueue("unread"))
+		require.ErrorIs(t, standby.run(TrimQueueThrough(source.record.Queue().GetCursor(2))).Err(), ErrQueueReset)
+		require.EqualValues(t, 2, standby.run(TrimQueueThrough(standby.record.Queue().GetCursor(2))).Number)
+	}
+}

@@ -85,6 +85,7 @@ func (r *stepRunner) buildLogContext(e *entry) requestlog.Context {
 	return requestlog.Context{
 		Config: r.config.getLogConfig(), Now: r.now, Timeline: r.host.GetTimeline(), Partition: e.partition,
 		FormatVersion: r.clusterMap.GetFormatVersion(), IsMemoryShort: r.memory.staysAbove(forcedEvictionPercent),
+		RestoredAt: r.clusterMap.Settings.RestoredAt,
 	}
 }
 

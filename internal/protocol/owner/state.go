@@ -110,6 +110,7 @@ func (n *shardState) buildRecordContext(p *pipeline) record.Context {
 	return record.Context{
 		Now: n.addMilliseconds(0), Version: p.getNextVersion(), MaxBytes: n.clusterMap.Settings.GetParameters().MaxRecordBytes,
 		Held: session.IsAttached(p.latest.holder), HasSession: p.latest.hasSession(), HasHandle: session.IsAttached(p.latest.holder) && p.hasHolder(),
+		CreationID: n.clusterMap.Settings.CreationID,
 	}
 }
 

@@ -38,6 +38,8 @@ type Context struct {
 	Timeline      *presence.Timeline
 	Partition     clustermap.PartitionID
 	FormatVersion uint32
+	// RestoredAt is that of the cluster's settings. The ids from before it were logged, if at all, by another cluster (O22).
+	RestoredAt int64
 	// IsMemoryShort keeps no entry beyond its expiry.
 	IsMemoryShort bool
 	// BaseEnd is the end of the log in the copy that the next write follows. Later entries have not committed.

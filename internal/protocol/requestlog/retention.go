@@ -148,10 +148,15 @@ func (r *Log) CheckAge(c *Context, request *Request) lookup.Status {
 		floor = now
 	}
 	switch earliestExpiry := createdAt + c.GetRepeatPeriod().Milliseconds(); {
-	case earliestExpiry <= floor:
+	case earliestExpiry <= floor, c.precedesRestore(createdAt):
 		return lookup.StatusRequestIDExpired
 	case earliestExpiry > c.getExpiry():
 		return lookup.StatusRequestIDAhead
 	}
 	return lookup.StatusApplied
+}
+
+// precedesRestore reports whether a request id from createdAt may have run in the cluster whose records this one has.
+func (c *Context) precedesRestore(createdAt int64) bool {
+	return c.RestoredAt != 0 && createdAt < c.RestoredAt
 }

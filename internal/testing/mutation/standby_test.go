@@ -46,4 +46,20 @@ var standbyMutations = []mutation{
 		"M31 the promotion ignores the source's clock", "clustermap.TestPromotedTermExceedsCeilingOfSource",
 		replaceText("model/clustermap#ApplyMirrorReport", ".RaiseTo(report.SourceTerm, now)", ""),
 	},
+	{
+		"M30 a step back hides the lag", "roamkv.TestStepBackOfStandbyKeepsItsLag",
+		skipStatement("protocol/membership/leader", "next.StepStandbyBack(l.settings.standby.stepBack)"),
+	},
+	{
+		"M30 a report from before a step back hides the lag", "roamkv.TestStepBackOfStandbyKeepsItsLag",
+		forceFalse("model/clustermap", "next.CompleteAt > now.Add(maxReportLead).UnixMilli()"),
+	},
+	{
+		"O22 a request id from before the promotion runs again", "roamkv.TestPromotedStandbyRefusesRequestIDsOfItsSource",
+		forceFalse("protocol/requestlog", "createdAt < c.RestoredAt"),
+	},
+	{
+		"Q3 a restored queue has an id of its source", "record.TestRestoredQueueRefusesCursorOfClusterWithSameVersions",
+		skipStatement("model/record", "context.Version.Counter ^= context.CreationID"),
+	},
 }

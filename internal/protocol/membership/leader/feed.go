@@ -75,6 +75,7 @@ func mayLoseUnsyncedWrites(current *clustermap.Map, delta *clustermap.Delta) boo
 // No member has an estimate until that commit (T8), so the reset separates the cursors of the two times.
 func (l *Leader) awaitsFeedReset(commit *clustertime.Commit) bool {
 	plan, current := &l.settings, l.getMap()
+	l.measureStepBack(commit.Time)
 	if commit.Time >= l.coordinator.State.Committed.Time || !current.HasWriteTimes() {
 		plan.requiredResetEpoch = 0
 	} else if plan.requiredResetEpoch == 0 {
