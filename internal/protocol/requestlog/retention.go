@@ -148,7 +148,7 @@ func (r *Log) CheckAge(c *Context, request *Request) lookup.Status {
 		floor = now
 	}
 	switch earliestExpiry := createdAt + c.GetRepeatPeriod().Milliseconds(); {
-	case earliestExpiry <= floor, c.precedesRestore(createdAt):
+	case c.precedesRestore(createdAt), earliestExpiry <= floor:
 		return lookup.StatusRequestIDExpired
 	case earliestExpiry > c.getExpiry():
 		return lookup.StatusRequestIDAhead
