@@ -47,15 +47,15 @@ var standbyMutations = []mutation{
 		replaceText("model/clustermap#ApplyMirrorReport", ".RaiseTo(report.SourceTerm, now)", ""),
 	},
 	{
-		"M30 a step back hides the lag", "main.TestStepBackOfStandbyKeepsItsLag",
+		"M30 a step back hides the lag", "backup.TestStepBackOfStandbyKeepsItsLag",
 		skipStatement("protocol/membership/leader", "next.StepStandbyBack(l.settings.standby.stepBack)"),
 	},
 	{
-		"M30 a report from before a step back hides the lag", "main.TestStepBackOfStandbyKeepsItsLag",
+		"M30 a report from before a step back hides the lag", "backup.TestStepBackOfStandbyKeepsItsLag",
 		forceFalse("model/clustermap", "next.CompleteAt > now.Add(maxReportLead).UnixMilli()"),
 	},
 	{
-		"O22 a request id from before the promotion runs again", "main.TestPromotedStandbyRefusesRequestIDsOfItsSource",
+		"O22 a request id from before the promotion runs again", "backup.TestPromotedStandbyRefusesRequestIDsOfItsSource",
 		forceFalse("protocol/requestlog", "createdAt < c.RestoredAt"),
 	},
 	{

@@ -1,35 +1,69 @@
-package main
+package backup_test
 
 import (
+	"context"
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/frontend/backup"
 	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
-// mirrorOnce runs a mirror until standby has every write of source.
-func mirrorOnce(t *testing.T, source, standby servedNode) {
-	stop, _ := startMirror(t, source.buildMirrorArguments("reader"), standby.buildFlags("all"))
-	standby.waitUntilCurrent()
+// startMirror runs mirror until stop is called, or until it fails.
+func startMirror(t *testing.T, mirror backup.Mirror) (done <-chan error, stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	result, exited := make(chan error, 1), make(chan struct{})
+	mirror.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	go func() {
+		defer close(exited)
+		result <- mirror.Run(ctx)
+	}()
+	t.Cleanup(func() { <-exited })
+	return result, func() {
+		cancel()
+		<-exited
+	}
+}
+
+func buildMirror(t *testing.T, source, standby *roamkv.Node) backup.Mirror {
+	return backup.Mirror{Source: backuptest.Connect(t, source), Standby: []backup.Connection{backuptest.Connect(t, standby)}}
+}
+
+// waitUntilMirrored returns once standby claims every earlier write of its source.
+func waitUntilMirrored(t *testing.T, standby *roamkv.Node) {
+	now := must(node.From(standby).WaitForClusterTime(t.Context()))(t)
+	require.Eventually(t, func() bool {
+		state := node.From(standby).Map().Settings.Standby
+		return state.Position != "" && state.CompleteAt > now.UnixMilli()
+	}, 2*testcluster.Timeout, testcluster.PollInterval)
+}
+
+// promoteNewStandby returns a promoted standby that has every write of source.
+func promoteNewStandby(t *testing.T, source *roamkv.Node) *roamkv.Node {
+	standby := backuptest.StartStandby(t, testcluster.Options{Nodes: 1}).Node(0)
+	_, stop := startMirror(t, buildMirror(t, source, standby))
+	waitUntilMirrored(t, standby)
 	stop()
+	require.NoError(t, node.From(standby).Promote(t.Context()))
+	return standby
 }
 
 // K1542.
 func TestPromotedStandbyRefusesRequestIDsOfItsSource(t *testing.T) {
+	t.Parallel()
 	ctx := t.Context()
-	source := serveWithUsers(t, testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0))
-	standby := serveWithUsers(t, backuptest.StartStandby(t, testcluster.Options{Nodes: 1}).Node(0))
+	source := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
 	requestID := testcluster.WithRequestID(t, "mirrored")
 	_, err := source.Increment(ctx, "device", "count", 1, requestID)
 	require.NoError(t, err)
-	mirrorOnce(t, source, standby)
-	runTransfer(t, exitSuccess, standby.buildFlags("all"), "promote")
+	standby := promoteNewStandby(t, source)
 
 	_, err = standby.Increment(ctx, "device", "count", 1, requestID)
 	require.ErrorIs(t, err, roamkv.ErrRequestIDExpired)
@@ -40,15 +74,14 @@ func TestPromotedStandbyRefusesRequestIDsOfItsSource(t *testing.T) {
 
 // K1528.
 func TestStandbyOfRestoredClusterStaysBelowCeiling(t *testing.T) {
+	t.Parallel()
 	ctx := t.Context()
 	restored := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, clustermap.FormatBackupID(clustermap.BackupOrigin{TokenFloor: 1}, 1))
 	require.NoError(t, restored.Internal(0).EndRestore(ctx))
-	source := serveWithUsers(t, restored.Node(0))
-	standby := serveWithUsers(t, backuptest.StartStandby(t, testcluster.Options{Nodes: 1}).Node(0))
-	mirrorOnce(t, source, standby)
-	runTransfer(t, exitSuccess, standby.buildFlags("all"), "promote")
+	source := restored.Node(0)
+	standby := promoteNewStandby(t, source)
 
-	promotedTerm, sourceMap := node.From(standby.Node).Map().Settings.Standby.PromotedTerm, restored.Internal(0).Map()
+	promotedTerm, sourceMap := node.From(standby).Map().Settings.Standby.PromotedTerm, restored.Internal(0).Map()
 	require.Greater(t, promotedTerm, sourceMap.FindHighestHomeTerm())
 	// The mirror's estimate of the source's time is ahead by up to one request's duration.
 	require.Less(t, promotedTerm, sourceMap.Settings.TermCeiling.GetTerm(time.Now().Add(testcluster.Timeout)))
@@ -56,6 +89,7 @@ func TestStandbyOfRestoredClusterStaysBelowCeiling(t *testing.T) {
 
 // K1527.
 func TestStepBackOfStandbyKeepsItsLag(t *testing.T) {
+	t.Parallel()
 	const lag = 10 * time.Minute
 	ctx, cluster := t.Context(), backuptest.StartStandby(t, testcluster.Options{})
 	cluster.RestartAllWithClockOffsets(time.Hour, time.Hour, time.Hour)
