@@ -62,6 +62,11 @@ func (s *session) parseConnect(packet *packets.Packet) (isValid bool) {
 
 func isPublishable(topic string) bool { return topic != "" && mqtt.IsValidFilter(topic, true) }
 
+// isSubscribable excludes wildcards, and the filters with "$", such as those of shared subscriptions, whose meaning is the broker's.
+func isSubscribable(filter string) bool {
+	return !strings.ContainsAny(filter, "+#") && !strings.HasPrefix(filter, "$")
+}
+
 func (*sessionHook) OnSessionEstablish(client *mqtt.Client, packet packets.Packet) {
 	s := getSession(client)
 	s.client, client.Properties.Clean = client, true // mochi-mqtt keeps nothing
@@ -96,7 +101,7 @@ func (*sessionHook) OnSubscribed(client *mqtt.Client, packet packets.Packet, gra
 	s := getSession(client)
 	for index, subscription := range packet.Filters {
 		clientID, isPrivate := parsePrivateTopic(subscription.Filter)
-		if grantedQoS[index] != 1 || strings.ContainsAny(subscription.Filter, "+#") || isPrivate && clientID != s.clientID {
+		if grantedQoS[index] != 1 || !isSubscribable(subscription.Filter) || isPrivate && clientID != s.clientID {
 			grantedQoS[index] = packets.ErrUnspecifiedError.Code
 			continue
 		}

@@ -102,3 +102,11 @@ func TestEmptyWillWithQoS2IsPublished(t *testing.T) {
 	require.Equal(t, willTopic, will.TopicName)
 	require.Empty(t, will.Payload)
 }
+
+func TestSharedSubscriptionIsRefused(t *testing.T) {
+	client := startLocalBroker(t).connectClient("worker", true)
+	for _, filter := range []string{"$share/workers/jobs", "$SHARE/workers/jobs", "$queue/jobs", "$SYS/broker/uptime"} {
+		require.EqualValues(t, 0x80, client.subscribeTopic(filter), filter)
+	}
+	require.EqualValues(t, 1, client.subscribeTopic("jobs"))
+}
