@@ -6,4 +6,4 @@ State: open
 - **Symptom.** With clocks an hour ahead, 20 devices connect and leave. After the correction, all 20 get `StaleGenerationError`, under a healthy status.
 - **Cause.** The default generation of an acquire is cluster time. It is [K382](k382-step-back-locks-out-mqtt-clients.md) again.
 - **Proposed fix,** untried. That of K382.
-- **Test.** None. It has not been written.
+- **Test.** `TestDeviceConnectsAfterStepBackOfTime` is the expected failure, for both clients.

@@ -14,6 +14,7 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/frontend/access/accesstest"
+	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
 	"github.com/roamkv/roamkv/internal/frontend/resp"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/resptest"
@@ -24,6 +25,7 @@ import (
 //
 //	withheld                 no request has a reply
 //	refused                  each request fails as not applied
+//	full                     each node refuses all requests after the first two
 //	unknown                  each request runs, and fails with an unknown outcome
 //	lossy                    every second request does so, starting with the first
 //	takeover-after-write     the first write runs, another node acquires the key, and the write fails with an unknown outcome
@@ -76,7 +78,7 @@ func (s *faultyStore) Submit(request *node.Request) {
 	switch fault, _, _ := strings.Cut(request.Key, ":"); {
 	case fault == "withheld":
 		s.setWithheld(request, true)
-	case fault == "refused":
+	case fault == "refused", fault == "full" && s.countRequest(request.Key) > 2:
 		failRequest(request, roamkv.ErrUnavailable)
 	case fault == "unknown", fault == "lossy" && !request.Unordered && s.countRequest(request.Key)%2 == 1:
 		submitWithReply(loseReply)
@@ -127,10 +129,14 @@ func TestSessionClients(t *testing.T) {
 		directory := l.createProject(t, filepath.Join(clientsDirectory, l.name, l.testDirectory))
 		secured := resp.Config{Access: access.Policy{Password: "secret", ReadOnlyPassword: "reader"}, UnixSocket: resptest.CreateSocketPath(t)}
 		accesstest.WriteCertificate(t, &secured.Access)
+		users, usersPath := accesstest.FollowUsers(t, accesstest.FormatUser("gateway", "write", `"revoked:"`))
+		singleNode := testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)
 		command := l.newCommand(t, directory, l.testArguments...)
 		command.Env = append(os.Environ(),
 			"ROAMKV_ADDRESSES="+strings.Join(serveFaultyNodes(t), ","),
-			"ROAMKV_TLS_ADDRESS="+serveStore(t, secured, testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)),
+			"ROAMKV_TLS_ADDRESS="+serveStore(t, secured, singleNode),
+			"ROAMKV_USERS_ADDRESS="+serveStore(t, resp.Config{Access: users}, singleNode), "ROAMKV_USERS_FILE="+usersPath,
+			"ROAMKV_STANDBY_ADDRESS="+serveStore(t, resp.Config{}, backuptest.StartStandby(t, testcluster.Options{Nodes: 1}).Internal(0)),
 			"ROAMKV_CA_FILE="+secured.Access.CertificateFile, "ROAMKV_SOCKET="+secured.UnixSocket)
 
 		output, err := command.CombinedOutput()

@@ -29,6 +29,8 @@ async function connectDevice(deviceId, send) {
 const server = createServer((socket) => {
   /** @type {Map<string, ReturnType<typeof connectDevice>>} */
   const sessions = new Map();
+  // readline stops listening for errors at the end of the input, and a later reply can still fail.
+  socket.on('error', () => socket.destroy());
   createInterface({ input: socket }).on('error', () => socket.destroy()).on('line', async (line) => {
     const [deviceId, verb, cursor] = line.split(' ');
     const send = (/** @type {string} */ text) => void socket.write(`${deviceId} ${text}\n`);

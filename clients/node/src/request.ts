@@ -4,7 +4,8 @@ import { type Link, READ_WEIGHT } from './link.js';
 import type { Command } from './writer.js';
 
 /** A node closes the connection after a command above its limits, which by default are 4 MiB and 65,536 arguments. */
-const MAX_SHARED_REQUEST_BYTES = 2 << 20;
+const MAX_REQUEST_BYTES = 4 << 20;
+const MAX_SHARED_REQUEST_BYTES = MAX_REQUEST_BYTES / 2;
 const ARGUMENT_OVERHEAD_BYTES = 64;
 
 export type Argument = string | Uint8Array | number | bigint;
@@ -32,6 +33,19 @@ export function parseCommandTable(reply: Reply): CommandTable {
   return table;
 }
 
+function measureCommand(command: Command): number {
+  let size = 0;
+  for (const argument of command) size += Buffer.byteLength(argument) + ARGUMENT_OVERHEAD_BYTES;
+  return size;
+}
+
+/** An acquire must use a shared connection, whose close would make all sessions fail over. */
+export function checkAcquireSize(commands: Command[]): void {
+  for (const size of commands.map(measureCommand)) {
+    if (size > MAX_REQUEST_BYTES) throw new CommandError(`ERR a command of the acquire takes ${size} bytes, but the limit is ${MAX_REQUEST_BYTES}`);
+  }
+}
+
 /** One command or one transaction on a key. */
 export class Request {
   readonly commands: Command[];
@@ -46,9 +60,9 @@ export class Request {
       if (isWrite === undefined) throw new CommandError(`ERR ${JSON.stringify(givenName)} is not a command on one record`);
       this.isWrite ||= isWrite;
       this.#hasRead ||= !isWrite;
-      const encoded = parameters.map(encodeArgument);
-      for (const parameter of encoded) this.#size += Buffer.byteLength(parameter) + ARGUMENT_OVERHEAD_BYTES;
-      return [name, key, ...encoded];
+      const command: Command = [name, key, ...parameters.map(encodeArgument)];
+      this.#size += measureCommand(command);
+      return command;
     });
   }
 

@@ -4,7 +4,7 @@ import type { Core, TrackedSession } from './core.js';
 import { hasCode, isGenerationStale, isRetryable, isTokenFenced, SessionEndedError, StaleGenerationError, UnavailableError } from './errors.js';
 import type { Link } from './link.js';
 import { RecordCalls } from './record.js';
-import { encodeArgument, type RecordCommand, Request, wrapTransaction } from './request.js';
+import { checkAcquireSize, encodeArgument, type RecordCommand, Request, wrapTransaction } from './request.js';
 import { type RetryState, waitForBackoff } from './retry.js';
 import type { Command } from './writer.js';
 
@@ -94,6 +94,7 @@ export class LeasedSession extends RecordCalls implements Session, TrackedSessio
         this.generation = (previous > this.generation ? previous : this.generation) + 1n;
       }
       const acquire = await this.#buildAcquire(link);
+      checkAcquireSize([acquire, ...commands]);
       let reply: Reply;
       try {
         reply = await this.#sendAcquire(link, commands.length === 0 ? [acquire]

@@ -50,10 +50,16 @@ test('bad input is refused', async (t) => {
 });
 
 test('an oversized command disturbs no session', async (t) => {
-  const session = await (await openClient(t, addresses[0], { leaseMs: WAIT_TIMEOUT_MS })).acquire('oversized');
+  const client = await openClient(t, addresses[0], { leaseMs: WAIT_TIMEOUT_MS });
+  const session = await client.acquire('oversized');
   const { token } = session;
   await assert.rejects(session.call('SET', Buffer.alloc(5 << 20)), { name: 'CommandError' });
   await assert.rejects(session.call('HDEL', ...Array(70_000).fill('')), { name: 'CommandError' });
+  const oversized = 'k'.repeat(5 << 20);
+  await assert.rejects(client.acquire(oversized), { name: 'CommandError' });
+  await assert.rejects(client.acquire('oversized will', { will: oversized }), { name: 'CommandError' });
+  await assert.rejects(client.acquire('oversized commands', { commands: [['SET', oversized]] }), { name: 'CommandError' });
+  await assert.rejects(client.getRecord(oversized).call('GET'), { name: 'CommandError' });
   assert.deepEqual([await session.call('INCR'), session.token], [1, token]);
 });
 

@@ -14,7 +14,7 @@ import roamkv
 
 
 async def serve_connection(client: roamkv.Client, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    sessions: dict[str, roamkv.Session] = {}
+    sessions: dict[str, asyncio.Task[roamkv.Session]] = {}
 
     async def handle_line(device_id: str = "", verb: str = "", acked_cursor: str = "0", *_: str) -> None:
         sent_cursor = "0"
@@ -28,29 +28,39 @@ async def serve_connection(client: roamkv.Client, reader: asyncio.StreamReader, 
                 for sent_cursor, value in entries:
                     send_line(f"push {sent_cursor} {value.decode(errors='replace')}")
 
+        async def connect_device() -> roamkv.Session:
+            session = await client.acquire(
+                f"device:{device_id}", will=device_id, on_change=push_queue, on_lost=lambda _: send_line("closed")
+            )
+            send_line("ready")
+            return session
+
+        if verb == "connect":
+            sessions[device_id] = asyncio.create_task(connect_device())
         try:
-            if verb == "connect":
-                sessions[device_id] = await client.acquire(
-                    f"device:{device_id}", will=device_id, on_change=push_queue, on_lost=lambda _: send_line("closed")
-                )
-                send_line("ready")
-            elif verb == "count":
-                send_line(f"count {await sessions[device_id].call('HINCRBY', 'messages', 1)}")
+            # A device may send further lines before it is ready.
+            session = await (sessions.pop(device_id) if verb == "bye" else sessions[device_id])
+            if verb == "count":
+                send_line(f"count {await session.call('HINCRBY', 'messages', 1)}")
             elif verb == "ack":
-                await sessions[device_id].trim_queue(acked_cursor)
+                await session.trim_queue(acked_cursor)
             elif verb == "bye":
-                await sessions.pop(device_id).release()
+                await session.release()
                 send_line("closed")
         except (roamkv.RoamError, KeyError) as error:
             send_line(f"error {error!r}")
 
+    async def abandon_session(connecting: asyncio.Task[roamkv.Session]) -> None:
+        with contextlib.suppress(roamkv.RoamError):
+            await (await connecting).abandon()
+
     async with asyncio.TaskGroup() as handlers:
-        with contextlib.suppress(ConnectionError, ValueError):
+        with contextlib.suppress(OSError, ValueError):
             async for line in reader:
                 handlers.create_task(handle_line(*line.decode().split()))
     writer.close()
     # Each device that has not sent "bye" gets its will, unless it has connected elsewhere.
-    await asyncio.gather(*(session.abandon() for session in sessions.values()))
+    await asyncio.gather(*map(abandon_session, sessions.values()))
 
 
 async def main(port: str, *addresses: str) -> None:
@@ -60,4 +70,5 @@ async def main(port: str, *addresses: str) -> None:
         await client.handle_events(lambda event: print("will", event.data.decode(errors="replace"), flush=True))
 
 
-asyncio.run(main(*sys.argv[1:]))
+if __name__ == "__main__":
+    asyncio.run(main(*sys.argv[1:]))

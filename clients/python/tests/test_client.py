@@ -5,8 +5,9 @@ import contextlib
 import os
 import types
 import unittest
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
+from unittest import mock
 
 import redis.asyncio
 
@@ -54,11 +55,11 @@ class ParserTest(unittest.IsolatedAsyncioTestCase):
         stream.feed_eof()
 
 
-class ClientTest(unittest.IsolatedAsyncioTestCase):
+class ClientTestCase(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self) -> None:
         asyncio.get_running_loop().set_debug(False)
 
-    async def open_client(self, address: str = ADDRESSES[0], **options: Any) -> roamkv.Client:
+    async def open_client(self, address: str | list[str] = ADDRESSES[0], **options: Any) -> roamkv.Client:
         """Retries, because a short timeout_seconds also limits connect, which can take longer on a busy machine."""
         async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
             while True:
@@ -77,6 +78,13 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertFalse(error.may_have_applied)
         return error.code
 
+    async def detach_handle(self, session: roamkv.Session) -> None:
+        async with redis.asyncio.Redis.from_url(f"redis://{session.address}") as raw:
+            with contextlib.suppress(redis.ResponseError):
+                await raw.execute_command("ROAM.RELEASE", session.key, session.token, "DETACH")  # type: ignore[no-untyped-call]
+
+
+class ClientTest(ClientTestCase):
     async def test_values_are_binary_safe_and_integers_exact(self) -> None:
         record = (await self.open_client()).get_record("välues")
         await record.call("hset", BINARY, bytearray(BINARY))
@@ -103,6 +111,13 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         token = session.token
         await self.get_error(roamkv.CommandError, session.call("SET", bytes(5 << 20)))
         await self.get_error(roamkv.CommandError, session.call("HDEL", *[""] * 70_000))
+        for call in (
+            client.acquire("k" * (5 << 20)),
+            client.acquire("oversized will", will=bytes(5 << 20)),
+            client.acquire("oversized commands", commands=[("SET", bytes(5 << 20))]),
+            client.get_record("k" * (5 << 20)).call("GET"),
+        ):
+            await self.get_error(roamkv.CommandError, call)
         self.assertEqual((await session.call("INCR"), session.token), (1, token))
 
     async def test_takeover_ends_earlier_session(self) -> None:
@@ -177,11 +192,52 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
     async def test_session_continues_after_its_handle_has_ended(self) -> None:
         session = await (await self.open_client()).acquire("lossy:detach")
         token = session.token
-        async with redis.asyncio.Redis.from_url(f"redis://{session.address}") as raw:
-            with contextlib.suppress(redis.ResponseError):
-                await raw.execute_command("ROAM.RELEASE", session.key, token, "DETACH")  # type: ignore[no-untyped-call]
+        await self.detach_handle(session)
         await wait_until(lambda: session.token > token)
         self.assertEqual(await session.call("INCR"), 1)
+
+    async def test_session_continues_after_move_that_ended_eagerly(self) -> None:
+        def finish_eagerly(coroutine: Coroutine[Any, Any, None]) -> asyncio.Future[None]:
+            """Does what asyncio.eager_task_factory of Python 3.12 does with a coroutine that never waits."""
+            self.assertRaises(StopIteration, coroutine.send, None)
+            finished = asyncio.get_running_loop().create_future()
+            finished.set_result(None)
+            return finished
+
+        client = await self.open_client()
+        session = await client.acquire("eager")
+        token = session.token
+        with mock.patch.object(client._core.tasks, "start_task", finish_eagerly):
+            client._core.sessions[b"eager"].move_to_current_link()
+        await self.detach_handle(session)
+        await wait_until(lambda: session.token > token)
+
+    async def test_callers_that_wait_for_lease_continue_in_one_turn(self) -> None:
+        link, turn_count = await (await self.open_client())._core.router.get_link(0), 0
+
+        async def get_turn_of_lease() -> int:
+            await link.get_lease()
+            return turn_count
+
+        turns = asyncio.gather(*(get_turn_of_lease() for _ in range(100)))
+        while not turns.done():
+            turn_count += 1
+            await asyncio.sleep(0)
+        self.assertLessEqual(len(set(turns.result())), 2)
+
+    async def test_on_change_is_repeated_after_it_has_awaited_cancelled_future(self) -> None:
+        errors: list[Exception] = []
+        changes: list[roamkv.Session] = []
+        cancelled = asyncio.get_running_loop().create_future()
+        cancelled.cancel()
+
+        def record_change(changed: roamkv.Session) -> object:
+            changes.append(changed)
+            return None if errors else cancelled
+
+        await (await self.open_client(on_error=errors.append)).acquire("cancelled future", on_change=record_change)
+        await wait_until(lambda: len(changes) == 2)
+        self.assertEqual(len(errors), 1)
 
     async def test_on_change_follows_writes_by_key_also_after_it_has_failed(self) -> None:
         errors: list[Exception] = []

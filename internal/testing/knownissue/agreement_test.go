@@ -24,6 +24,7 @@ var (
 	listItemPattern  = regexp.MustCompile(`(?m)^- \[(K\d+)\]\((\S+)\) .+$`)
 	journalPattern   = regexp.MustCompile(`^k(\d+)-`)
 	openStatePattern = regexp.MustCompile(`(?im)^\W*State\W+open\b`)
+	pythonPattern    = regexp.MustCompile(`def (test_\w+)|expect_timeout\("(K\d+)"\)`)
 	noTestPattern    = regexp.MustCompile(`(?im)^\W*Test\W+none\b`)
 )
 
@@ -59,6 +60,9 @@ func listMarkedTests(t *testing.T) map[string][]string {
 			return err
 		case entry.IsDir() && path != rootDirectory && (entry.Name() == "node_modules" || entry.Name()[0] == '.'):
 			return fs.SkipDir
+		case strings.HasPrefix(entry.Name(), "test_") && strings.HasSuffix(path, ".py"):
+			addPythonMarks(t, names, path)
+			return nil
 		case !strings.HasSuffix(path, "_test.go"):
 			return nil
 		}
@@ -74,6 +78,20 @@ func listMarkedTests(t *testing.T) map[string][]string {
 		return nil
 	}))
 	return names
+}
+
+// addPythonMarks adds the tests that call expect_timeout, the mark of the Python client's tests.
+func addPythonMarks(t *testing.T, names map[string][]string, path string) {
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var testName string
+	for _, match := range pythonPattern.FindAllStringSubmatch(string(source), -1) {
+		if match[1] != "" {
+			testName = match[1]
+		} else {
+			names[match[2]] = append(names[match[2]], testName)
+		}
+	}
 }
 
 func listMarks(t *testing.T, function *ast.FuncDecl) (bugIDs []string) {

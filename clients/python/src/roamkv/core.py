@@ -34,8 +34,14 @@ class TrackedSession(Protocol):
 
 
 async def run_callback(callback: Callable[[T], object], argument: T) -> None:
-    if inspect.isawaitable(result := callback(argument)):
-        await result
+    """A CancelledError that is not meant for the current task becomes an ordinary failure of callback."""
+    try:
+        if inspect.isawaitable(result := callback(argument)):
+            await result
+    except asyncio.CancelledError as error:
+        if (task := asyncio.current_task()) is None or task.cancelling():
+            raise
+        raise RuntimeError(f"{callback!r} has awaited a cancelled future") from error
 
 
 class Core:

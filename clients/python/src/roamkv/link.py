@@ -50,7 +50,8 @@ class Link:
         self._connections: set[Connection] = set()
         self._pool: list[Connection] = []
         self._lease: bytes | None = None
-        self._lease_lock = asyncio.Lock()
+        # An event wakes all callers in one turn of the event loop, where a lock would admit one in each.
+        self._lease_attempt: asyncio.Event | None = None
         self._lease_failure: tuple[float, RoamError] | None = None
         self._control = self.open_connection()
         self._control_timeout_seconds = max(settings.failover_seconds, MIN_OPEN_TIMEOUT_SECONDS)
@@ -96,15 +97,21 @@ class Link:
 
     async def get_lease(self) -> bytes:
         """Create the lease at the first call, because a client without sessions needs none, and a read-only user gets none."""
-        if self._lease is not None:
-            return self._lease
         started_at = monotonic()
-        async with self._lease_lock:
+        while self._lease is None:
             if self._lease_failure is not None and self._lease_failure[0] > started_at:
                 failure = self._lease_failure[1]
                 raise type(failure)(str(failure))
-            self._lease = self._lease or await self._create_lease()
-            return self._lease
+            if self._lease_attempt is not None:
+                await self._lease_attempt.wait()
+                continue
+            self._lease_attempt = attempt = asyncio.Event()
+            try:
+                self._lease = await self._create_lease()
+            finally:
+                self._lease_attempt = None
+                attempt.set()
+        return self._lease
 
     def open_connection(self, is_essential: bool = True) -> Connection:
         if self.is_closed:
@@ -152,7 +159,7 @@ class Link:
         try:
             lease: bytes = await connection.send_command("ROAM.LEASE", round(self._settings.lease_seconds * 1000))
         except BaseException as error:
-            # The callers that wait for the lock share the failure, instead of opening a connection each.
+            # The callers that wait for this attempt share the failure, instead of opening a connection each.
             self._lease_failure = (monotonic(), error) if isinstance(error, RoamError) else None
             self.close_connection(connection)
             raise

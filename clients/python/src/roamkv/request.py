@@ -14,7 +14,8 @@ CommandTable = dict[str, tuple[BulkString, bool]]
 """Maps the name of each command on one key to its encoding and whether it writes."""
 
 # A node closes the connection after a command above its limits, which by default are 4 MiB and 65,536 arguments.
-MAX_SHARED_REQUEST_BYTES = 2 << 20
+MAX_REQUEST_BYTES = 4 << 20
+MAX_SHARED_REQUEST_BYTES = MAX_REQUEST_BYTES // 2
 ARGUMENT_OVERHEAD_BYTES = 64
 # These would change the state of a shared connection, or bypass the sessions.
 RESERVED_COMMANDS = {b"watch", b"roam.acquire", b"roam.release", b"roam.ack"}
@@ -32,6 +33,13 @@ def parse_command_table(reply: list[Any]) -> CommandTable:
 
 def wrap_transaction(commands: Sequence[Command], prefix: Command) -> list[Command]:
     return [(MULTI,), *commands, (*prefix, EXEC)]
+
+
+def check_acquire_size(commands: Sequence[Command]) -> None:
+    """An acquire must use a shared connection, whose close would make all sessions fail over."""
+    for command in commands:
+        if (size := sum(map(len, command)) + len(command) * ARGUMENT_OVERHEAD_BYTES) > MAX_REQUEST_BYTES:
+            raise CommandError(f"ERR a command of the acquire takes {size} bytes, but the limit is {MAX_REQUEST_BYTES}")
 
 
 class Request:

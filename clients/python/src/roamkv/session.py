@@ -24,7 +24,7 @@ from .errors import (
 )
 from .link import Link
 from .record import RecordCalls
-from .request import RecordCommand, Request, wrap_transaction
+from .request import RecordCommand, Request, check_acquire_size, wrap_transaction
 from .retry import RetryState, wait_for_backoff, wait_for_retry
 
 # A default generation is cluster time in nanoseconds, rounded down to a millisecond. The digits below count the attempts.
@@ -120,7 +120,9 @@ class LeasedSession(Session):
 
     def move_to_current_link(self) -> asyncio.Task[None]:
         """The task ends once the handle is on the current link, or the session has ended."""
-        self._move = self._move or self._core.tasks.start_task(self._repeat_move())
+        # An eager task can end before it is assigned.
+        if self._move is None or self._move.done():
+            self._move = self._core.tasks.start_task(self._repeat_move())
         return self._move
 
     def mark_lost(self) -> None:
@@ -142,6 +144,7 @@ class LeasedSession(Session):
             batch = [await self._build_acquire(link)]
             if initial_commands:
                 batch = wrap_transaction(batch + initial_commands, state.get_request_prefix(core.router))
+            check_acquire_size(batch)
             try:
                 reply = await self._send_acquire(link, batch)
             except CommandError as error:
