@@ -69,7 +69,7 @@ func (n *Node) Departures(ctx context.Context) iter.Seq[Departure] {
 // returned. The sequence ends with ctx or [Node.Close].
 //
 // A node is isolated once it has run for 3 seconds without
-// reaching a leader or most members. A pause does not count. It then learns of no change,
+// reaching a leader, while most members or most coordinators are silent. A pause does not count. It then learns of no change,
 // takeover, event or departure, so the silence of [OnChange], [OnLost] and
 // [Node.HandleEvents] means nothing. They continue when it returns. Its devices
 // lose their sessions unless that happens, or they reconnect elsewhere, within the grace period.

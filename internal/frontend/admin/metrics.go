@@ -38,7 +38,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sink, stats := metricSink(metrics), c.server.monitor.ReadStats()
 	sink.addCluster(c.server.buildStatus(stats), stats)
-	sink.addFlag("isolated", c.server.node.CheckIsolation() != nil, "Whether the node reaches neither a leader nor most members.")
+	sink.addFlag("isolated", c.server.node.CheckIsolation() != nil, "Whether the node reaches no leader, while most members or most coordinators are silent.")
 	if !stats.IsMissing {
 		sink.addOwnership(stats)
 		sink.addSessions(stats)

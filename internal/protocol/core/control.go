@@ -33,6 +33,8 @@ type controlPlane struct {
 
 	// heartbeatRate is the health.HeartbeatRate of the latest tick.
 	heartbeatRate atomic.Uint32
+	// leaderContactDeadline is monotonic, and one lease duration after the latest tick that had a leader.
+	leaderContactDeadline atomic.Int64
 }
 
 type syncReport struct {
@@ -58,6 +60,11 @@ type lease struct {
 func (c *Core) hasLease(self clustermap.Incarnation, now clock.Instant) bool {
 	current := c.lease.Load()
 	return current.self == self && now.Before(current.expiresAt) && !c.isRevoked(self)
+}
+
+// hasRecentLeaderContact is lock-free. It is false after a pause, even before the next TickMembership.
+func (c *Core) hasRecentLeaderContact() bool {
+	return c.host.Now().Monotonic < time.Duration(c.control.leaderContactDeadline.Load())
 }
 
 // TickMembership drives leases, Raft and placement. Call it about every 10 ms,
@@ -93,6 +100,9 @@ func (c *Core) TickMembership() {
 	c.updateExitWatcher()
 	control.layer.UpdateLeaderRelay(c.monitor.FindControlRelay)
 	control.layer.Tick()
+	if control.layer.HasLeader() {
+		control.leaderContactDeadline.Store(int64(control.layer.Now.Monotonic + control.layer.GetLeaseDuration()))
+	}
 	c.publishTimeReference()
 	c.monitor.TickControl(control.layer.GetAssessment())
 	control.heartbeatRate.Store(uint32(c.monitor.SelectHeartbeatRate(control.layer.IsGrantOverdue())))
@@ -205,6 +215,13 @@ func (c *Core) GetExpulsionPage(epoch uint64) clustermap.ExpulsionPage {
 	c.control.mutex.Lock()
 	defer c.control.mutex.Unlock()
 	return c.control.layer.ListExpulsions(epoch)
+}
+
+// ListRaftVoters returns the coordinators that elect the leader, as far as the node knows.
+func (c *Core) ListRaftVoters() []clustermap.Coordinator {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	return c.control.layer.GetRegistry().Coordinators.ListRaftVoters()
 }
 
 // Status returns the state of the membership layer.

@@ -13,6 +13,9 @@ import (
 // minDrainTime is a delay that no device notices.
 const minDrainTime = 100 * time.Millisecond
 
+// maxDetachmentDelay is the rest of an abrupt drain's period within which it detaches no token.
+const maxDetachmentDelay = time.Second
+
 // drainSchedule spreads the ends of handles over period, from the monotonic time startedAt.
 type drainSchedule struct {
 	startedAt time.Duration
@@ -68,8 +71,8 @@ type drain struct {
 	// isAbrupt is set if one node cannot commit and hand over that many records within
 	// period. It then drops them, and their next owners load them from all voters.
 	isAbrupt bool
-	// tokens are those of the handles that have ended. The node's absence will detach
-	// them (H16), so they enter the detach queue only if it is slow to leave.
+	// tokens are those of the handles that have ended. Their own writes or, in an abrupt drain, the node's absence
+	// (H16) will detach them. So they enter the detach queue only if the node is slow to leave, or is expelled.
 	tokens []queuedDetachment
 	cursor entryCursor
 }
@@ -104,9 +107,34 @@ func (d *drain) addToken(h *Handle) {
 	d.tokens = append(d.tokens, queuedDetachment{h.key, makeDetachment(h)})
 }
 
+// queueTokens passes the tokens to the detach queue (H18).
+func (d *drain) queueTokens() {
+	d.handles.process.detachQueue, d.tokens = append(d.handles.process.detachQueue, d.tokens...), nil
+}
+
+// detachesTokens reports whether each token is detached when its handle ends (H18). Only an abrupt
+// drain that is about to end leaves that to the node's absence, since it has no time for the writes.
+func (d *drain) detachesTokens() bool {
+	return !d.isAbrupt || d.getRemainingTime(d.handles.now.Monotonic) > maxDetachmentDelay
+}
+
 func (d *drain) drainUnverifiedHandle(h *unverifiedHandle) {
+	if d.detachesTokens() {
+		d.recordEndedHandle(h.Handle)
+		d.handles.process.EndUnverified(h.key, h.token, clientapi.Drained)
+		return
+	}
 	d.addToken(h.Handle)
 	d.handles.unverified.End(h.key, h.token, clientapi.Drained)
+}
+
+// drainCurrentHandle ends the handle of e. The next job of e detaches its token.
+func (shard *Shard) drainCurrentHandle(e *entry) {
+	shard.drain.addToken(e.handle)
+	if shard.drain.detachesTokens() && shard.startPipeline(e).discard == nil {
+		e.pipeline.discard = new(makeDetachment(e.handle))
+	}
+	shard.handles.revokeHandle(e, clientapi.Drained)
 }
 
 func (shard *Shard) isDrainOverdue() bool {
@@ -146,7 +174,7 @@ func (shard *Shard) tickDrain() {
 		return
 	}
 	if shard.isDrainOverdue() {
-		shard.process.detachQueue, shard.drain.tokens = append(shard.process.detachQueue, shard.drain.tokens...), nil
+		shard.drain.queueTokens()
 	}
 	remaining, keptCount := shard.drain.getRemainingTime(shard.now.Monotonic), shard.drain.countKeptHandles(shard.now.Monotonic)
 	shard.drain.drainUnverifiedHandles(keptCount)
@@ -164,8 +192,7 @@ func (shard *Shard) tickDrain() {
 			continue
 		}
 		if e.handle != nil {
-			shard.drain.addToken(e.handle)
-			shard.handles.revokeHandle(e, clientapi.Drained)
+			shard.drainCurrentHandle(e)
 		}
 		if shard.drain.isAbrupt && e.pipeline == nil && !shard.replicator.Flush(e.key) {
 			released = append(released, shard.releaseEntry(e))
@@ -173,7 +200,7 @@ func (shard *Shard) tickDrain() {
 		}
 		visitCount++
 		shard.runJob(e, job{})
-		if remaining > 0 {
+		if remaining > 0 && !shard.drain.isAbrupt {
 			continue
 		}
 		if e.pipeline == nil && !shard.replicator.Flush(e.key) {

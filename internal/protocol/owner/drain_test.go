@@ -1,14 +1,19 @@
 package owner
 
 import (
+	"fmt"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/sharding"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
 func newAbruptDrainCluster(t *testing.T) *testCluster {
@@ -60,4 +65,47 @@ func TestDefaultDrainOfMillionHandlesHandsThemOver(t *testing.T) {
 		config := DefaultConfig().ForShard(sharding.Assignment{Count: shardCount})
 		require.Less(t, time.Duration(1_000_000/shardCount)*config.HandoverCost, time.Minute)
 	}
+}
+
+func TestDrainDetachesEachTokenWhenItsHandleEnds(t *testing.T) {
+	const handleCount, period = 10, 4 * time.Second
+	for name, newCluster := range map[string]func(*testing.T) *testCluster{
+		"gradual": func(t *testing.T) *testCluster { return newTestCluster(t) }, "abrupt": newAbruptDrainCluster,
+	} {
+		for _, isUnverified := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, isUnverified), func(t *testing.T) {
+				c, holder := newCluster(t), clustermap.Incarnation(nodeA)
+				var handles []*Handle
+				for index := range handleCount {
+					handles = append(handles, c.requireSuccess(c.call(holder, Request{Key: strconv.Itoa(index), Payload: &Acquire{}})).GetHandle())
+				}
+				if c.tick(time.Millisecond); isUnverified {
+					c.expel(holder)
+					holder = c.rejoinWithoutSweep()
+				}
+				c.nodes[holder].Drain(period)
+
+				c.runFor(period / 2)
+
+				require.True(t, slices.ContainsFunc(handles, isLost))
+				for _, handle := range handles {
+					require.Equal(t, !isLost(handle), session.IsAttached(c.stored[handle.Key()].Holder), handle.Key())
+				}
+			})
+		}
+	}
+}
+
+func TestDrainedTokenIsDetachedAfterExpulsion(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	c.nodes[nodeA].isQuorumBlocked = true
+	c.nodes[nodeA].Drain(time.Second)
+	c.runFor(100 * time.Millisecond)
+	require.True(t, isLost(handle))
+
+	c.rejoin(nodeA)
+	c.runFor(time.Second)
+
+	require.NotZero(t, c.getStoredToken().GraceDeadline)
 }

@@ -29,7 +29,11 @@ func (shard *Shard) Close() []*Request {
 	unapplied := shard.takeUnappliedRequests()
 	shard.tasks.all.VisitAll(func(t *task) { shard.failTask(t, reason) })
 
-	shard.process.expiresAt, shard.process.lastMap = shard.now.Monotonic+shard.config.addDrift(shard.config.GracePeriod), shard.clusterMap
+	shard.process.maxAbsence, shard.process.lastMap = shard.config.addDrift(shard.config.GracePeriod), shard.clusterMap
+	shard.process.RestartAbsence(shard.now.Monotonic)
+	if shard.drain != nil {
+		shard.drain.queueTokens()
+	}
 	shard.pipelines.VisitAll(func(p *pipeline) {
 		shard.handles.keepCopy(p.entry)
 		shard.removeEntry(p.entry)

@@ -8,6 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
+	"github.com/roamkv/roamkv/internal/protocol/session"
 )
 
 // locateAttempt is the lookup of a Locate. It moves nothing, so it does not hold
@@ -21,6 +22,13 @@ type locateAttempt struct {
 	rejoined []clustermap.Incarnation
 	// awaitsOwner is set until the owner, if there is one, has answered.
 	awaitsOwner bool
+	// emptySequence is that under which the owner has last answered without a record, or 0.
+	emptySequence uint64
+	// confirmID, if not 0, is the confirmation of the node's membership, and isConfirmed is set once that has arrived (O7).
+	confirmID   uint64
+	isConfirmed bool
+	// isAnswered is set while the location only awaits that confirmation.
+	isAnswered bool
 }
 
 func (a *locateAttempt) IsAwaited() bool { return !a.task.isDone() }
@@ -28,8 +36,9 @@ func (a *locateAttempt) IsAwaited() bool { return !a.task.isDone() }
 // locator runs the requests that ask where a record is.
 type locator struct {
 	*shardState
-	tasks     *taskTable
-	scheduler *admission.Scheduler
+	tasks      *taskTable
+	scheduler  *admission.Scheduler
+	replicator Replicator
 	// verifiedMembers have rejoined, and have since told a Locate that they have no unverified handle.
 	verifiedMembers map[clustermap.Incarnation]bool
 }
@@ -47,7 +56,7 @@ func (l *locator) sendLocate(t *task) {
 	delete(l.tasks.locates, attempt.id)
 	attempt.id = l.allocateID()
 	l.tasks.locates[attempt.id] = t
-	attempt.rejoined, attempt.awaitsOwner = nil, true
+	attempt.rejoined, attempt.awaitsOwner, attempt.isAnswered = nil, true, false
 	for index := range l.clusterMap.Members {
 		if member := &l.clusterMap.Members[index]; member.GetProcess() != member.Incarnation && !l.verifiedMembers[member.Incarnation] {
 			attempt.rejoined = append(attempt.rejoined, member.Incarnation)
@@ -56,11 +65,43 @@ func (l *locator) sendLocate(t *task) {
 	attempt.timer.Schedule(l.now.Monotonic, l.config.getBackoff())
 	l.tasks.setTimer(t, min(t.deadline, attempt.timer.DueAt))
 	l.sendToHome(&lookup.Request{Key: t.request.Key, Purpose: lookup.PurposeLocate, ID: attempt.id, Timeout: attempt.timer.Interval})
+	trustsLease := !l.config.ConfirmReads && !t.request.ConfirmRead && l.host.HasLease(l.now)
+	if attempt.confirmID == 0 && !trustsLease && l.hasReadBarrier(t.request.Key) {
+		attempt.confirmID = l.allocateID()
+		l.tasks.locates[attempt.confirmID] = t
+		l.replicator.Confirm(t.request.Key, 0, attempt.confirmID)
+	}
+}
+
+// hasReadBarrier reports whether a confirmation of key needs no ownership of its record (O25).
+func (l *locator) hasReadBarrier(key string) bool {
+	partition := l.findPartition(key)
+	return l.clusterMap.GetFormatVersion() >= finalFormatVersion && partition.HasSets && partition.IsPlaced()
+}
+
+// finishLocate returns the location once the node has shown that it was still a member. One that is cut off, alone
+// or with the home and the owner, would return a holder that has been replaced (O7). Without a read barrier, the lease is the proof.
+func (l *locator) finishLocate(t *task) {
+	attempt := t.locate
+	if attempt.isAnswered = true; attempt.isConfirmed || attempt.confirmID == 0 && l.host.HasLease(l.host.Now()) {
+		l.tasks.complete(t, nil)
+	}
+}
+
+// handleConfirmed ignores confirmation id unless it belongs to a Locate.
+func (l *locator) handleConfirmed(id uint64) {
+	t := l.tasks.locates[id]
+	if t == nil {
+		return
+	}
+	if t.locate.isConfirmed = true; t.locate.isAnswered {
+		l.finishLocate(t)
+	}
 }
 
 func (l *locator) handleLocated(message *lookup.Answer) {
 	t := l.tasks.locates[message.Attempt.ID]
-	if t == nil {
+	if t == nil || t.locate.isAnswered {
 		return
 	}
 	t.request.AsLocate().Location = clientapi.Location{
@@ -84,7 +125,7 @@ func (l *locator) queryRejoinedMembers(t *task) {
 		l.host.Send(member, &holderQuery{Key: t.request.Key, ID: attempt.id})
 	}
 	if len(attempt.rejoined) == 0 {
-		l.tasks.complete(t, nil)
+		l.finishLocate(t)
 	}
 }
 
@@ -95,6 +136,10 @@ func (shard *Shard) handleHolderQuery(from clustermap.Incarnation, message *hold
 		if !h.isUrgent {
 			shard.handles.sweep.expedite(h)
 		}
+		return
+	}
+	if shard.isHolderUndecided(message.Key) {
+		shard.repeatTokenReport(message.Key)
 		return
 	}
 	answered := &holderAnswer{ID: message.ID, IsVerified: shard.hasVerifiedAllHandles()}
@@ -110,14 +155,40 @@ func (shard *Shard) handleHolderQuery(from clustermap.Incarnation, message *hold
 	shard.host.Send(from, answered)
 }
 
+// isHolderUndecided reports whether the record of key is arriving, or has no handle here although its committed token is attached
+// to a member. That token's handle lasts until an acquire commits, or a report (H19) resumes it. The next attempt of the Locate finds the result.
+func (shard *Shard) isHolderUndecided(key string) bool {
+	e := shard.entries.find(key)
+	if e == nil {
+		o := shard.origins.byKey[key]
+		return o != nil && o.lookupID != 0
+	}
+	process, _ := session.DecodeAttachment(e.holder)
+	member := shard.clusterMap.FindMemberByProcess(process)
+	return e.handle == nil && member != nil && (!member.Draining || e.isHeld())
+}
+
+// repeatTokenReport starts the resume of the handle of key, even if an earlier report was lost. A busy record may have a report to come.
+func (shard *Shard) repeatTokenReport(key string) {
+	if e := shard.entries.find(key); e != nil && e.pipeline == nil {
+		process, _ := session.DecodeAttachment(e.holder)
+		shard.tokenReporter.send(shard.clusterMap.FindMemberByProcess(process).Incarnation, makeTokenReport(e))
+	}
+}
+
 func (l *locator) handleHolderAnswer(from clustermap.Incarnation, message *holderAnswer) {
 	t := l.tasks.locates[message.ID]
-	if t == nil {
+	if t == nil || t.locate.isAnswered {
 		return
 	}
 	attempt, location := t.locate, &t.request.AsLocate().Location
 	if from != location.Owner && message.Token != 0 {
 		l.sendLocate(t) // The handle has resumed since the home answered.
+		return
+	}
+	if from == location.Owner && message.Token == 0 && message.RecordBytes == 0 && attempt.emptySequence != location.Sequence {
+		attempt.emptySequence = location.Sequence
+		l.sendLocate(t) // The record may have left that owner since the home answered.
 		return
 	}
 	if index := slices.Index(attempt.rejoined, from); index >= 0 {
@@ -129,7 +200,7 @@ func (l *locator) handleHolderAnswer(from clustermap.Incarnation, message *holde
 	}
 	switch {
 	case location.Token != 0 || len(attempt.rejoined) == 0 && !attempt.awaitsOwner:
-		l.tasks.complete(t, nil)
+		l.finishLocate(t)
 	case from == location.Owner && attempt.awaitsOwner:
 		l.queryRejoinedMembers(t)
 	}

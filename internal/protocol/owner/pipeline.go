@@ -89,7 +89,7 @@ type pipeline struct {
 	// latest has its token.
 	acquirer    *task
 	isAttaching bool
-	// discard, if not nil, is that of an acquire that has failed since the last job (H21).
+	// discard, if not nil, is that of an acquire that has failed since the last job (H21), or the detachment of a drained handle (H18).
 	discard *lookup.Detachment
 	// These are the flags of the record's handover (H25).
 	isTokenUndelivered, isTokenDelivered bool
@@ -425,6 +425,7 @@ func (shard *Shard) OnCommitted(key string, version versioned.Version) {
 func (shard *Shard) OnConfirmed(key string, id uint64) {
 	p := shard.findPipeline(key)
 	if p == nil || p.confirmID != id {
+		shard.locator.handleConfirmed(id)
 		return
 	}
 	if p.lastMissSerial != 0 {

@@ -25,6 +25,8 @@ type Process struct {
 	lastLeaseAt time.Duration
 	// expiresAt is when the handles end unless the process has rejoined (H17).
 	expiresAt time.Duration
+	// maxAbsence is the grace period, with the margin for drift.
+	maxAbsence time.Duration
 	// lastMap is the last map of the latest shard that has closed, or nil.
 	lastMap *clustermap.Map
 	// drain is nil until BeginDrain.
@@ -64,6 +66,9 @@ func (p *Process) EndAllUnverified(reason clientapi.LossReason) {
 	p.unverified.listFormer(math.MaxInt)
 	p.unverified.all.VisitAll(func(h *unverifiedHandle) { p.EndUnverified(h.key, h.token, reason) })
 }
+
+// RestartAbsence gives the handles a whole grace period from now, because an outage may have restarted that of their tokens (H17, N6).
+func (p *Process) RestartAbsence(now time.Duration) { p.expiresAt = now + p.maxAbsence }
 
 // ExpireHandles ends the handles once the process has been outside the cluster for a
 // grace period (H17), and those that a drain has reached. Call it only while the process has no shard.

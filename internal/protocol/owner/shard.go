@@ -152,7 +152,7 @@ func (shard *Shard) connectParts(router *events.Router) {
 	shard.tasks = taskTable{shardState: node, locates: map[uint64]*task{}, process: shard.process, stalls: &shard.sessions.stalls}
 	shard.tasks.acquireSum.total, shard.tasks.otherSum.total = &node.shared.pendingAcquireBytes, &node.shared.pendingOtherBytes
 	shard.admitter = admitter{shardState: node, scheduler: shard.scheduler, replicator: shard.replicator, entries: &shard.entries, unverified: &shard.process.unverified}
-	shard.locator = locator{shardState: node, tasks: &shard.tasks, scheduler: shard.scheduler, verifiedMembers: map[clustermap.Incarnation]bool{}}
+	shard.locator = locator{shardState: node, tasks: &shard.tasks, scheduler: shard.scheduler, replicator: shard.replicator, verifiedMembers: map[clustermap.Incarnation]bool{}}
 	shard.origins = originTable{shardState: node, tasks: &shard.tasks, admitter: &shard.admitter, memory: shard.memory, handles: &shard.handles, owner: shard, byKey: map[string]*origin{}}
 	shard.intake = intake{
 		shardState: node, tasks: &shard.tasks, admitter: &shard.admitter, origins: &shard.origins,

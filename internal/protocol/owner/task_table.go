@@ -22,7 +22,7 @@ type taskTable struct {
 	// acquireBytes and otherBytes are the sums of pendingBytes.
 	acquireBytes, otherBytes int64
 	acquireSum, otherSum     sharedSum
-	// locates has the task of each outstanding lookup of a Locate.
+	// locates has the task of each outstanding lookup and confirmation of a Locate.
 	locates     map[uint64]*task
 	diagnostics keyDiagnostics
 	process     *Process
@@ -120,6 +120,7 @@ func (tasks *taskTable) unlink(t *task) {
 	*tasks.selectByteCount(t.isAcquire) -= int64(t.pendingBytes)
 	if t.locate != nil {
 		delete(tasks.locates, t.locate.id)
+		delete(tasks.locates, t.locate.confirmID)
 		t.locate.slot.Complete(tasks.now.Monotonic)
 	}
 }

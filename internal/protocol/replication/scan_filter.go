@@ -83,8 +83,13 @@ func (f *ScanFilter) MatchesValue(value string) bool {
 }
 
 func (f *ScanFilter) matchesHeader(header *versioned.Header, m *clustermap.Map) bool {
-	process, _ := versioned.DecodeHolder(header.Holder)
-	return f.IsZero() || !header.Tombstone && f.MatchesHolder(process != 0 && m.FindMemberByProcess(clustermap.Incarnation(process)) != nil)
+	return f.IsZero() || !header.Tombstone && f.MatchesHolder(IsHeldByMember(header.Holder, m))
+}
+
+// IsHeldByMember reports whether holder, from a committed header, names the process of a member of m.
+func IsHeldByMember(holder uint64, m *clustermap.Map) bool {
+	process, _ := versioned.DecodeHolder(holder)
+	return process != 0 && m.FindMemberByProcess(clustermap.Incarnation(process)) != nil
 }
 
 func (f *ScanFilter) matchesCopy(copied *versioned.Copy, m *clustermap.Map) bool {

@@ -99,9 +99,39 @@ func (l *Liveness) checkContactSample() {
 	}
 }
 
-// HasContact reports whether the leader, or else most members, confirm the node's membership.
-// The control loop calls it, so it must not build a ClusterView, which visits every partition.
+// HasContact reports whether the leader confirms the node's membership, or else most members do,
+// and the silent coordinators are too few to elect a leader that could expel it (N9).
 func (l *Liveness) HasContact() bool {
+	return l.source.Core.HasRecentGrant() || l.HasMemberContact() && !l.areMostCoordinatorsSilent()
+}
+
+// areMostCoordinatorsSilent reports whether the Raft voters that do not answer are a quorum.
+func (l *Liveness) areMostCoordinatorsSilent() bool {
+	raftVoters, current, silentCount := l.source.Core.ListRaftVoters(), l.source.Core.Map(), 0
+	for _, raftVoter := range raftVoters {
+		if member := current.FindMemberByName(raftVoter.Name); member == nil || l.isSilent(member, current) {
+			silentCount++
+		}
+	}
+	return silentCount >= clustermap.WriteQuorumSize(len(raftVoters))
+}
+
+// isSilent reports whether member has answered neither recently nor in the latest round. In a large
+// cluster, a member counts as answering until the end of the first round.
+func (l *Liveness) isSilent(member *clustermap.Member, current *clustermap.Map) bool {
+	if member.Incarnation == l.source.Core.Self() || l.replies.findReply(member.Address, l.source.GetElapsed()-baseLivenessInterval).isFrom(*member) {
+		return false
+	}
+	round := l.lastRound.Load()
+	if round == nil || round.leaseLostAt.IsZero() || !current.IsMember(round.self) {
+		return !l.needsContactSample()
+	}
+	return !round.silentSince[member.Incarnation].IsZero()
+}
+
+// HasMemberContact reports whether the leader, or else most members, confirm the node's membership.
+// The control loop calls it, so it must not build a ClusterView, which visits every partition.
+func (l *Liveness) HasMemberContact() bool {
 	if l.source.Core.HasRecentGrant() {
 		return true
 	}

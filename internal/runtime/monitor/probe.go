@@ -15,11 +15,12 @@ const (
 // GetProbeState follows two rules, so that no fault turns a whole fleet away (journal/design/probes.md):
 //
 //   - A node that reaches nobody cannot tell its own fault from that of the whole network.
-//     It fails only if acceptingCount, from the balancer, shows that others still serve.
+//     It fails only if acceptingCount, from the balancer, shows that others still serve. One that
+//     lacks most coordinators but is still ready does not fail, since all others may be in that state.
 //   - A node that can serve refuses new clients only while most others are better off.
 func (r *Readiness) GetProbeState(acceptingCount int) ProbeState {
 	switch {
-	case !r.IsAlive(), acceptingCount > 0 && r.source.CheckIsolation() != nil && !r.source.Core.HasLeft():
+	case !r.IsAlive(), acceptingCount > 0 && r.source.CheckIsolation() != nil && !r.source.Core.HasLeft() && !r.IsReadyForClients():
 		return ProbeFailed
 	case !r.IsReadyForClients(), isAmongFewDemoted(r.source.Core.Self(), r.source.Core.Map().Members), r.capacity.isAmongFew.Load():
 		return ProbeKeep

@@ -19,10 +19,17 @@ func (n *Node) checkContact() {
 	case hasChanged && hasContact:
 		n.logger.Info("the node is no longer isolated")
 	case hasChanged && !n.core.HasLeft():
-		n.logger.Warn("the node is isolated: it reaches neither a leader nor most members", "timeout", monitor.ContactTimeout)
+		n.logger.Warn("the node is isolated: it reaches no leader, and most members or most coordinators are silent", "timeout", monitor.ContactTimeout)
+	}
+	hasContact = hasContact || n.monitor.HasMemberContact()
+	if n.watchdog.RecordMemberContact(hasContact, monitor.ContactTimeout) && !hasContact && !n.core.HasLeft() {
 		n.core.FailAcquires(isolationReason)
 	}
 }
+
+// LacksMembers reports whether the node is isolated from most members. One that only lacks most
+// coordinators can still acquire and write, in case those are down rather than cut off (N9).
+func (n *Node) LacksMembers() bool { return n.watchdog.LacksMembers() && !n.core.HasRecentGrant() }
 
 // CheckIsolation returns ErrIsolated while the node is isolated.
 func (n *Node) CheckIsolation() error {

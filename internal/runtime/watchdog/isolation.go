@@ -37,3 +37,11 @@ func (w *Watchdog) IsIsolated() bool { return w.isolation.isIsolated.Load() }
 
 // GetIsolationChanges returns what is notified when IsIsolated changes.
 func (w *Watchdog) GetIsolationChanges() *wakeup.Broadcast { return &w.isolation.changes }
+
+// RecordMemberContact is RecordContact for LacksMembers.
+func (w *Watchdog) RecordMemberContact(hasContact bool, timeout time.Duration) (hasChanged bool) {
+	return w.memberIsolation.recordContact(w.clock.total, hasContact, timeout)
+}
+
+// LacksMembers returns the state after the latest call of RecordMemberContact.
+func (w *Watchdog) LacksMembers() bool { return w.memberIsolation.isIsolated.Load() }

@@ -46,7 +46,9 @@ type Watchdog struct {
 	clock     runningClock
 	reads     readTimer
 	isolation isolationDetector
-	runQueue  runQueueProbe
+	// memberIsolation ignores the silence of coordinators.
+	memberIsolation isolationDetector
+	runQueue        runQueueProbe
 	// syncError and holderError are the results of the latest commits of the two data logs.
 	syncError, holderError, diskError atomicError
 	isDataPathStuck                   atomic.Bool

@@ -28,7 +28,7 @@ type mutation struct {
 	patches []Patch
 }
 
-var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, healthMutations, slowMachineMutations, transientMutations, replicationMutations, replicaSetMutations, placementMutations, diskMutations, ownershipMutations, handleMutations, tokenMutations, acquireMutations, takeoverMutations, loadMutations, reclaimMutations, noticeMutations,
+var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, healthMutations, slowMachineMutations, transientMutations, replicationMutations, replicaSetMutations, placementMutations, diskMutations, ownershipMutations, handleMutations, tokenMutations, sessionMutations, acquireMutations, takeoverMutations, loadMutations, reclaimMutations, noticeMutations,
 	confirmedReadMutations, readBarrierMutations, declarationMutations, exitMutations, backPressureMutations, intakeMutations, congestedOwnerMutations, voterSelectionMutations, homeTermMutations, ownerLogMutations, ephemeralMutations, resumeMutations, queueMutations, scanFilterMutations, feedMutations, standbyMutations, shardMutations)
 
 func replaceText(scope, oldText, newText string) []Patch { return []Patch{{scope, oldText, newText}} }

@@ -16,7 +16,7 @@ var scanFilterMutations = []mutation{
 	},
 	{
 		"R16 the token of a departed process counts as held", "replication.TestHeldFilterNeedsTokenOfMember",
-		forceTrue("protocol/replication#matchesHeader", "m.FindMemberByProcess(clustermap.Incarnation(process)) != nil"),
+		forceTrue("protocol/replication#IsHeldByMember", "m.FindMemberByProcess(clustermap.Incarnation(process)) != nil"),
 	},
 	{
 		"R16 a partition without voters has a quorum", "replication.TestScanWaitsForFirstPlacement",

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -103,4 +104,51 @@ func TestHandleOfMemberOutlastsOutageOfItsPartition(t *testing.T) {
 
 		s.execute(holder.process, &operation{key: "key", action: actionIncrement, token: handle.Token()})
 	})
+}
+
+// H17, N6: the node knows of its expulsion, but no leader can admit it for longer than the grace period.
+func TestHandleOfExpelledNodeOutlastsOutage(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(5), func(s *script) {
+		holder := s.listOthers()[0]
+		handle := s.acquireHandle(holder, "key")
+		heal := s.isolateUntilExpelled(holder)
+		s.holdMessages("messages.JoinRequest")
+		heal()
+		s.await("the news of the expulsion", func() bool { return holder.process.core.Self() == 0 })
+		var heals []func()
+		for _, n := range s.nodes {
+			heals = append(heals, s.cutBothWays([]*node{n}, s.nodes))
+		}
+
+		s.runFor(2 * s.settings.config.Ownership.GracePeriod)
+		require.Equal(t, clientapi.NotLost, handle.LossReason())
+		s.network.intercept = nil
+		for _, heal := range heals {
+			heal()
+		}
+
+		s.await("the rejoin", func() bool { return holder.process.core.Self() != 0 })
+		s.execute(holder.process, &operation{key: "key", action: actionIncrement, token: handle.Token()})
+	})
+}
+
+// O7: the node that is cut off is the key's home and its owner.
+func TestCutOffNodeDoesNotLocateReplacedHolder(t *testing.T) {
+	for _, confirmsReads := range []bool{false, true} {
+		t.Run(strconv.FormatBool(confirmsReads), func(t *testing.T) {
+			chosen := newStaticSettings(5)
+			chosen.config.Ownership.ConfirmReads = confirmsReads
+			runOnHealthyCluster(t, chosen, func(s *script) {
+				const key = "key"
+				cutOff := s.getHome(key)
+				s.acquireHandle(cutOff, key)
+				s.isolateUntilExpelled(cutOff)
+				s.acquireHandle(s.listOthers(cutOff)[0], key)
+
+				located := s.startOperation(cutOff, &operation{key: key, action: actionLocate})
+
+				require.ErrorIs(t, s.awaitResult(located), clientapi.ErrUnavailable)
+			})
+		})
+	}
 }

@@ -50,3 +50,29 @@ func TestFilterAppliesToDoubtfulKeys(t *testing.T) {
 		require.Empty(t, scanner.process.core.ListOwned())
 	})
 }
+
+// The new owner has no handle until its acquire commits, and that write makes the key doubtful.
+func TestRecordIsHeldDuringTakeover(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(7), func(s *script) {
+		const key = "key"
+		voters := s.listVoters(key)
+		others := s.listOthers(voters...)
+		s.acquireAndIncrement(others[0], key)
+		for index, filter := range []replication.ScanFilter{{OnlyHeld: true}, {OnlyUnheld: true}} {
+			var heldWrites []*packet
+			s.network.intercept = func(sent *packet) bool {
+				isHeld := sent.getKind() == replication.KindWriteRequest && sent.getRecipient() != voters[0].process.core.Self()
+				if isHeld {
+					heldWrites = append(heldWrites, sent)
+				}
+				return isHeld
+			}
+			takeover := s.startOperation(others[1+index], &operation{key: key, action: actionAcquire})
+			s.runFor(s.settings.leaseDuration / 10)
+			s.schedule(s.settings.leaseDuration/4, func() { s.releaseMessages(&heldWrites) })
+
+			require.Equal(t, filter.OnlyHeld, s.isScanned(others[3], key, filter))
+			require.NoError(t, s.awaitResult(takeover))
+		}
+	})
+}

@@ -23,7 +23,8 @@ const (
 	// seen again a round later: 2 ms and two round trips, within these bounds.
 	backlogBytes               = 16 << 10
 	minRoundTime, maxRoundTime = 2 * time.Millisecond, 50 * time.Millisecond
-	// maxKernelInputBytes exceeds the largest default buffers of Linux: 4 MiB at the client, and 6 MiB here.
+	// maxKernelInputBytes exceeds the largest default send buffer of Linux, which is 4 MiB. The receive buffer
+	// has no such bound (32 MiB since Linux 6.16), so each checkpoint measures its contents.
 	maxKernelInputBytes = 12 << 20
 	// maxPromptReadDelay is the wait that an acquire's owner ignores (H24).
 	maxPromptReadDelay = 200 * time.Millisecond
@@ -61,15 +62,16 @@ type inputAge struct {
 	// drainedAt is when the socket was first empty after that, or zero.
 	backlogAt, drainedAt time.Time
 	roundBytes           int
-	// checkpointBytes have been read since checkpointAt.
-	checkpointAt    time.Time
-	checkpointBytes int
+	// checkpointBytes have been read since checkpointAt, when the receive buffer held bufferedBytes.
+	checkpointAt                   time.Time
+	checkpointBytes, bufferedBytes int
 }
 
 func newInputAge(raw syscall.RawConn, sentAfter time.Time) *inputAge {
 	a := &inputAge{descriptor: -1, sentAfter: sentAfter, previousSentAfter: sentAfter, checkpointAt: time.Now()}
 	_ = raw.Control(func(descriptor uintptr) { // fails only if closed, and poll ignores -1
 		a.descriptor, a.link = int32(descriptor), describeLink(descriptor)
+		a.bufferedBytes = countBufferedBytes(a.descriptor)
 		a.roundTime = min(minRoundTime+2*a.link.RoundTrip, maxRoundTime)
 	})
 	return a
@@ -98,9 +100,16 @@ func (a *inputAge) recordInput(size int) {
 		a.backlogAt, a.drainedAt, a.roundBytes = time.Now(), time.Time{}, 0
 	}
 	// This advances the bound of a socket that is never empty.
-	if a.checkpointBytes += size; a.checkpointBytes >= maxKernelInputBytes {
+	if a.checkpointBytes += size; a.checkpointBytes >= a.bufferedBytes+maxKernelInputBytes {
 		a.sentAfter, a.checkpointAt, a.checkpointBytes = getLaterTime(a.sentAfter, a.checkpointAt), time.Now(), 0
+		a.bufferedBytes = countBufferedBytes(a.descriptor)
 	}
+}
+
+// countBufferedBytes returns the unread bytes in the receive buffer of a socket, or 0 for any other descriptor.
+func countBufferedBytes(descriptor int32) int {
+	count, _ := unix.IoctlGetInt(int(descriptor), bufferedBytesRequest)
+	return count
 }
 
 // recordEmptySocket takes a time from before the system call that found no input.

@@ -1,8 +1,10 @@
 package conn
 
 import (
+	"errors"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -151,6 +153,23 @@ func TestEmptySocketCountsOnlyWithoutBacklogOfSender(t *testing.T) {
 		require.True(t, age.sentAfter.After(backlogAt), "no kernel holds that much")
 		require.GreaterOrEqual(t, time.Since(age.sentAfter), minRoundTime)
 	})
+}
+
+func TestInputInReceiveBufferIsOlderThanCheckpoint(t *testing.T) {
+	const bufferedBytes = 1000
+	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, errors.Join(syscall.Close(descriptors[0]), syscall.Close(descriptors[1]))) }()
+	_, err = syscall.Write(descriptors[1], make([]byte, bufferedBytes))
+	require.NoError(t, err)
+	age := &inputAge{descriptor: int32(descriptors[0])}
+	age.recordInput(maxKernelInputBytes)
+	checkpointAt := age.checkpointAt
+
+	age.recordInput(maxKernelInputBytes + bufferedBytes - 1)
+	require.Zero(t, age.sentAfter)
+	age.recordInput(1)
+	require.Equal(t, checkpointAt, age.sentAfter)
 }
 
 func TestBudgetIncludesAnyDelayBeforeRead(t *testing.T) {

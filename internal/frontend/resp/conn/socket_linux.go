@@ -8,6 +8,9 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/resp/goredis"
 )
 
+// bufferedBytesRequest is the ioctl that counts unread input.
+const bufferedBytesRequest = unix.SIOCINQ
+
 // describeLink returns the kernel's measurements for a TCP socket, and otherwise the zero value.
 func describeLink(descriptor uintptr) goredis.Link {
 	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)

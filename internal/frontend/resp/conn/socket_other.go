@@ -4,5 +4,8 @@ package conn
 
 import "github.com/roamkv/roamkv/internal/frontend/resp/goredis"
 
+// bufferedBytesRequest is FIONREAD of macOS and the BSDs, which package unix lacks.
+const bufferedBytesRequest = 0x4004667f
+
 // describeLink returns the zero value, which stands for no measurement.
 func describeLink(uintptr) goredis.Link { return goredis.Link{} }

@@ -1,0 +1,37 @@
+package mutation
+
+// sessionMutations break the rules by which sessions outlast faults, and by which others learn who holds a record.
+var sessionMutations = []mutation{
+	{
+		"N9 most members suffice without most coordinators", "node.TestMostMembersWithoutMostCoordinatorsAreIsolated",
+		forceTrue("runtime/monitor", "!l.areMostCoordinatorsSilent()"),
+	},
+	{
+		"H17 an outage counts as an absence of the handles", "simulator.TestHandleOfExpelledNodeOutlastsOutage",
+		skipStatement("protocol/core", "p.process.RestartAbsence(now)"),
+	},
+	{
+		"R16 a doubtful key has no holder", "simulator.TestRecordIsHeldDuringTakeover",
+		forceFalse("protocol/core", "replication.IsHeldByMember(describe.Result.Holder, r.scan.getMap())"),
+	},
+	{
+		"H17 a locate finds no holder during a takeover", "owner.TestLocateFindsHolderDuringTakeover",
+		forceFalse("protocol/owner", "shard.isHolderUndecided(message.Key)"),
+	},
+	{
+		"H17 a locate believes an owner that the record has left", "owner.TestRaceRecordLeavesBeforeHolderQuery",
+		forceFalse("protocol/owner", "attempt.emptySequence != location.Sequence"),
+	},
+	{
+		"O7 a locate needs no proof of membership", "simulator.TestCutOffNodeDoesNotLocateReplacedHolder",
+		forceTrue("protocol/owner#finishLocate", "attempt.isConfirmed"),
+	},
+	{
+		"H18 a drain leaves its tokens attached", "owner.TestDrainDetachesEachTokenWhenItsHandleEnds",
+		forceFalse("protocol/owner#drainCurrentHandle", "shard.drain.detachesTokens()"),
+	},
+	{
+		"H18 an expulsion drops the tokens of a drain", "owner.TestDrainedTokenIsDetachedAfterExpulsion",
+		skipStatement("protocol/owner#Close", "shard.drain.queueTokens()"),
+	},
+}

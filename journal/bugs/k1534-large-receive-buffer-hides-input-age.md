@@ -1,0 +1,10 @@
+# K1534: a large receive buffer hid the age of an acquire
+
+State: fixed
+
+- **Found by** a model that checked the code's assumptions about Linux.
+- **Symptom.** An acquire waited behind 26 MiB in a paused node, counted as fresh, and fenced its client's retry.
+- **Cause.** Input counted as younger than what had arrived 12 MiB before it. Since Linux 6.16, a receive buffer alone can hold 32 MiB.
+- **Fix** (H23). Each checkpoint asks the kernel how much the buffer holds, and adds that to the 12 MiB, which now cover only the sender.
+- **Cost.** One system call for each connection, and for each 12 MiB.
+- **Test.** `TestInputInReceiveBufferIsOlderThanCheckpoint`.
