@@ -28,7 +28,6 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - Each move of a record carries its request log. With frequent acquires and a growing log, their rate fell from 455 to about 200 a second in 10 s.
 - The order of `ROAM.DEPARTURES` differed between nodes in two simulated runs, probably after a skipped map. The manual promises no order across nodes.
 - Two runs of the history checker on heavily overloaded cores missed its limit of 90 s for a recovery. They were not traced, and later runs of those sizes recovered.
-- If an acquire with `ONEXPIRY` is discarded and takes over an inherited expiry event, a later proof that drops that event does not bring the acquire's own request back (H22, simulator seed 4100233794 at d26ff3af). That acquire's caller had got an error.
 
 ## Stated limits
 

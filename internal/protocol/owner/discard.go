@@ -16,8 +16,10 @@ func (s *sessionEditor) inheritEvents(p *pipeline, token *session.Token, conditi
 	}
 	token.Inherited = predecessor.GetSuccessorEvents(p.isTokenUndelivered)
 	if s.clusterMap.GetFormatVersion() < finalFormatVersion {
+		token.InheritLossChain(&predecessor, s.getProcessID())
 		return ""
 	}
+	token.InheritLossChain(&predecessor, 0)
 	return token.MarkUnproven(&predecessor, s.getProcessID())
 }
 

@@ -2,10 +2,12 @@ package owner
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
@@ -69,6 +71,46 @@ func TestFormat5PassesOnEventOfHolderPastTwoFailedAcquires(t *testing.T) {
 
 	delivered := c.overtakeDiscardWithFailedAcquire()
 
+	require.Equal(t, []uint64{c.handle.Token()}, delivered)
+}
+
+// failAcquiresWithLoads lets each node commit an acquire that fails, and expels it before it can discard the token.
+func (c *eventCluster) failAcquiresWithLoads(nodes ...clustermap.Incarnation) {
+	for _, id := range nodes {
+		c.failAcquire(id, makeAcquire(0))
+		c.expel(id)
+	}
+}
+
+func TestFormat5AppliesDiscardsInEitherOrder(t *testing.T) {
+	for _, order := range [][]clustermap.Incarnation{{nodeB, nodeC}, {nodeC, nodeB}} {
+		c := newFormat5EventCluster(t)
+		c.failAcquiresWithLoads(nodeB, nodeC)
+
+		for _, id := range order {
+			c.rejoin(id)
+			c.runFor(time.Second)
+		}
+		c.runWithHints(gracePeriod + time.Second)
+
+		require.Equal(t, []uint64{c.handle.Token()}, c.takeDelivered(), "order %v", order)
+	}
+}
+
+// No owner of format 5 waits for the process of the first failed acquire, although that is a member.
+func TestFormat5PassesOnEventOfHolderPastLateDiscard(t *testing.T) {
+	c := newFormat5EventCluster(t)
+	first := c.requireSuccess(c.call(nodeB, makeUndeliveredAcquire(true))).GetHandle()
+	c.expel(nodeB)
+	second := c.requireSuccess(c.callWithTicks(nodeC, makeUndeliveredAcquire(true))).GetHandle()
+	returned := c.rejoin(nodeB)
+	c.nodes[nodeC].DiscardHandle(testKey, second.Token())
+
+	c.runWithHints(gracePeriod + time.Second)
+	c.nodes[returned].DiscardHandle(testKey, first.Token())
+	c.runWithHints(2 * time.Second)
+
+	delivered := c.takeDelivered()
 	require.Len(t, delivered, 1)
 	knownissue.ExpectFailure(t, "K1440", func(t knownissue.T) {
 		require.Equal(t, c.handle.Token(), delivered[0])

@@ -90,6 +90,8 @@ var (
 		"Metadata.State.Token.LossToken":             withLiveToken,
 		"Metadata.State.Token.Unproven.Token":        withLiveToken,
 		"Metadata.State.Token.Unproven.Process":      withLiveToken,
+		"Metadata.State.Token.DiscardedExpiryToken":  withLiveToken,
+		"Metadata.State.Token.ShadowedLosses":        withLiveToken,
 		"Metadata.State.Token.DeliveredToken":        withLiveToken,
 		"Metadata.State.Token.SuspendedIdleTimeout":  withLiveToken,
 		"Metadata.State.Token.Inherited.LossToken":   withLiveToken,

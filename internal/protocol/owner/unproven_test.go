@@ -86,6 +86,38 @@ func TestLateProofDropsExpiryRequestOnlyAfterDelivery(t *testing.T) {
 	}
 }
 
+// The holder has asked for an expiry event. Of the three tokens that follow it, the first is delivered, and one of the others has asked too.
+func TestDiscardedTokenKeepsItsExpiryRequestForEveryOrderOfProofs(t *testing.T) {
+	const lifetime = 2 * time.Second
+	nodes := []clustermap.Incarnation{nodeB, nodeC, nodeA}
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		for _, requesterIndex := range []int{1, 2} {
+			t.Run(fmt.Sprint(order, requesterIndex), func(t *testing.T) {
+				c := newEventCluster(t)
+				c.acquireWithOptions(clientapi.TokenOptions{ReportsExpiry: true}, record.Set("value", lifetime.Milliseconds()))
+				var handles []*Handle
+				for index, id := range nodes {
+					request := makeUndeliveredAcquire(false)
+					request.AsAcquire().Options.ReportsExpiry = index == requesterIndex
+					handles = append(handles, c.requireSuccess(c.call(id, request)).GetHandle())
+				}
+
+				for _, index := range order {
+					if index == 0 {
+						handles[index].MarkDelivered()
+					} else {
+						c.nodes[nodes[index]].DiscardHandle(testKey, handles[index].Token())
+					}
+					c.runWithHints(lifetime / 8)
+				}
+				c.runWithHints(lifetime + time.Second)
+
+				require.Equal(t, []uint64{handles[requesterIndex].Token()}, c.takeDelivered())
+			})
+		}
+	}
+}
+
 func TestDeliveredTokenIsProvenAfterLoad(t *testing.T) {
 	c := newEventCluster(t)
 	c.expel(nodeA)

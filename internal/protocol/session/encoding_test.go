@@ -22,6 +22,7 @@ func TestEveryCombinationOfOptionalFieldsIsDecoded(t *testing.T) {
 		func(s *State) { s.Token.ArrivedAt = 1_800_000_000_000 },
 		func(s *State) { s.Token.Inherited.ExpiryToken = 1 },
 		func(s *State) { s.Token.Unproven, s.Token.DeliveredToken = Unproven{Token: 5, Process: 7}, 1 },
+		func(s *State) { s.Token.Unproven, s.Token.DiscardedExpiryToken = Unproven{Token: 5, Process: 7}, 3 },
 		func(s *State) {
 			s.Token.Inherited.LossToken, s.Token.Inherited.LossData, s.Token.Inherited.GracePeriod = 4, "will", time.Second
 		},
@@ -62,7 +63,7 @@ func (f *format5Chain) Code(c *wire.Codec) {
 	wire.Slice(c, &f.replaced, wire.Struct)
 }
 
-func TestChainOfFormat5CollapsesToLatestTokenAndOldestEvents(t *testing.T) {
+func TestChainOfFormat5KeepsEachLossEventUntilItsDiscard(t *testing.T) {
 	stored := format5Chain{latest: Token{Token: 4}, replaced: []replacedToken{
 		{Token: Token{Token: 1, Options: clientapi.TokenOptions{ReportsExpiry: true}}, IsFinal: true},
 		{Token: Token{Token: 2, Options: clientapi.TokenOptions{ReportsLoss: true, LossData: "second"}}},
@@ -72,6 +73,11 @@ func TestChainOfFormat5CollapsesToLatestTokenAndOldestEvents(t *testing.T) {
 	var decoded encodedState
 	require.NoError(t, wire.Decode(wire.Append(nil, &stored), &decoded))
 
-	require.Equal(t, Token{Token: 4, Inherited: RequestedEvents{LossToken: 2, LossData: "second", ExpiryToken: 1}}, decoded.Token)
 	require.True(t, decoded.IsRevocable)
+	require.Equal(t, RequestedEvents{LossToken: 3, LossData: "third", ExpiryToken: 1}, decoded.Token.Inherited)
+	var again encodedState
+	require.NoError(t, wire.Decode(wire.Append(nil, &decoded), &again))
+	require.Equal(t, decoded.Token, again.Token)
+	decoded.Token.discardInChain(3)
+	require.Equal(t, Token{Token: 4, Inherited: RequestedEvents{LossToken: 2, LossData: "second", ExpiryToken: 1}}, decoded.Token)
 }

@@ -55,7 +55,7 @@ func (t *Token) GetSuccessorEvents(isUndelivered bool) RequestedEvents {
 // expiry, so that a late acknowledgement cannot remove the event of another.
 func (t *Token) TakeExpiryToken() uint64 {
 	expiryToken := t.GetArmedEvents().ExpiryToken
-	t.Options.ReportsExpiry, t.Inherited.ExpiryToken = false, 0
+	t.Options.ReportsExpiry, t.Inherited.ExpiryToken, t.DiscardedExpiryToken = false, 0, 0
 	return expiryToken
 }
 
@@ -85,6 +85,7 @@ func (t *Token) GetInheritance() Inheritance {
 // ConfirmDelivery follows any proof that a client has received the token.
 func (t *Token) ConfirmDelivery() {
 	t.Inherited, t.Unproven, t.DeliveredToken = RequestedEvents{}, Unproven{}, 0
+	t.DiscardedExpiryToken, t.ShadowedLosses = 0, ""
 }
 
 func (t *Token) isDiscarded() bool { return t.LossToken != 0 }
@@ -92,9 +93,32 @@ func (t *Token) isDiscarded() bool { return t.LossToken != 0 }
 // discard follows the proof that no client will receive the token. It takes over the loss event
 // of its predecessor, or has none. An expiry concerns the record, so its own request stays as a default.
 func (t *Token) discard() {
+	if t.Unproven.Token != 0 && t.Options.ReportsExpiry {
+		t.DiscardedExpiryToken = t.Token
+	}
 	events := t.Inherited
 	events.ExpiryToken = cmp.Or(events.ExpiryToken, t.getOwnEvents().ExpiryToken)
 	t.takeOverEvents(events)
+}
+
+// getPredecessorEvents returns the events that the token has inherited or, if it is discarded, taken over.
+func (t *Token) getPredecessorEvents() RequestedEvents {
+	if t.isDiscarded() {
+		return t.GetArmedEvents()
+	}
+	return t.Inherited
+}
+
+// setPredecessorEvents replaces the result of getPredecessorEvents.
+func (t *Token) setPredecessorEvents(events RequestedEvents) {
+	if events.LossToken == 0 {
+		t.ShadowedLosses = ""
+	}
+	if t.isDiscarded() {
+		t.takeOverEvents(events)
+	} else {
+		t.Inherited = events
+	}
 }
 
 // takeOverEvents makes events those of the discarded token.
@@ -124,6 +148,9 @@ func (t *Token) WithDetachment(d lookup.Detachment, c *Context) (next Token, isN
 		next.discard()
 	} else if isNamed && !d.IsUndelivered {
 		next.ConfirmDelivery()
+	}
+	if !isNamed && d.IsDiscarded && d.Inherited == "" {
+		next.discardInChain(d.Token)
 	}
 	if next.applyProof(d); next.GraceDeadline != 0 {
 		next.GraceDeadline += next.getGracePeriod(c) - t.getGracePeriod(c)

@@ -51,6 +51,11 @@ type Token struct {
 	// Unproven is Token or an earlier one. While it is set, DeliveredToken is the newest that is known as delivered, or 0 (H25).
 	Unproven       Unproven
 	DeliveredToken uint64
+	// DiscardedExpiryToken, while Unproven is set, is the newest discarded token that asked for an expiry event, or 0.
+	// Its request applies again if a proof drops the inherited one (H25).
+	DiscardedExpiryToken uint64
+	// ShadowedLosses is the encoded lossChain of format 5, or "".
+	ShadowedLosses string
 	// SuspendedIdleTimeout, in milliseconds, applies again once the token has a handle (Q1).
 	SuspendedIdleTimeout int64
 }

@@ -33,9 +33,7 @@ type inheritedState struct {
 }
 
 func (s *inheritedState) Code(c *wire.Codec) {
-	wire.Uint(c, &s.events.LossToken)
-	wire.String(c, &s.events.LossData)
-	wire.Int(c, &s.events.GracePeriod)
+	s.events.codeLoss(c)
 	wire.Uint(c, &s.events.ExpiryToken)
 	s.unproven.Code(c)
 }
@@ -47,6 +45,7 @@ func (t *Token) MarkUnproven(predecessor *Token, process clustermap.Incarnation)
 		return ""
 	}
 	t.Unproven, t.DeliveredToken = Unproven{Token: t.Token, Process: process}, predecessor.GetDeliveredToken()
+	t.DiscardedExpiryToken = predecessor.DiscardedExpiryToken
 	return string(wire.Append(nil, &inheritedState{events: t.Inherited, unproven: predecessor.Unproven}))
 }
 
@@ -85,9 +84,9 @@ func (t *Token) applyProof(d lookup.Detachment) {
 	if t.Unproven.Token == 0 || d.IsUndelivered {
 		return
 	}
-	events := t.Inherited
-	if t.isDiscarded() {
-		events = t.getOwnEvents()
+	events := t.getPredecessorEvents()
+	if d.IsDiscarded && events.ExpiryToken == d.Token {
+		t.DiscardedExpiryToken = max(t.DiscardedExpiryToken, d.Token)
 	}
 	var inherited inheritedState
 	if !d.IsDiscarded {
@@ -98,13 +97,11 @@ func (t *Token) applyProof(d lookup.Detachment) {
 	if d.IsDiscarded && d.Token == t.Unproven.Token {
 		t.Unproven = inherited.unproven
 	}
-	if events = events.dropBefore(t.DeliveredToken); t.isDiscarded() {
-		t.takeOverEvents(events)
-	} else {
-		t.Inherited = events
+	if events = events.dropBefore(t.DeliveredToken); t.DiscardedExpiryToken > t.DeliveredToken {
+		events.ExpiryToken = cmp.Or(events.ExpiryToken, t.DiscardedExpiryToken)
 	}
-	if t.Unproven.Token <= t.DeliveredToken {
-		t.Unproven, t.DeliveredToken = Unproven{}, 0
+	if t.setPredecessorEvents(events); t.Unproven.Token <= t.DeliveredToken {
+		t.Unproven, t.DeliveredToken, t.DiscardedExpiryToken = Unproven{}, 0, 0
 	}
 }
 

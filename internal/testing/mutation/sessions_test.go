@@ -34,4 +34,16 @@ var sessionMutations = []mutation{
 		"H18 an expulsion drops the tokens of a drain", "owner.TestDrainedTokenIsDetachedAfterExpulsion",
 		skipStatement("protocol/owner#Close", "shard.drain.queueTokens()"),
 	},
+	{
+		"H25 a proof drops the expiry request of a discarded token", "owner.TestDiscardedTokenKeepsItsExpiryRequestForEveryOrderOfProofs",
+		forceFalse("protocol/session", "t.DiscardedExpiryToken > t.DeliveredToken"),
+	},
+	{
+		"H25 format 5 ignores the discard of a replaced token", "owner.TestFormat5AppliesDiscardsInEitherOrder",
+		skipStatement("protocol/session", "next.discardInChain(d.Token)"),
+	},
+	{
+		"H25 format 5 keeps no chain", "owner.TestFormat5PassesOnEventOfHolderPastTwoFailedAcquires",
+		forceFalse("protocol/session", "hidden.LossToken != 0"),
+	},
 }

@@ -23,6 +23,8 @@ type history struct {
 	isHash map[string]bool
 	// acknowledged has the events, without their data, whose acknowledgement was submitted.
 	acknowledged map[clientapi.Event]bool
+	// lastExpiryRequests has the newest token of each key that a commit shows to have asked for an expiry event.
+	lastExpiryRequests map[string]uint64
 	// reportedAt has lastIndex at the first event of each token.
 	reportedAt map[keyToken]int64
 	lastID     int64

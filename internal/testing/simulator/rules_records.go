@@ -83,6 +83,9 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 			p.failRule("H5", "committed the token of %v with the retry fields %+v", acquire, token.Retried)
 		}
 	}
+	if token.Options.ReportsExpiry && token.ExpiryToken == 0 {
+		h.lastExpiryRequests[key] = token.Token
+	}
 	if previous != nil {
 		expected := previous.listEventIDs()
 		if before := &previous.getMetadata().Token; before.Token == token.Token && before.Options.ReportsExpiry && !token.Options.ReportsExpiry && !h.mayDropExpiryRequest(key, previous, next) {
@@ -102,15 +105,10 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 }
 
 // mayDropExpiryRequest reports whether a proof between previous and next may have removed the request that a discarded token
-// has taken over (H25). It must not if a client has the token of that request, and no client has a token between those two.
+// has taken over (H25). That needs a client to have a token above every one that has asked for an expiry event.
 func (h *history) mayDropExpiryRequest(key string, previous, next *recordVersion) bool {
 	before, after := &previous.getMetadata().Token, &next.getMetadata().Token
-	expiryToken, isDiscarded := before.ExpiryToken, before.LossToken != 0
-	if !isDiscarded && before.Inherited.ExpiryToken != 0 {
-		// The discard may share its commit with the proof.
-		expiryToken, isDiscarded = before.Inherited.ExpiryToken, after.LossToken != 0
-	}
-	if !isDiscarded || before.Unproven == after.Unproven && before.DeliveredToken == after.DeliveredToken {
+	if before.LossToken == 0 || before.Unproven == after.Unproven && before.DeliveredToken == after.DeliveredToken {
 		return false
 	}
 	var lastDeliveredToken uint64
@@ -121,7 +119,7 @@ func (h *history) mayDropExpiryRequest(key string, previous, next *recordVersion
 			}
 		}
 	}
-	return lastDeliveredToken != expiryToken
+	return lastDeliveredToken > max(before.ExpiryToken, h.lastExpiryRequests[key])
 }
 
 // checkTombstoneDeadline asserts that the cutoff of a purge will cover the batches that ran on key (O19).

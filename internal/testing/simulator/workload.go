@@ -61,7 +61,7 @@ type workload struct {
 func newWorkload(c *cluster) *workload {
 	w := &workload{cluster: c, history: &history{
 		cluster: c, operations: map[string][]*operation{}, detached: map[keyToken]bool{}, reportedAt: map[keyToken]int64{},
-		acknowledged: map[clientapi.Event]bool{}, isHash: map[string]bool{},
+		acknowledged: map[clientapi.Event]bool{}, lastExpiryRequests: map[string]uint64{}, isHash: map[string]bool{},
 	}}
 	c.clients, c.onEvent = w, w.receiveEvent
 	w.retirementRate = drawOne(c.random, 0, 0.2, 0.7)
