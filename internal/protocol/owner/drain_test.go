@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/protocol/session"
@@ -74,7 +73,7 @@ func TestDrainDetachesEachTokenWhenItsHandleEnds(t *testing.T) {
 	} {
 		for _, isUnverified := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, isUnverified), func(t *testing.T) {
-				c, holder := newCluster(t), clustermap.Incarnation(nodeA)
+				c, holder := newCluster(t), nodeA
 				var handles []*Handle
 				for index := range handleCount {
 					handles = append(handles, c.requireSuccess(c.call(holder, Request{Key: strconv.Itoa(index), Payload: &Acquire{}})).GetHandle())
