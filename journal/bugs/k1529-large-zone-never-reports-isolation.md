@@ -9,5 +9,5 @@ State: fixed
   Acquires, `/readyz` and a planned stop still follow most members, so that records go on without a leader. The probe fails such a node only if it is not ready either.
 - **Cost.** No node can tell dead coordinators from cut-off ones. While most are down, every node therefore reports its isolation, and session clients wait for a leader. No token ends meanwhile (N6).
   Above 125 members, the report waits for the first full round of queries.
-- **Tests.** `TestMostMembersWithoutMostCoordinatorsAreIsolated`. `TestLateRepliesOfMostMembersEndIsolation` asserted the old rule in exactly this split, and now asserts the same of `LacksMembers`.
+- **Tests.** `TestMostMembersWithoutMostCoordinatorsAreIsolated`. `TestLateRepliesOfMostMembersEndIsolation` asserted the old rule in exactly this split, and now asserts the same of `lacksMembers`.
   In the first reproduction, the notices fail after 3.3 s, and no will is published.

@@ -129,12 +129,12 @@ func (d *drain) drainUnverifiedHandle(h *unverifiedHandle) {
 }
 
 // drainCurrentHandle ends the handle of e. The next job of e detaches its token.
-func (shard *Shard) drainCurrentHandle(e *entry) {
-	shard.drain.addToken(e.handle)
-	if shard.drain.detachesTokens() && shard.startPipeline(e).discard == nil {
+func (d *drain) drainCurrentHandle(e *entry) {
+	d.addToken(e.handle)
+	if d.detachesTokens() && e.shard.startPipeline(e).discard == nil {
 		e.pipeline.discard = new(makeDetachment(e.handle))
 	}
-	shard.handles.revokeHandle(e, clientapi.Drained)
+	d.handles.revokeHandle(e, clientapi.Drained)
 }
 
 func (shard *Shard) isDrainOverdue() bool {
@@ -192,7 +192,7 @@ func (shard *Shard) tickDrain() {
 			continue
 		}
 		if e.handle != nil {
-			shard.drainCurrentHandle(e)
+			shard.drain.drainCurrentHandle(e)
 		}
 		if shard.drain.isAbrupt && e.pipeline == nil && !shard.replicator.Flush(e.key) {
 			released = append(released, shard.releaseEntry(e))

@@ -138,12 +138,13 @@ func (shard *Shard) handleHolderQuery(from clustermap.Incarnation, message *hold
 		}
 		return
 	}
-	if shard.isHolderUndecided(message.Key) {
-		shard.repeatTokenReport(message.Key)
+	e := shard.entries.find(message.Key)
+	if shard.locator.isHolderUndecided(e, shard.origins.byKey[message.Key]) {
+		shard.tokenReporter.repeatReport(e)
 		return
 	}
 	answered := &holderAnswer{ID: message.ID, IsVerified: shard.hasVerifiedAllHandles()}
-	if e := shard.entries.find(message.Key); e != nil {
+	if e != nil {
 		answered.RecordBytes = len(e.readable.get())
 		if h := e.handle; h != nil {
 			answered.Token, answered.AcquiredAt = h.token, h.acquiredAt
@@ -155,25 +156,15 @@ func (shard *Shard) handleHolderQuery(from clustermap.Incarnation, message *hold
 	shard.host.Send(from, answered)
 }
 
-// isHolderUndecided reports whether the record of key is arriving, or has no handle here although its committed token is attached
+// isHolderUndecided reports whether the record of e and o, which may be nil, is arriving, or has no handle here although its committed token is attached
 // to a member. That token's handle lasts until an acquire commits, or a report (H19) resumes it. The next attempt of the Locate finds the result.
-func (shard *Shard) isHolderUndecided(key string) bool {
-	e := shard.entries.find(key)
+func (l *locator) isHolderUndecided(e *entry, o *origin) bool {
 	if e == nil {
-		o := shard.origins.byKey[key]
 		return o != nil && o.lookupID != 0
 	}
 	process, _ := session.DecodeAttachment(e.holder)
-	member := shard.clusterMap.FindMemberByProcess(process)
+	member := l.clusterMap.FindMemberByProcess(process)
 	return e.handle == nil && member != nil && (!member.Draining || e.isHeld())
-}
-
-// repeatTokenReport starts the resume of the handle of key, even if an earlier report was lost. A busy record may have a report to come.
-func (shard *Shard) repeatTokenReport(key string) {
-	if e := shard.entries.find(key); e != nil && e.pipeline == nil {
-		process, _ := session.DecodeAttachment(e.holder)
-		shard.tokenReporter.send(shard.clusterMap.FindMemberByProcess(process).Incarnation, makeTokenReport(e))
-	}
 }
 
 func (l *locator) handleHolderAnswer(from clustermap.Incarnation, message *holderAnswer) {

@@ -95,6 +95,15 @@ func (r *tokenReporter) sendReport(e *entry, process clustermap.Incarnation) boo
 	return member != nil
 }
 
+// repeatReport starts the resume of the handle of e, whose token is attached to a member, even if an earlier report was lost.
+// It ignores a nil e, and a busy one, which may have a report to come.
+func (r *tokenReporter) repeatReport(e *entry) {
+	if e != nil && e.pipeline == nil {
+		process, _ := session.DecodeAttachment(e.holder)
+		r.send(r.clusterMap.FindMemberByProcess(process).Incarnation, makeTokenReport(e))
+	}
+}
+
 func (e *entry) isAttachedTo(process clustermap.Incarnation) bool {
 	holder, _ := session.DecodeAttachment(e.holder)
 	return holder == process

@@ -37,3 +37,6 @@ func (n *Node) DelayLivenessReplies(delay time.Duration) {
 
 // GetReadDelay returns the delay of reads that the node reports to the leader.
 func (n *Node) GetReadDelay() time.Duration { return n.core.GetLinkMonitor().GetReport().ReadDelay }
+
+// LacksMembers is lacksMembers.
+func LacksMembers(n *Node) bool { return lacksMembers(n) }

@@ -27,9 +27,9 @@ func (n *Node) checkContact() {
 	}
 }
 
-// LacksMembers reports whether the node is isolated from most members. One that only lacks most
+// lacksMembers reports whether n is isolated from most members. One that only lacks most
 // coordinators can still acquire and write, in case those are down rather than cut off (N9).
-func (n *Node) LacksMembers() bool { return n.watchdog.LacksMembers() && !n.core.HasRecentGrant() }
+func lacksMembers(n *Node) bool { return n.watchdog.LacksMembers() && !n.core.HasRecentGrant() }
 
 // CheckIsolation returns ErrIsolated while the node is isolated.
 func (n *Node) CheckIsolation() error {

@@ -22,10 +22,10 @@ func TestLateRepliesOfMostMembersEndIsolation(t *testing.T) {
 	for _, index := range stopped {
 		c.Isolate(index)
 	}
-	waitUntil(t, c.Internal(stopped[0]).LacksMembers)
+	waitUntil(t, func() bool { return node.LacksMembers(c.Internal(stopped[0])) })
 	time.Sleep(monitor.ContactTimeout)
 
-	require.Eventually(t, func() bool { return !c.Internal(running[0]).LacksMembers() }, testcluster.Timeout, testcluster.PollInterval)
+	require.Eventually(t, func() bool { return !node.LacksMembers(c.Internal(running[0])) }, testcluster.Timeout, testcluster.PollInterval)
 }
 
 // The coordinators on the other side could expel those members, and end their sessions (N9).

@@ -55,7 +55,7 @@ func (n *Node) finishRequests() {
 	runWithTimeout(closeTimeout, func(context.Context) { n.frontEnds.stopAll() })
 	runWithTimeout(maxFinishTime, func(ctx context.Context) {
 		n.core.StopAdmitting()
-		_ = n.waitUntil(ctx, func() bool { return n.LacksMembers() || !n.core.HasClientRequests() }) // Close fails the rest.
+		_ = n.waitUntil(ctx, func() bool { return lacksMembers(n) || !n.core.HasClientRequests() }) // Close fails the rest.
 	})
 }
 

@@ -132,6 +132,6 @@ var acquireMutations = []mutation{
 	},
 	{
 		"N9 an acquire waits on an isolated node", "resp.TestIsolatedNodeFailsAcquiresAtOnce",
-		forceFalse("runtime/node#claimRequest", "n.LacksMembers()"),
+		forceFalse("runtime/node#claimRequest", "lacksMembers(n)"),
 	},
 }

@@ -16,7 +16,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"H17 a locate finds no holder during a takeover", "owner.TestLocateFindsHolderDuringTakeover",
-		forceFalse("protocol/owner", "shard.isHolderUndecided(message.Key)"),
+		forceFalse("protocol/owner", "shard.locator.isHolderUndecided(e, shard.origins.byKey[message.Key])"),
 	},
 	{
 		"H17 a locate believes an owner that the record has left", "owner.TestRaceRecordLeavesBeforeHolderQuery",
@@ -28,7 +28,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"H18 a drain leaves its tokens attached", "owner.TestDrainDetachesEachTokenWhenItsHandleEnds",
-		forceFalse("protocol/owner#drainCurrentHandle", "shard.drain.detachesTokens()"),
+		forceFalse("protocol/owner#drainCurrentHandle", "d.detachesTokens()"),
 	},
 	{
 		"H18 an expulsion drops the tokens of a drain", "owner.TestDrainedTokenIsDetachedAfterExpulsion",
