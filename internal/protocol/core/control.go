@@ -35,6 +35,8 @@ type controlPlane struct {
 	heartbeatRate atomic.Uint32
 	// leaderContactDeadline is monotonic, and one lease duration after the latest tick that had a leader.
 	leaderContactDeadline atomic.Int64
+	// contact is that of the latest tick.
+	contact atomic.Value
 }
 
 type syncReport struct {
@@ -106,8 +108,17 @@ func (c *Core) TickMembership() {
 	c.publishTimeReference()
 	c.monitor.TickControl(control.layer.GetAssessment())
 	control.heartbeatRate.Store(uint32(c.monitor.SelectHeartbeatRate(control.layer.IsGrantOverdue())))
+	if contact := control.layer.GetCoordinatorContact(); contact != c.GetCoordinatorContact() {
+		control.contact.Store(contact)
+	}
 	c.hasLeft.Store(control.layer.HasLeft())
 	c.lacksCoordinatorLog.Store(control.layer.LacksCoordinatorLog())
+}
+
+// GetCoordinatorContact never blocks.
+func (c *Core) GetCoordinatorContact() membership.CoordinatorContact {
+	contact, _ := c.control.contact.Load().(membership.CoordinatorContact)
+	return contact
 }
 
 // GetHeartbeatRate returns how often the exit watcher should tell the leader that this member runs (M14).

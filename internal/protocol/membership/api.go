@@ -10,15 +10,16 @@ import (
 
 //nolint:revive // Each is documented in its own package.
 type (
-	Config          = member.Config
-	DeclarationRisk = member.DeclarationRisk
-	ExitPlan        = member.ExitPlan
-	Host            = member.Host
-	Log             = member.Log
-	LogWrite        = member.LogWrite
-	LogWriter       = member.LogWriter
-	SettingsRequest = messages.SettingsRequest
-	Stats           = member.Stats
+	Config             = member.Config
+	CoordinatorContact = member.CoordinatorContact
+	DeclarationRisk    = member.DeclarationRisk
+	ExitPlan           = member.ExitPlan
+	Host               = member.Host
+	Log                = member.Log
+	LogWrite           = member.LogWrite
+	LogWriter          = member.LogWriter
+	SettingsRequest    = messages.SettingsRequest
+	Stats              = member.Stats
 )
 
 //nolint:revive // Likewise.

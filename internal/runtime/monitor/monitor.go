@@ -38,6 +38,9 @@ type Source struct {
 	GetDialError                                                    func(address string) error
 	GetDiskError, GetDataPathError, GetAddressError, CheckIsolation func() error
 
+	// GetCreationError is not nil while the node has no leader, and meets another creation (M32).
+	GetCreationError func() error
+
 	// WaitUntil polls isMet until ctx ends or Closed is closed.
 	WaitUntil func(ctx context.Context, isMet func() bool) error
 	Closed    <-chan struct{}

@@ -24,6 +24,7 @@ func (r *Reporter) ListOwnProblems() (problems []Problem) {
 	status := r.source.Core.Status()
 	addError(status.FatalError, true, chooseMembershipRepair(status.FatalError))
 	addError(status.JoinError, true, chooseMembershipRepair(status.JoinError))
+	addError(r.source.GetCreationError(), true, "")
 	addError(r.source.GetDataPathError(), true, stuckDataPathRepair)
 	addError(r.source.GetDiskError(), false, failedDiskRepair)
 	addError(status.LogError, false, failedDiskRepair)

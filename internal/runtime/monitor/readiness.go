@@ -91,6 +91,9 @@ func (r *Readiness) DescribeUnreadiness() string {
 }
 
 func (r *Readiness) describeFailedJoin() string {
+	if err := r.source.GetCreationError(); err != nil {
+		return "it has not joined, because " + err.Error()
+	}
 	description := "it has not joined; check that the cluster was created, that most of its coordinators are running, and that the credentials match"
 	for _, seed := range r.source.Join {
 		if err := r.source.GetDialError(seed); err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/runtime/creation"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/runtime/storage"
 )
@@ -37,8 +38,7 @@ func CreateCluster(config Config, settings clustermap.Settings, coordinatorNames
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
 
-	controlLog, storedEntries := directory.Control()
-	if len(storedEntries) > 0 || directory.Replicas().Stats().Keys > 0 {
+	if !isEmptyDirectory(directory) {
 		return fmt.Errorf("%w: %s", ErrClusterExists, config.DataDir)
 	}
 	coreConfig, err := config.buildCoreConfig(settings.ClusterID, cmp.Or(config.AdvertiseAddress, config.ListenAddress))
@@ -46,5 +46,14 @@ func CreateCluster(config Config, settings clustermap.Settings, coordinatorNames
 		return err
 	}
 	settings.CreationID = coreConfig.Membership.Random.Uint64()
+	if err := directory.StoreCreation(string(creation.NewID(settings.CreationID))); err != nil {
+		return err
+	}
+	controlLog, _ := directory.Control()
 	return membership.CreateCluster(coreConfig.Membership, settings, coordinatorNames, controlLog)
+}
+
+func isEmptyDirectory(directory *storage.Directory) bool {
+	_, storedEntries := directory.Control()
+	return len(storedEntries) == 0 && directory.Replicas().Stats().Keys == 0
 }

@@ -142,9 +142,9 @@ func TestRemovalsFreeColdSegments(t *testing.T) {
 func TestFormatRisesOnlyWithEntryThatNeedsIt(t *testing.T) {
 	fileSystem, d, expected := fillDirectory(t, rand.New(rand.NewPCG(1, 0)))
 	requireFormat := func(expectedFormat int) {
-		format, err := checkIdentity(fileSystem, testPath+"/"+identityFileName, newIdentity(FormatVersion, "", ""))
+		stored, err := checkIdentity(fileSystem, testPath+"/"+identityFileName, newIdentity(FormatVersion, "", ""))
 		require.NoError(t, err)
-		require.Equal(t, expectedFormat, format)
+		require.Equal(t, expectedFormat, stored.Format)
 	}
 	writeLargeCopies := func() {
 		for index := range 20 {

@@ -1,7 +1,7 @@
 // Package storage keeps a node's data on disk: the replica log, which holds
 // the copies of records, and the control log, which holds the membership state.
 //
-//	identity.json               format version, cluster ID and node name
+//	identity.json               format version, cluster ID, node name and creation
 //	lock                        held by the process that has the directory open
 //	last-lease                  written by package node
 //	*/end                       see end_marker.go
@@ -78,8 +78,9 @@ func (o Options) applyDefaults() Options {
 type Directory struct {
 	path    string
 	options Options
-	// format is guarded by the commitMutex of replicas once the directory is open.
-	format int
+
+	identityMutex sync.Mutex
+	identity      identity
 
 	lock           io.Closer
 	replicas       *Log
@@ -117,10 +118,10 @@ func (d *Directory) open() (err error) {
 		return err
 	}
 	identityPath, owner := filepath.Join(d.path, identityFileName), newIdentity(baseFormatVersion, d.options.ClusterID, d.options.NodeName)
-	format, err := d.establishIdentity(identityPath, owner)
-	if err != nil {
+	if d.identity, err = d.establishIdentity(identityPath, owner); err != nil {
 		return err
 	}
+	format := d.identity.Format
 	err = d.openSubdirectory(controlDirectoryName, func(path string) (err error) {
 		d.control, d.controlEntries, err = openControlLog(fileSystem, path)
 		return err
@@ -149,21 +150,8 @@ func (d *Directory) open() (err error) {
 	}
 	// Until now the previous release could still open the directory. It must
 	// refuse it before either log gets an entry of the new format.
-	d.format = format
 	d.replicas.needsNewestFormat.Store(format == FormatVersion)
 	return d.raiseFormat(baseFormatVersion)
-}
-
-func (d *Directory) raiseFormat(format int) error {
-	if d.format >= format {
-		return nil
-	}
-	d.options.Logger.Info("raising the format of the data directory; earlier releases will refuse it", "from", d.format, "to", format)
-	err := writeIdentity(d.options.FileSystem, filepath.Join(d.path, identityFileName), newIdentity(format, d.options.ClusterID, d.options.NodeName))
-	if err == nil {
-		d.format = format
-	}
-	return err
 }
 
 // makeDurableDirectory creates path and its missing parents, and syncs their names. It also syncs
@@ -188,18 +176,18 @@ func makeDurableDirectory(fileSystem FileSystem, path string) error {
 }
 
 // establishIdentity checks the identity file, or writes it, and returns its
-// format. Logs whose owner cannot be verified are quarantined first.
-func (d *Directory) establishIdentity(path string, expected identity) (int, error) {
-	format, cause := checkIdentity(d.options.FileSystem, path, expected)
+// contents. Logs whose owner cannot be verified are quarantined first.
+func (d *Directory) establishIdentity(path string, expected identity) (identity, error) {
+	stored, cause := checkIdentity(d.options.FileSystem, path, expected)
 	if !errors.Is(cause, fs.ErrNotExist) && !errors.Is(cause, ErrCorrupt) {
-		return format, cause
+		return stored, cause
 	}
 	for _, name := range []string{controlDirectoryName, holderDirectoryName, replicaDirectoryName} {
 		if err := d.quarantineSubdirectory(name, cause); err != nil {
-			return 0, err
+			return identity{}, err
 		}
 	}
-	return expected.Format, writeIdentity(d.options.FileSystem, path, expected)
+	return expected, writeIdentity(d.options.FileSystem, path, expected)
 }
 
 // openSubdirectory calls open, and again on an empty subdirectory if it reports corruption.

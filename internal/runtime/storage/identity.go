@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/json"
 	"fmt"
+	"path/filepath"
 )
 
 const (
@@ -29,39 +30,49 @@ type identity struct {
 	NodeName  string `json:"node_name"`
 	// Checksum distinguishes a damaged file from another node's.
 	Checksum uint32 `json:"checksum"`
+	// Creation has a checksum of its own, so that releases without it still accept the file (M32).
+	Creation         string `json:"creation,omitempty"`
+	CreationChecksum uint32 `json:"creation_checksum,omitempty"`
 }
 
 func newIdentity(format int, clusterID, nodeName string) identity {
-	return identity{format, clusterID, nodeName, computeChecksum([]byte(clusterID + "\x00" + nodeName))}
+	return identity{Format: format, ClusterID: clusterID, NodeName: nodeName, Checksum: computeChecksum([]byte(clusterID + "\x00" + nodeName))}
 }
 
-// checkIdentity returns the format of a directory that belongs to expected.
-func checkIdentity(fileSystem FileSystem, path string, expected identity) (format int, err error) {
+func (i identity) withCreation(creation string) identity {
+	i.Creation, i.CreationChecksum = creation, 0
+	if creation != "" {
+		i.CreationChecksum = computeChecksum([]byte(creation))
+	}
+	return i
+}
+
+// checkIdentity returns the stored identity of a directory that belongs to expected.
+func checkIdentity(fileSystem FileSystem, path string, expected identity) (stored identity, err error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
-		return 0, err
+		return identity{}, err
 	}
 	defer file.Close()
 	contents, err := readPrefix(file, maxIdentityBytes)
 	if err != nil {
-		return 0, err
+		return identity{}, err
 	}
-	var stored identity
 	err = json.Unmarshal(contents, &stored)
-	format, stored.Format = stored.Format, expected.Format
+	format := stored.Format
 	switch {
 	case format > FormatVersion:
-		return 0, fmt.Errorf("%w: it has format %d and this release supports up to %d; upgrade roamkv", ErrNewerFormat, format, FormatVersion)
-	case err != nil || format <= 0 || stored != newIdentity(expected.Format, stored.ClusterID, stored.NodeName):
-		return 0, fmt.Errorf("%w in %s", ErrCorrupt, identityFileName)
+		return identity{}, fmt.Errorf("%w: it has format %d and this release supports up to %d; upgrade roamkv", ErrNewerFormat, format, FormatVersion)
+	case err != nil || format <= 0 || stored != newIdentity(format, stored.ClusterID, stored.NodeName).withCreation(stored.Creation):
+		return identity{}, fmt.Errorf("%w in %s", ErrCorrupt, identityFileName)
 	case format < OldestFormatVersion:
-		return 0, fmt.Errorf("it has format %d and this release supports %d to %d", format, OldestFormatVersion, FormatVersion)
-	case stored != expected:
-		return 0, fmt.Errorf("%w: it has node %q of cluster %q, but this is node %q of cluster %q",
+		return identity{}, fmt.Errorf("it has format %d and this release supports %d to %d", format, OldestFormatVersion, FormatVersion)
+	case stored.ClusterID != expected.ClusterID || stored.NodeName != expected.NodeName:
+		return identity{}, fmt.Errorf("%w: it has node %q of cluster %q, but this is node %q of cluster %q",
 			ErrWrongOwner, stored.NodeName, stored.ClusterID, expected.NodeName, expected.ClusterID)
 	}
 	// The directory may be a fresh copy, and losing this file would discard both logs (R1).
-	return format, file.Sync()
+	return stored, file.Sync()
 }
 
 func writeIdentity(fileSystem FileSystem, path string, owner identity) error {
@@ -74,4 +85,40 @@ func writeIdentity(fileSystem FileSystem, path string, owner identity) error {
 		return err
 	}
 	return file.Close()
+}
+
+// GetCreation returns the last argument of StoreCreation, or "".
+func (d *Directory) GetCreation() string {
+	d.identityMutex.Lock()
+	defer d.identityMutex.Unlock()
+	return d.identity.Creation
+}
+
+// StoreCreation durably records which creation of the cluster the directory belongs to.
+func (d *Directory) StoreCreation(creation string) error {
+	return d.updateIdentity(func(current identity) identity { return current.withCreation(creation) })
+}
+
+func (d *Directory) raiseFormat(format int) error {
+	return d.updateIdentity(func(current identity) identity {
+		if current.Format < format {
+			d.options.Logger.Info("raising the format of the data directory; earlier releases will refuse it", "from", current.Format, "to", format)
+			current.Format = format
+		}
+		return current
+	})
+}
+
+func (d *Directory) updateIdentity(update func(current identity) identity) error {
+	d.identityMutex.Lock()
+	defer d.identityMutex.Unlock()
+	next := update(d.identity)
+	if next == d.identity {
+		return nil
+	}
+	err := writeIdentity(d.options.FileSystem, filepath.Join(d.path, identityFileName), next)
+	if err == nil {
+		d.identity = next
+	}
+	return err
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/runtime/creation"
 )
 
 func (t *Transport) acceptConnections() {
@@ -25,7 +26,7 @@ func (t *Transport) acceptConnections() {
 		}
 		t.handshakes.MarkActive(conn)
 		isStarted := t.startGoroutine(func() {
-			if err := t.acceptPeer(conn); err != nil && !isDisconnection(err) && t.ctx.Err() == nil {
+			if err := t.acceptPeer(conn); err != nil && !isRoutineFailure(err) && t.ctx.Err() == nil {
 				t.counters.handshakeFailures.Add(1)
 				warnings.Do(func() {
 					t.config.Logger.Warn("refused a peer connection", "remote_address", conn.RemoteAddr().String(), "error", err)
@@ -36,6 +37,11 @@ func (t *Transport) acceptConnections() {
 			conn.Close()
 		}
 	}
+}
+
+// isRoutineFailure reports whether a failed handshake needs no warning.
+func isRoutineFailure(err error) bool {
+	return isDisconnection(err) || errors.Is(err, creation.ErrNoCluster)
 }
 
 // isDisconnection reports whether err only says that the other end went away,
@@ -56,7 +62,7 @@ func (t *Transport) acceptPeer(conn net.Conn) error {
 		return err
 	}
 	conn = established.socket
-	reply := t.newHello()
+	reply := t.addClaim(t.newHello(), false)
 	if err := t.verifyInstance(peer); err != nil {
 		defer conn.Close()
 		reply.IsDuplicate, reply.IsAddressInUse = true, errors.Is(err, ErrAddressInUse)
@@ -115,9 +121,12 @@ func (t *Transport) exchangeAsAcceptor(c *connection) (hello, error) {
 		return peer, err
 	}
 	c.peerAddress, c.peerInstanceID = peer.Address, peer.InstanceID
-	local := t.newHello()
-	if err := local.checkPeer(peer); err != nil {
+	if err := t.admitPeer(peer.Address, peer, false); err != nil {
 		// The dialler derives the same error from this hello, if it arrives.
+		local := t.addClaim(t.newHello(), false)
+		if errors.Is(err, creation.ErrMismatch) && peer.MaxVersion < wire.Format7 {
+			local.MinVersion = wire.Format7 // Its release reads no claim.
+		}
 		_ = writeHello(c.tls, local)
 		return peer, err
 	}

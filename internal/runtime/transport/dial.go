@@ -139,7 +139,7 @@ func (l *link) exchangeAsDialer(c *connection) error {
 	if !l.advanceDial(dialAwaitingHello) {
 		return errDuplicate
 	}
-	local := l.transport.newHello()
+	local := l.transport.addClaim(l.transport.newHello(), true)
 	local.DialedAddress = l.address
 	if err := writeHello(c.tls, local); err != nil {
 		return err
@@ -155,7 +155,7 @@ func (l *link) exchangeAsDialer(c *connection) error {
 		return errDuplicate
 	}
 	c.peerAddress, c.peerInstanceID = peer.Address, peer.InstanceID
-	return local.checkPeer(peer)
+	return l.transport.admitPeer(l.address, peer, true)
 }
 
 func (l *link) finishDial(established, fallback *connection, err error) {
@@ -200,7 +200,7 @@ func (l *link) recordDialError(err error) {
 	isHandshake := errors.Is(err, errHandshake)
 	if l.dialError == nil || isHandshake != errors.Is(l.dialError, errHandshake) {
 		level := slog.LevelDebug
-		if isHandshake && !isDisconnection(err) {
+		if isHandshake && !isRoutineFailure(err) {
 			level = slog.LevelWarn
 		}
 		l.transport.config.Logger.Log(l.transport.ctx, level, "cannot connect to peer", "peer", l.address, "error", err)

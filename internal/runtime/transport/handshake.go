@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/runtime/creation"
 )
 
 // laneProtocols are the ALPN names of the lanes. The lane is in the first TLS
@@ -39,6 +40,7 @@ type hello struct {
 	IsDuplicate bool `json:"is_duplicate,omitempty"`
 	// IsAddressInUse adds that the dialler's address leads the acceptor to another process.
 	IsAddressInUse bool `json:"is_address_in_use,omitempty"`
+	creation.Claim
 }
 
 func newHello(clusterID, address string) hello {
@@ -49,6 +51,27 @@ func (t *Transport) newHello() hello {
 	message := newHello(t.config.ClusterID, t.Address())
 	message.InstanceID = t.instanceID
 	return message
+}
+
+// addClaim completes the hello of a Transport (M32).
+func (t *Transport) addClaim(message hello, isDialing bool) hello {
+	if t.config.Creation != nil {
+		message.Claim = t.config.Creation.GetClaim(isDialing)
+	}
+	return message
+}
+
+// admitPeer checks the sender of peer, which this node knows as address.
+func (t *Transport) admitPeer(address string, peer hello, isDialing bool) error {
+	if err := t.newHello().checkPeer(peer); err != nil {
+		return err
+	}
+	// A Sender dials no named address. It carries only notices, whose tokens are of one creation.
+	isSender := !isDialing && peer.DialedAddress == ""
+	if t.config.Creation == nil || isSender || peer.InstanceID == t.instanceID {
+		return nil
+	}
+	return t.config.Creation.AdmitPeer(address, peer.Claim, isDialing)
 }
 
 // checkPeer checks that the sender of peer can talk to the sender of h.

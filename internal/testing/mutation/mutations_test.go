@@ -28,8 +28,47 @@ type mutation struct {
 	patches []Patch
 }
 
-var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, healthMutations, slowMachineMutations, transientMutations, replicationMutations, replicaSetMutations, placementMutations, diskMutations, ownershipMutations, handleMutations, tokenMutations, sessionMutations, acquireMutations, takeoverMutations, loadMutations, reclaimMutations, noticeMutations,
-	confirmedReadMutations, readBarrierMutations, declarationMutations, exitMutations, backPressureMutations, intakeMutations, congestedOwnerMutations, voterSelectionMutations, homeTermMutations, ownerLogMutations, ephemeralMutations, resumeMutations, queueMutations, scanFilterMutations, feedMutations, standbyMutations, shardMutations)
+var allMutations = slices.Concat(
+	acquireMutations,
+	backPressureMutations,
+	confirmedReadMutations,
+	congestedOwnerMutations,
+	coordinatorMutations,
+	creationMutations,
+	declarationMutations,
+	demotionMutations,
+	diskMutations,
+	ephemeralMutations,
+	exitMutations,
+	feedMutations,
+	handleMutations,
+	healthMutations,
+	homeTermMutations,
+	intakeMutations,
+	loadMutations,
+	membershipMutations,
+	noticeMutations,
+	ownerLogMutations,
+	ownershipMutations,
+	placementMutations,
+	queueMutations,
+	readBarrierMutations,
+	reclaimMutations,
+	recoveryMutations,
+	replicaSetMutations,
+	replicationMutations,
+	resumeMutations,
+	scanFilterMutations,
+	sessionMutations,
+	shardMutations,
+	slowMachineMutations,
+	standbyMutations,
+	takeoverMutations,
+	timeMutations,
+	tokenMutations,
+	transientMutations,
+	voterSelectionMutations,
+)
 
 func replaceText(scope, oldText, newText string) []Patch { return []Patch{{scope, oldText, newText}} }
 

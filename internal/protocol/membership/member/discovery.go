@@ -65,6 +65,19 @@ func (m *Member) HasLeader() bool {
 	return m.Now.Monotonic < m.discovery.contactDeadline
 }
 
+// CoordinatorContact says whether a node can lead an empty one to the coordinators (M32).
+type CoordinatorContact struct{ HasLeader, IsCoordinator, HasHeardCoordinator bool }
+
+// GetCoordinatorContact returns what this node has recently heard.
+func (m *Member) GetCoordinatorContact() CoordinatorContact {
+	contact := CoordinatorContact{HasLeader: m.HasLeader(), IsCoordinator: m.coordinator != nil}
+	contact.HasHeardCoordinator = contact.HasLeader || slices.ContainsFunc(m.discovery.registry.Coordinators, func(entry clustermap.Coordinator) bool {
+		_, isObserved := m.findObservedAddress(entry.Name)
+		return isObserved
+	})
+	return contact
+}
+
 // NoteLeaderContact records that the leader has just been heard.
 func (m *Member) NoteLeaderContact() {
 	m.discovery.contactDeadline = m.Now.Monotonic + m.state.leaseDuration
