@@ -94,7 +94,8 @@ type Location struct {
 	Owner string
 	// Sequence rises with each change of the owner. It is 0 if there is no owner.
 	Sequence uint64
-	// Replicas are the nodes that keep the record on disk.
+	// Replicas are the nodes that store the record's writes. One that has just
+	// replaced another has the earlier writes only once the cluster is healthy again.
 	Replicas []string
 	// Holder is the node on which a handle holds the record, and Token is that handle's.
 	// They are "" and 0 if there is none, or while its node is out of the cluster.

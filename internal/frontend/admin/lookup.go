@@ -15,10 +15,12 @@ import (
 
 // Placement is what the map says about a key. Unlike a Location, it is known during an outage.
 type Placement struct {
-	Partition int      `json:"partition"`
-	Home      string   `json:"home"`
-	Replicas  []string `json:"replicas"`
-	// Down names those of the home and the replicas that are not running members.
+	Partition int    `json:"partition"`
+	Home      string `json:"home"`
+	// Replicas have copied the partition. Substitutes are its other voters, and have only the writes since they became one.
+	Replicas    []string `json:"replicas"`
+	Substitutes []string `json:"substitutes"`
+	// Down names those of the home, the replicas and the substitutes that are not running members.
 	Down []string `json:"down"`
 	// Advice says how to end each of the partition's waits for a node.
 	Advice []string `json:"advice"`
@@ -27,6 +29,9 @@ type Placement struct {
 // String names the nodes on which the key depends.
 func (p Placement) String() string {
 	text := fmt.Sprintf("partition %d has the home %q and the replicas %q; not running: %q", p.Partition, p.Home, p.Replicas, p.Down)
+	if len(p.Substitutes) > 0 {
+		text += fmt.Sprintf("; substitutes, which have only recent writes: %q", p.Substitutes)
+	}
 	return strings.Join(append([]string{text}, p.Advice...), "; ")
 }
 
@@ -39,14 +44,19 @@ func (s *Server) findPlacement(request *http.Request) (key string, placement Pla
 		return "", placement, newError(CodeUnavailable, "node %q has not joined its cluster", s.node.Name())
 	}
 	id := view.Map.HashKey(key)
-	placement = Placement{Partition: int(id), Replicas: []string{}, Down: []string{}, Advice: []string{}}
+	placement = Placement{Partition: int(id), Replicas: []string{}, Substitutes: []string{}, Down: []string{}, Advice: []string{}}
 	if home := view.Map.FindMember(view.Map.Partitions[id].Home); home != nil {
 		placement.Home = home.Name
 	}
-	for _, voter := range view.Map.Partitions[id].Voters {
+	for _, voter := range view.Map.Partitions[id].GetCopiedSet() {
 		placement.Replicas = append(placement.Replicas, voter.Name)
 	}
-	for _, name := range append([]string{placement.Home}, placement.Replicas...) {
+	for voter := range view.Map.Partitions[id].ListReplicas() {
+		if !slices.Contains(placement.Replicas, voter.Name) && !slices.Contains(placement.Substitutes, voter.Name) {
+			placement.Substitutes = append(placement.Substitutes, voter.Name)
+		}
+	}
+	for _, name := range slices.Concat([]string{placement.Home}, placement.Replicas, placement.Substitutes) {
 		if name != "" && !view.IsRunning(name) && !slices.Contains(placement.Down, name) {
 			placement.Down = append(placement.Down, name)
 		}

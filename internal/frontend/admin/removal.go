@@ -34,8 +34,12 @@ func describeDataLoss(loss clustermap.DataLoss) DataLoss {
 type RemovalRisk struct {
 	Node string `json:"node"`
 	// DataLoss is absent unless the declaration needs accept_data_loss.
-	DataLoss    DataLoss `json:"data_loss,omitzero"`
-	Description string   `json:"description"`
+	DataLoss DataLoss `json:"data_loss,omitzero"`
+	// IsUnknown is set if no loss is known because the node has no current map.
+	IsUnknown bool `json:"unknown,omitempty"`
+	// AssumedDisks names the other absent nodes on whose return the answer depends.
+	AssumedDisks []string `json:"assumed_disks,omitempty"`
+	Description  string   `json:"description"`
 }
 
 // RemoveNode removes a stopped node permanently.
@@ -93,17 +97,30 @@ func (s *Server) getRemovalRisk(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	risk, effect := s.controller.AssessDeclaration(name), "loses no acknowledged write"
-	switch {
-	case !risk.Possible.IsZero():
-		effect = fmt.Sprint("can lose ", risk.Possible)
-	case !risk.IfDiskIsOld.IsZero():
-		effect = fmt.Sprintf("leaves one disk for %d partitions and %d owner logs, and loses acknowledged writes only if that disk is an old copy or ignored fsync",
-			risk.IfDiskIsOld.CountPartitions(), risk.IfDiskIsOld.LogCount)
-	case !risk.HasMap:
-		effect = "lets the coordinators recover without it. Whether it can lose acknowledged writes is known once they have a leader, and then needs --accept-data-loss"
+	risk, names := RemovalRisk{Node: name}, []string{name}
+	possible, effect := s.controller.AssessDeclaration(name).Possible, ""
+	// The map alone may be outdated, and names dead nodes as members until a leader expels them.
+	survey, surveyErr := s.surveyMembers(nil)
+	if surveyErr == nil && possible.IsZero() {
+		possible = survey.corrected.AssessDeclaration(names, clustermap.LossPossible)
 	}
-	return RemovalRisk{name, describeDataLoss(risk.Possible), fmt.Sprintf("Declaring the disk of %s lost %s.", name, effect)}, nil
+	switch {
+	case !possible.IsZero():
+		effect = fmt.Sprint("can lose ", possible)
+	case surveyErr != nil:
+		risk.IsUnknown = true
+		effect = fmt.Sprintf("has an unknown risk, because %v. Keep that disk. A declaration lets the coordinators recover without it, "+
+			"and one that can lose acknowledged writes then needs --accept-data-loss", surveyErr)
+	default:
+		effect, risk.AssumedDisks = "loses no acknowledged write", survey.corrected.ListAssumedDisks(names)
+		if ifDiskIsOld := survey.corrected.AssessDeclaration(names, clustermap.LossIfDiskIsOld); !ifDiskIsOld.IsZero() {
+			effect = fmt.Sprintf("leaves one disk for %d partitions and %d owner logs, and loses acknowledged writes only if that disk is an old copy or ignored fsync",
+				ifDiskIsOld.CountPartitions(), ifDiskIsOld.LogCount)
+		}
+		effect += survey.corrected.DescribeAssumedDisks(names)
+	}
+	risk.DataLoss, risk.Description = describeDataLoss(possible), fmt.Sprintf("Declaring the disk of %s lost %s.", name, effect)
+	return risk, nil
 }
 
 func (s *Server) acknowledgeDataLoss(request *http.Request) (any, error) {

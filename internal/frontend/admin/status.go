@@ -229,9 +229,12 @@ func listDegradations(view *monitor.ClusterView, coordinators []clustermap.Coord
 	// The map of a cluster that has lost one of three nodes settles on two copies.
 	addProblem(memberCount < faultTolerantNodeCount && memberCount != int(view.Map.Settings.InitialNodeCount), "", "with fewer than %d members, the cluster tolerates no failure", faultTolerantNodeCount)
 	addProblem(health.ReconfiguringPartitions > 0, "", "%d partitions are being copied to their voters", health.ReconfiguringPartitions)
-	addProblem(!health.IsSettled && health.DegradedPartitions+health.ReconfiguringPartitions+health.SealedLogs+health.ZoneDependentPartitions == 0, "", "a draining node still stores copies")
+	addProblem(!health.IsSettled && health.DegradedPartitions+health.ReconfiguringPartitions+health.SealedLogs+health.ZoneDependentPartitions+health.DegradedLogs+health.ZoneDependentLogs == 0,
+		"", "a draining node still stores copies")
+	addProblem(health.DegradedLogs > 0, "", "%d owner logs have lost a holder, and are being replaced", health.DegradedLogs)
 	const zoneRepair = "stop no node until every zone has a healthy node, and the cluster has used it"
 	addProblem(health.ZoneDependentPartitions > 0, zoneRepair, "%d partitions depend on one zone", health.ZoneDependentPartitions)
+	addProblem(health.ZoneDependentLogs > 0, zoneRepair, "%d owner logs depend on one zone", health.ZoneDependentLogs)
 	addProblem(len(running) >= expectedCount && dependsOnOneZone(view.Map, running), zoneRepair, "most coordinators are in one zone")
 	addProblem(health.SealedLogs > health.BlockedLogs, "", "scans and backups wait for the recovery of %d owner logs of failed nodes", health.SealedLogs-health.BlockedLogs)
 	return problems

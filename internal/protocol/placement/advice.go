@@ -147,14 +147,14 @@ func listZoneDeclarations(m *clustermap.Map) []string {
 	return slices.Concat(slices.Collect(maps.Values(m.ListAbsentZoneNodes()))...)
 }
 
-func listWaiting(m *clustermap.Map) (list []Waiting) {
+func listWaiting(m, reachable *clustermap.Map) (list []Waiting) {
 	table := collectAwaitedSources(m)
 	table.addMissingVoters(m)
 	names := slices.Sorted(maps.Keys(table.waits))
 	if len(names) == 0 {
 		return nil
 	}
-	risk := describeDeclarationRisk(m, names)
+	risk := describeDeclarationRisk(reachable, names)
 	for _, name := range names {
 		waiting := table.waits[name]
 		waiting.Node, waiting.Advice = name, formatAdvice(name, table.causes[name], risk)
@@ -204,9 +204,9 @@ func describeDeclarationRisk(m *clustermap.Map, names []string) string {
 		return fmt.Sprintf("%s can lose %v, and needs --accept-data-loss", subject, loss)
 	}
 	if loss := m.AssessDeclaration(names, clustermap.LossIfDiskIsOld); !loss.IsZero() {
-		return fmt.Sprintf("%s leaves one disk with %v, and loses none unless that disk is an old copy or ignored fsync", subject, loss)
+		return fmt.Sprintf("%s leaves one disk with %v, and loses none unless that disk is an old copy or ignored fsync%s", subject, loss, m.DescribeAssumedDisks(names))
 	}
-	return subject + " loses no acknowledged write"
+	return subject + " loses no acknowledged write" + m.DescribeAssumedDisks(names)
 }
 
 // formatDeclarations returns the commands that declare the disks of the named nodes lost.

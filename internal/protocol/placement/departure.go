@@ -7,6 +7,8 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
+const stopAdvice = "wait until 'roamkv status --check' succeeds, and stop one zone at a time, or drain the nodes"
+
 // CheckSafeToStop returns an error if stopping the named members at once, without a drain, could
 // stall a partition beyond their expulsion, slow it, or prolong a stall. It does not consider the
 // coordinators' quorum, which the map does not show.
@@ -19,16 +21,16 @@ func CheckSafeToStop(m *clustermap.Map, names []string) error {
 func CheckSafeToRestart(m *clustermap.Map, names []string) error { return checkDeparture(m, names, 1) }
 
 func checkDeparture(m *clustermap.Map, names []string, majorityZoneRule clustermap.ZoneRule) error {
-	isStopping, hasStableNode := map[string]bool{}, false
+	hasStableNode := false
 	for _, name := range names {
 		member := m.FindMemberByName(name)
 		if member == nil {
 			return fmt.Errorf("node %q is not a member", name)
 		}
-		isStopping[name], hasStableNode = true, hasStableNode || member.IsStable()
+		hasStableNode = hasStableNode || member.IsStable()
 	}
 	if !hasStableNode {
-		return nil
+		return checkLogsSurvive(m, names)
 	}
 	if !isPlaced(m) {
 		return fmt.Errorf("the cluster is waiting for its initial %d nodes", m.Settings.InitialNodeCount)
@@ -45,27 +47,26 @@ func checkDeparture(m *clustermap.Map, names []string, majorityZoneRule clusterm
 	}
 	var exposed []int
 	for id, partition := range m.Partitions {
-		if !partition.HasSets && losesMajority(m, majorityZoneRule, partition, names) || partition.HasSets && leavesOneCopy(m, partition, names) {
+		isExposed := !partition.HasSets && losesMajority(m, majorityZoneRule, partition, names)
+		for _, set := range partition.ListSets() {
+			isExposed = isExposed || partition.HasSets && leavesOneCopy(m, set, names)
+		}
+		if isExposed {
 			exposed = append(exposed, id)
 		}
 	}
 	if len(exposed) > 0 {
-		return fmt.Errorf("stopping %q would leave %d partitions with too few copies on running nodes, among them partition %d; "+
-			"wait until 'roamkv status --check' succeeds, and stop one zone at a time, or drain the nodes", names, len(exposed), exposed[0])
+		return fmt.Errorf("stopping %q would leave %d partitions with too few copies on running nodes, among them partition %d; %s",
+			names, len(exposed), exposed[0], stopAdvice)
 	}
-	return checkLogsSurvive(m, isStopping)
+	return checkLogsSurvive(m, names)
 }
 
-// leavesOneCopy reports whether a set of partition names a stopping node, and has too few current copies without
+// leavesOneCopy reports whether the set of a partition or a log names a stopping node, and has too few current copies without
 // those nodes. One would serve, but a planned stop must leave the data able to survive a failure meanwhile.
-func leavesOneCopy(m *clustermap.Map, partition *clustermap.Partition, names []string) bool {
-	for _, set := range partition.ListSets() {
-		others := slices.DeleteFunc(slices.Clone(set.Members), func(replica clustermap.Replica) bool { return slices.Contains(names, replica.Name) })
-		if len(others) < len(set.Members) && countWritableReplicas(m, others) < minVoterCount {
-			return true
-		}
-	}
-	return false
+func leavesOneCopy(m *clustermap.Map, set clustermap.ReplicaSet, names []string) bool {
+	others := slices.DeleteFunc(slices.Clone(set.Members), func(replica clustermap.Replica) bool { return slices.Contains(names, replica.Name) })
+	return len(others) < len(set.Members) && countWritableReplicas(m, others) < minVoterCount
 }
 
 // CheckHealthyQuorums returns an error if writes would wait for a slow member without the named ones.
@@ -161,21 +162,15 @@ func CountCopiesWithout(m *clustermap.Map, name string) int {
 	return copyCount
 }
 
-// checkLogsSurvive returns an error if a log would have no tail without the nodes in isStopping.
-func checkLogsSurvive(m *clustermap.Map, isStopping map[string]bool) error {
+// checkLogsSurvive returns an error if the named nodes would leave too few copies of a log. That of a running
+// owner counts too: it has the only disks of the latest writes, and an ephemeral owner may vanish at any time.
+func checkLogsSurvive(m *clustermap.Map, names []string) error {
 	for index := range m.Logs {
 		log := &m.Logs[index]
-		if owner := m.FindMember(log.ID.Owner); owner != nil && !isStopping[owner.Name] {
-			continue
-		}
-		var needed []string
-		for _, holder := range m.ListAwaitedHolders(log, isStopping) {
-			if isStopping[holder.Name] {
-				needed = append(needed, holder.Name)
-			}
-		}
-		if len(needed) > 0 {
-			return fmt.Errorf("stopping %q would leave too few copies of an owner log, and its records would wait for their return", needed)
+		owner := m.FindMember(log.ID.Owner)
+		stopsOwner := owner != nil && slices.Contains(names, owner.Name)
+		if leavesOneCopy(m, log.GetSet(), names) || stopsOwner && countWritableReplicas(m, log.Holders) < minVoterCount {
+			return fmt.Errorf("stopping %q would leave too few copies of an owner log, which has the latest writes of its owner; %s", names, stopAdvice)
 		}
 	}
 	return nil

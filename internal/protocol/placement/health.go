@@ -13,7 +13,7 @@ import (
 type Health struct {
 	// IsPlaced is set once every partition has had voters.
 	IsPlaced bool `json:"placed"`
-	// IsSettled is set if no partition is degraded, unavailable, reconfiguring, on a draining
+	// IsSettled is set if no partition or owner log is degraded, unavailable, reconfiguring, on a draining
 	// member, or in fewer zones than the members allow. Rebalancing may still follow.
 	IsSettled bool `json:"settled"`
 	// ToleratedFailures is how many nodes can now fail at once, with their disks, without the loss of an acknowledged write.
@@ -31,6 +31,9 @@ type Health struct {
 	Logs        int `json:"logs"`
 	SealedLogs  int `json:"sealed_logs"`
 	BlockedLogs int `json:"blocked_logs"`
+	// DegradedLogs and ZoneDependentLogs count the logs of members, by the rules for partitions.
+	DegradedLogs      int `json:"degraded_logs"`
+	ZoneDependentLogs int `json:"zone_dependent_logs"`
 	// ReconfiguringPartitions are copied to new voters, or have yet to leave format 5. Periodic repairs do not count.
 	ReconfiguringPartitions int `json:"reconfiguring_partitions"`
 	// IndispensableNodes names the members of a cluster of three or more without any one of which no write could commit.
@@ -44,9 +47,20 @@ type Health struct {
 func Diagnose(m *clustermap.Map) Health {
 	health := CountPartitions(m)
 	if isPlaced(m) {
-		health.Waiting, health.Warnings = listWaiting(m), listWarnings(m)
+		health.Waiting, health.Warnings = listWaiting(m, m), listWarnings(m, m)
 	} else {
 		health.Warnings = []string{fmt.Sprintf("%d of the initial %d nodes have joined; start the others", m.CountStableMembers(), max(1, m.Settings.InitialNodeCount))}
+	}
+	return health
+}
+
+// DiagnoseReachable is Diagnose for a map m that has members which do not answer. reachable is m without them.
+// The advice is for the waits in m, since no command acts on the others yet, but its risks count on no silent member.
+func DiagnoseReachable(m, reachable *clustermap.Map, diagnosed Health) Health {
+	health := CountPartitions(reachable)
+	health.Waiting, health.Warnings = diagnosed.Waiting, diagnosed.Warnings
+	if isPlaced(m) && len(reachable.Members) < len(m.Members) {
+		health.Waiting, health.Warnings = listWaiting(m, reachable), listWarnings(m, reachable)
 	}
 	return health
 }
@@ -58,30 +72,38 @@ func CountPartitions(m *clustermap.Map) Health {
 	}
 	health := Health{IsPlaced: true, ToleratedFailures: replicaCount - 1, IndispensableNodes: listIndispensableMembers(m)}
 	health.Logs, health.SealedLogs, health.BlockedLogs = len(m.Logs), len(m.ListSealedLogs()), m.CountBlockedLogs()
-	for index := range m.Logs {
-		health.ToleratedFailures = min(health.ToleratedFailures, countToleratedFailures(m, m.Logs[index].GetSet()))
-	}
 	hasDrainingVoter, canUseMoreZones, zoneRule, stableCount := false, false, m.GetZoneRule(), m.CountStableMembers()
 	usableZoneCount := len(collectZones(m, func(member *clustermap.Member) bool {
 		return !member.Draining && !member.Demotion.ExcludesReplicas() && !isSlow(member.Demotion)
 	}))
+	// Each acknowledged write is in the sets of a partition or in a log, so one judgement covers both.
+	assessSet := func(set clustermap.ReplicaSet) (isDegraded, dependsOnZone bool) {
+		health.ToleratedFailures = min(health.ToleratedFailures, countToleratedFailures(m, set))
+		isDegraded = countWritableReplicas(m, set.Members) < max(1, len(set.Members), min(replicaCount, stableCount))
+		hasDrainingVoter = hasDrainingVoter || !isDegraded && hasReplicaWhere(m, set.Members, isDraining)
+		dependsOnZone = !zoneRule.SurvivesZoneLoss(set.Members) || !zoneRule.KeepsMajorityAfterZoneLoss(set.Members)
+		canUseMoreZones = canUseMoreZones || dependsOnZone && clustermap.CountZones(set.Members) < usableZoneCount
+		return isDegraded, dependsOnZone
+	}
+	for index := range m.Logs {
+		if isDegraded, dependsOnZone := assessSet(m.Logs[index].GetSet()); !m.IsSealed(&m.Logs[index]) {
+			health.DegradedLogs += countIf(isDegraded)
+			health.ZoneDependentLogs += countIf(dependsOnZone)
+		}
+	}
 	for _, partition := range m.Partitions {
 		health.IsPlaced = health.IsPlaced && partition.IsPlaced()
 		isDegraded, dependsOnZone := !partition.IsPlaced(), false
 		for _, set := range partition.ListSets() {
-			health.ToleratedFailures = min(health.ToleratedFailures, countToleratedFailures(m, set))
-			isDegraded = isDegraded || countWritableReplicas(m, set.Members) < max(1, len(set.Members), min(replicaCount, stableCount))
-			hasDrainingVoter = hasDrainingVoter || !isDegraded && hasReplicaWhere(m, set.Members, isDraining)
-			if !zoneRule.SurvivesZoneLoss(set.Members) || !zoneRule.KeepsMajorityAfterZoneLoss(set.Members) {
-				dependsOnZone, canUseMoreZones = true, canUseMoreZones || clustermap.CountZones(set.Members) < usableZoneCount
-			}
+			isSetDegraded, setDependsOnZone := assessSet(set)
+			isDegraded, dependsOnZone = isDegraded || isSetDegraded, dependsOnZone || setDependsOnZone
 		}
 		health.DegradedPartitions += countIf(isDegraded)
 		health.ZoneDependentPartitions += countIf(dependsOnZone)
 		health.UnavailablePartitions += countIf(!m.CanCommit(zoneRule, partition, m.IsWritable))
 		health.ReconfiguringPartitions += countIf(isMoving(partition) || awaitsConversion(m, partition) || m.HasReplicaSets() && !partition.HasSets)
 	}
-	health.IsSettled = !hasDrainingVoter && !canUseMoreZones && health.DegradedPartitions+health.ReconfiguringPartitions+health.SealedLogs == 0
+	health.IsSettled = !hasDrainingVoter && !canUseMoreZones && health.DegradedPartitions+health.ReconfiguringPartitions+health.SealedLogs+health.DegradedLogs == 0
 	return health
 }
 
@@ -120,7 +142,7 @@ func listIndispensableMembers(m *clustermap.Map) (names []string) {
 	return names
 }
 
-func listWarnings(m *clustermap.Map) (warnings []string) {
+func listWarnings(m, reachable *clustermap.Map) (warnings []string) {
 	var singleCount, sharedZoneCount, recoveringCount, lostCount int
 	for id, awaited := range iterateAwaitedSources(m) {
 		partition := m.Partitions[id]
@@ -153,7 +175,7 @@ func listWarnings(m *clustermap.Map) (warnings []string) {
 		allNames := slices.Concat(append(slices.Collect(maps.Values(namesByZone)), slices.Collect(maps.Keys(collectAwaitedSources(m).waits)))...)
 		for _, zone := range slices.Sorted(maps.Keys(namesByZone)) {
 			warnings = append(warnings, fmt.Sprintf("zone %s has no running node; start one, or if the zone is permanently gone, run %s%s",
-				zone, formatDeclarations(namesByZone[zone]...), describeDeclarationRisk(m, slices.Compact(slices.Sorted(slices.Values(allNames))))))
+				zone, formatDeclarations(namesByZone[zone]...), describeDeclarationRisk(reachable, slices.Compact(slices.Sorted(slices.Values(allNames))))))
 		}
 	}
 	addWarning(lostCount, "cannot recover, because all their disks are lost, empty or old; restart their voters with the latest data directories, or restore a backup into a new cluster")

@@ -12,5 +12,5 @@ func TestAdviceIsNotFormattedForEachPartition(t *testing.T) {
 	c := newSettledCluster(t, 3, 1, partitionCount)
 	c.expel("n1", "n2")
 	require.Len(t, Diagnose(c.current).Waiting[0].Partitions, partitionCount)
-	require.Less(t, testing.AllocsPerRun(10, func() { listWaiting(c.current) }), float64(partitionCount))
+	require.Less(t, testing.AllocsPerRun(10, func() { listWaiting(c.current, c.current) }), float64(partitionCount))
 }

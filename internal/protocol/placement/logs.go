@@ -164,7 +164,8 @@ func (p *logPlanner) planSyncMarks(draft *clustermap.Map, delta *clustermap.Delt
 	}
 }
 
-// listCandidates returns the members on which others' writes may depend.
+// listCandidates returns the members on which others' writes may depend. As in a partition (R20),
+// a member that delays only some writes is one if its zone is needed.
 func (p *logPlanner) listCandidates(draft *clustermap.Map) (candidates []*clustermap.Member) {
 	// A new leader has no reports yet, but a holder has stored its incarnation.
 	isHolder := map[clustermap.Incarnation]bool{}
@@ -173,13 +174,20 @@ func (p *logPlanner) listCandidates(draft *clustermap.Map) (candidates []*cluste
 			isHolder[holder.Incarnation] = true
 		}
 	}
+	var demoted []*clustermap.Member
 	for member := range draft.ListStableMembers() {
-		report := p.reports[member.Incarnation]
-		if (isHolder[member.Incarnation] || report != nil && report.CanHold) && canJoinSet(member) {
+		switch report := p.reports[member.Incarnation]; {
+		case !isHolder[member.Incarnation] && (report == nil || !report.CanHold):
+		case canJoinSet(member):
 			candidates = append(candidates, member)
+		case canKeepReplicas(member) && !isSlow(member.Demotion):
+			demoted = append(demoted, member)
 		}
 	}
-	return candidates
+	if countMemberZones(candidates) >= replicaCount {
+		return candidates
+	}
+	return append(candidates, slices.DeleteFunc(demoted, func(member *clustermap.Member) bool { return hasZone(candidates, member.Zone) })...)
 }
 
 // reviseHolders returns log with the disks marked that are declared lost, or block its recovery (L8).

@@ -181,16 +181,6 @@ func TestGroupsFormAsClusterGrowsIntoNewZones(t *testing.T) {
 	c.requireGroups()
 }
 
-func TestStopOfAllHoldersIsUnsafe(t *testing.T) {
-	c := newLoggingCluster(t, makeZonedJoiners(8, 8, 8), 64)
-	isStopping := map[string]bool{}
-	for _, holder := range c.current.Logs[0].Holders {
-		require.NoError(t, checkLogsSurvive(c.current, isStopping))
-		isStopping[holder.Name] = true
-	}
-	require.ErrorContains(t, checkLogsSurvive(c.current, isStopping), "too few copies of an owner log")
-}
-
 func TestLeftoverLogsReturnToThreeZones(t *testing.T) {
 	for _, zoneSizes := range [][]int{{9, 8, 8}, {9, 9, 8}, {10, 8, 8}} {
 		joiners := makeZonedJoiners(zoneSizes...)

@@ -38,8 +38,7 @@ func (v *ClusterView) WithFailures(silentSince map[clustermap.Incarnation]time.T
 			reachable.Members[index].Demotion |= clustermap.FailedDisk
 		}
 	}
-	view.Health, view.reachable = placement.CountPartitions(&reachable), &reachable
-	view.Health.Waiting, view.Health.Warnings = v.Health.Waiting, v.Health.Warnings
+	view.Health, view.reachable = placement.DiagnoseReachable(v.Map, &reachable, v.Health), &reachable
 	return &view
 }
 

@@ -46,6 +46,7 @@ var allMutations = slices.Concat(
 	homeTermMutations,
 	intakeMutations,
 	loadMutations,
+	logSafetyMutations,
 	membershipMutations,
 	noticeMutations,
 	ownerLogMutations,

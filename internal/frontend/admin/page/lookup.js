@@ -58,8 +58,8 @@ async function loadOwner(key) {
  * @param {string} key
  */
 async function loadLocation(key) {
-  /** @type {{partition: number, home: string, replicas: string[], down: string[], advice: string[]}} */
-  const { partition, home, replicas, down, advice } = await fetchJSON("v1/placement", { key });
+  /** @type {{partition: number, home: string, replicas: string[], substitutes: string[], down: string[], advice: string[]}} */
+  const { partition, home, replicas, substitutes, down, advice } = await fetchJSON("v1/placement", { key });
   const [existence, owner] = [loadExistence, loadOwner].map((load) => {
     const target = createElement("span", "");
     renderResult(target, () => load(key));
@@ -70,6 +70,7 @@ async function loadLocation(key) {
   const rows = [
     ["Key", createElement("code", "", formatText(key))], ["Record", existence], ["Owner", owner],
     ["Partition", String(partition)], ["Home", describeNode(home) || "none"], ["Replicas", replicas.map(describeNode).join(", ")],
+    ...(substitutes.length > 0 ? [["Only recent writes", substitutes.map(describeNode).join(", ")]] : []),
     ...advice.map((text) => ["What to do", text]),
     ["As of", formatTime(new Date().toISOString())],
   ];
