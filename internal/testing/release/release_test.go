@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// .ci/run prints the outcome of this test, which is skipped whenever the tests of the upgrade are.
+// This test is skipped whenever the tests of the upgrade are.
 func TestPreviousReleaseIsAvailable(t *testing.T) {
 	for commit, formatVersion := range RollableFormats {
 		source, err := os.ReadFile(filepath.Join(Extract(t, commit), "internal/model/wire/version.go"))
