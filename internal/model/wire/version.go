@@ -31,7 +31,7 @@ var ErrNewerFormat = errors.New("the cluster uses a newer format")
 var ErrOlderFormat = errors.New("the cluster uses an older format")
 
 // UpgradeAdvice tells the operator of such a cluster how to upgrade it.
-const UpgradeAdvice = "either stop all nodes and start them with this release, or roll the cluster to the previous release " +
+const UpgradeAdvice = "either stop all nodes and start them with this release, or roll the cluster to v0.4.0 " +
 	"and wait until 'roamkv status' shows format 5"
 
 // CheckRunningVersion returns an error that wraps ErrOlderFormat if version is below MinVersion.

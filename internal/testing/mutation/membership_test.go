@@ -268,7 +268,7 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M7 a disk of another cluster is accepted", "storage.TestOpenRefusalsLoseNothing",
-		forceFalse("runtime/storage", "stored != expected"),
+		forceFalse("runtime/storage", "stored.ClusterID != expected.ClusterID || stored.NodeName != expected.NodeName"),
 	},
 	{
 		"D2 a failed disk is not reported", "membership.TestFailedDiskCostsCoordinatorRoleButNotMembership",
