@@ -81,7 +81,9 @@ func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member, hasSt
 			holders = append(holders, partner)
 			logCounts[partner]++
 		}
-		holders = replaceSharedZone(owner, holders, candidates, logCounts)
+		for range replicaCount - 1 {
+			holders = replaceSharedZone(owner, holders, candidates, logCounts)
+		}
 		needsTwoZones := owner.IsStable() || zoneRule > 1
 		if chosen[owner.Incarnation] = sortMembers(holders); len(holders) < replicaCount || needsTwoZones && countMemberZones(holders) < 2 {
 			delete(chosen, owner.Incarnation)

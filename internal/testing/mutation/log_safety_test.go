@@ -3,7 +3,7 @@ package mutation
 // logSafetyMutations remove the rules that judge owner logs like partitions.
 var logSafetyMutations = []mutation{
 	{
-		"L1 logs give up the zone of a late member", "placement.TestLogsKeepZoneOfLateMembers",
+		"L1 logs give up the zone of a late member", "placement.TestLogsKeepZoneOfLateMembers simulator.TestRandomSchedules",
 		forceTrue("protocol/placement", "countMemberZones(candidates) >= replicaCount"),
 	},
 	{

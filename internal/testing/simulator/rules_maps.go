@@ -15,7 +15,7 @@ type configurationID struct {
 	number    uint64
 }
 
-// logExclusionReasons are the demotions that end a member's part in logs.
+// logExclusionReasons are the demotions that end a member's part in logs, unless they need its zone.
 const logExclusionReasons = clustermap.Slow | clustermap.SlowDisk | clustermap.FailedDisk | clustermap.Saturated | clustermap.Late
 
 // checkMapRules runs once for each epoch, of which p has seen the first map.
@@ -36,13 +36,7 @@ func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
 	if zones := findCountedZones(current); int(current.GetZoneRule()) != min(len(zones), clustermap.MaxZoneCount) {
 		p.failRule("R19", "counts %d zones in a map with the zones %q", current.GetZoneRule(), slices.Sorted(maps.Keys(zones)))
 	}
-	for _, log := range current.Logs {
-		for _, holder := range log.Holders {
-			if member := current.FindMember(holder.Incarnation); !log.IsClosed && !current.IsSealed(&log) && (member == nil || member.Demotion.Has(logExclusionReasons)) {
-				p.failRule("L1", "has a map in which %s holds the open log %+v", holder.Name, log.ID)
-			}
-		}
-	}
+	checkOpenLogs(p, current)
 	for id, partition := range current.Partitions {
 		first := storeIfAbsent(v.configurations, configurationID{clustermap.PartitionID(id), partition.ConfigNumber}, partition)
 		if !slices.EqualFunc(first.Voters, partition.Voters, isSameReplica) || !slices.Equal(first.Next, partition.Next) {

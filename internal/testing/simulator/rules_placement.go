@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -34,6 +35,36 @@ func checkOpenSets(p *process, current *clustermap.Map) {
 		}
 		if slices.ContainsFunc(partition.Voters, isUnfit) || len(partition.Voters) < fullCopyCount {
 			p.failRule("R20", "has a map in which partition %d has the open set %+v, although %+v are healthy", id, partition.Voters, healthy)
+		}
+	}
+}
+
+// checkOpenLogs checks L1. The map does not show who can hold logs, but each member that holds one can.
+func checkOpenLogs(p *process, current *clustermap.Map) {
+	const unfitReasons = clustermap.Slow | clustermap.SlowDisk | clustermap.FailedDisk
+	usableZones, promptZones := map[string]bool{}, map[string]bool{}
+	for _, log := range current.Logs {
+		for _, holder := range log.Holders {
+			if member := current.FindMember(holder.Incarnation); member != nil && !member.Draining && !member.Demotion.Has(unfitReasons) {
+				if usableZones[member.Zone] = true; member.Demotion == 0 {
+					promptZones[member.Zone] = true
+				}
+			}
+		}
+	}
+	for _, log := range current.Logs {
+		if log.IsClosed || current.IsSealed(&log) {
+			continue
+		}
+		for _, holder := range log.Holders {
+			member := current.FindMember(holder.Incarnation)
+			isZoneNeeded := !promptZones[holder.Zone] && len(promptZones) < fullCopyCount
+			if member == nil || member.Demotion.Has(unfitReasons) || member.Demotion.Has(logExclusionReasons) && !isZoneNeeded {
+				p.failRule("L1", "has a map in which %s holds the open log %+v", holder.Name, log.ID)
+			}
+		}
+		if countZones(log.Holders) < min(fullCopyCount, len(usableZones)) {
+			p.failRule("L1", "has a map in which the open log %+v omits one of the zones %q", log, slices.Sorted(maps.Keys(usableZones)))
 		}
 	}
 }
