@@ -99,9 +99,6 @@ func (g *Guard) AdmitPeer(address string, peer Claim, isDialing bool) error {
 	return err
 }
 
-// IsUnrecorded reports whether the node still needs RecordMembership.
-func (g *Guard) IsUnrecorded() bool { return *g.id.Load() == Unrecorded }
-
 // RecordMembership gives a directory of an earlier release the ID of the cluster that has admitted its node.
 func (g *Guard) RecordMembership(creationID uint64) error {
 	return g.replaceID(Unrecorded, newUpgradedID(creationID))
@@ -121,15 +118,21 @@ func (g *Guard) replaceID(expected, next ID) error {
 }
 
 // GetConflict returns an error that wraps ErrMismatch while the node has no leader, and meets nodes of another creation.
-// isSuperseded is set if one of those is in its join list, and has a leader.
-func (g *Guard) GetConflict() (isSuperseded bool, err error) {
-	serving, latest := g.servingConflict.Load(), g.conflict.Load()
-	switch {
+func (g *Guard) GetConflict() error {
+	switch serving, latest := g.servingConflict.Load(), g.conflict.Load(); {
 	case g.host.GetContact().HasLeader:
 	case serving.isRecent():
-		return serving.isSeed, fmt.Errorf("%w, which is serving; to join that cluster, start this node with an empty data directory", serving.err)
+		return fmt.Errorf("%w, which is serving; to join that cluster, start this node with an empty data directory", serving.err)
 	case latest.isRecent():
-		return false, fmt.Errorf("%w; stop the nodes of the creation that is not needed, and empty their data directories", latest.err)
+		return fmt.Errorf("%w; stop the nodes of the creation that is not needed, and empty their data directories", latest.err)
 	}
-	return false, nil
+	return nil
+}
+
+// CheckSeeds is GetConflict, but only for a creation that has a leader at an address of the join list.
+func (g *Guard) CheckSeeds() error {
+	if serving := g.servingConflict.Load(); serving.isRecent() && serving.isSeed {
+		return g.GetConflict()
+	}
+	return nil
 }

@@ -81,11 +81,9 @@ func TestSupersededCoordinatorRecruitsNobody(t *testing.T) {
 	outdated, successor := newTestNode(NewID(1), coordinator), newTestNode(NewID(2), serving)
 	for _, address := range []string{"other:1", seedAddress} {
 		require.ErrorIs(t, outdated.dial(t, successor, address), ErrMismatch)
-		isSuperseded, err := outdated.GetConflict()
-		require.ErrorIs(t, err, ErrMismatch)
-		require.Equal(t, address == seedAddress, isSuperseded)
+		require.ErrorIs(t, outdated.GetConflict(), ErrMismatch)
+		require.Equal(t, address == seedAddress, outdated.CheckSeeds() != nil)
 		require.ErrorIs(t, newTestNode(None, Contact{}).dial(t, outdated, seedAddress), ErrNoCluster)
 	}
-	_, err := successor.GetConflict()
-	require.NoError(t, err)
+	require.NoError(t, successor.GetConflict())
 }

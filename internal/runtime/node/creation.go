@@ -4,8 +4,8 @@ import (
 	"github.com/roamkv/roamkv/internal/runtime/creation"
 )
 
-// newCreationGuard precedes the transport, and so the core (M32).
-func (n *Node) newCreationGuard() *creation.Guard {
+// newCreationGuard precedes the transport of n, and so its core (M32).
+func newCreationGuard(n *Node) *creation.Guard {
 	id := creation.ID(n.directory.GetCreation())
 	if id == creation.Unrecorded && isEmptyDirectory(n.directory) {
 		id = creation.None
@@ -22,9 +22,9 @@ func (n *Node) newCreationGuard() *creation.Guard {
 	})
 }
 
-// recordCreation ends once a data directory of an earlier release names its creation. A full disk only delays that.
-func (n *Node) recordCreation() {
-	for n.creation.IsUnrecorded() || n.Self() == 0 {
+// recordCreation returns once n is a member, and its data directory names its creation. A full disk only delays that.
+func recordCreation(n *Node) {
+	for {
 		changed := n.mapChanges.Subscribe()
 		if n.Self() != 0 && n.creation.RecordMembership(n.Map().Settings.CreationID) == nil {
 			return
@@ -35,9 +35,4 @@ func (n *Node) recordCreation() {
 			return
 		}
 	}
-}
-
-func (n *Node) getCreationError() error {
-	_, err := n.creation.GetConflict()
-	return err
 }

@@ -48,10 +48,7 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 		status := n.core.Status()
 		joinErr = cmp.Or(status.FatalError, status.JoinError)
 		if status.Self == 0 {
-			joinErr = cmp.Or(joinErr, n.transport.GetAddressConflict())
-			if isSuperseded, err := n.creation.GetConflict(); isSuperseded {
-				joinErr = cmp.Or(joinErr, err)
-			}
+			joinErr = cmp.Or(joinErr, n.transport.GetAddressConflict(), n.creation.CheckSeeds())
 		}
 		return joinErr != nil || n.core.IsReady()
 	})
@@ -77,7 +74,7 @@ func (n *Node) startMonitor(loaded *credentials.Credentials) {
 		Core: n.core, Queries: n.queries, Credentials: loaded,
 		GetStats: n.Stats, CountStoredKeys: n.replicas.CountKeys, GetElapsed: n.clock.getElapsed, GetDialError: n.GetDialError,
 		GetDiskError: n.watchdog.GetDiskError, GetDataPathError: n.watchdog.GetDataPathError, GetAddressError: n.getAddressError,
-		GetCreationError: n.getCreationError, CheckIsolation: n.CheckIsolation, WaitUntil: n.waitUntil, Closed: n.closed,
+		GetCreationError: n.creation.GetConflict, CheckIsolation: n.CheckIsolation, WaitUntil: n.waitUntil, Closed: n.closed,
 	}, &n.loops)
 }
 
