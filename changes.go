@@ -51,7 +51,8 @@ type ChangePage struct {
 	Watermark time.Time
 }
 
-// ChangeFilter selects changes. The zero value selects all that the cursor covers.
+// ChangeFilter selects changes. The zero value selects all. A cursor covers only the keys of the filter that returned it,
+// so a wider Prefix gets [ErrGap], and a wider or missing part [ErrInvalidCursor].
 type ChangeFilter struct {
 	// Prefix is the start of the key.
 	Prefix string

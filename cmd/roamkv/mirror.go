@@ -31,6 +31,8 @@ Its status and its metric roamkv_mirror_lag_seconds show the lag.`,
 	source.flags.StringVar(&source.passwordFile, "source-password-file", "", "`file` with a password of the source, which may be read-only (ROAMKV_SOURCE_PASSWORD_FILE)")
 	source.flags.StringVar(&source.config.AuthorityFile, "source-ca-file", "", "PEM `file` of the authority of the source's TLS certificates (ROAMKV_SOURCE_CA_FILE)")
 	command.Flags().AddFlagSet(source.flags)
+	const lossFlag = "accept-source-loss"
+	acceptedLossEpoch := command.Flags().Uint64(lossFlag, 0, "copy the source although that deletes the records that it has lost; the mirror prints this `number` when it stops")
 	var standby *clientFlags
 	standby = addClientFlags(command, defaultClientTimeout, func(_ context.Context, _ *admin.Client, arguments []string) error {
 		timeout, err := command.Flags().GetDuration("timeout")
@@ -45,6 +47,9 @@ Its status and its metric roamkv_mirror_lag_seconds show the lag.`,
 		}
 		defer client.Close()
 		mirror := backup.Mirror{Source: backup.Connection{Client: client, Timeout: timeout}, Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))}
+		if command.Flags().Changed(lossFlag) {
+			mirror.AcceptedLossEpoch = acceptedLossEpoch
+		}
 		// Each client begins at another node.
 		addresses := append([]string{standby.config.Address}, standby.config.FallbackAddresses...)
 		for index, address := range addresses {

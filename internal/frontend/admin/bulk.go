@@ -1,23 +1,17 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
-	"strconv"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-)
-
-// The headers that every request of a transfer carries.
-const (
-	creationIDHeader    = "Roamkv-Creation-Id"
-	absoluteTimesHeader = "Roamkv-Absolute-Times"
 )
 
 // Terms describes the home terms of a cluster, which order its fencing tokens (O1).
@@ -37,6 +31,10 @@ type Terms struct {
 	TokenFloor uint64 `json:"token_floor,string"`
 	// Prefixes are those to which the user's transfers are limited, if any.
 	Prefixes []string `json:"prefixes,omitempty"`
+	// LossEpoch is a result of [clustermap.Map.GetLossEpoch]. Nodes of v0.5.0 set neither it nor the following fields.
+	LossEpoch     *uint64 `json:"loss_epoch,omitempty"`
+	RestoreID     uint64  `json:"restore_id,string"`
+	FormatVersion uint32  `json:"format"`
 }
 
 // GetTerms returns the home terms in the node's cluster map.
@@ -44,14 +42,14 @@ func (c *Client) GetTerms(ctx context.Context) (Terms, error) {
 	return callEndpoint[Terms](ctx, c, http.MethodGet, "/v1/bulk/terms", nil, "")
 }
 
-// ReadPage calls [bulk.ReadPage] on the node, unless it is not in the cluster of terms.
+// ReadPage calls [bulk.ReadPage] on the node, unless it is not in the cluster of terms. It includes WithSource.
 func (c *Client) ReadPage(ctx context.Context, terms Terms, cursor bulk.Cursor) (bulk.Page, error) {
 	encoded, err := json.Marshal(cursor)
 	if err != nil {
 		return bulk.Page{}, err
 	}
 	query := url.Values{"cluster_id": {terms.ClusterID}, "cursor": {string(encoded)}}
-	return callEndpoint[bulk.Page](ctx, c.withTransferHeaders(terms.CreationID, false), http.MethodGet, "/v1/bulk/records", query, "")
+	return callEndpoint[bulk.Page](ctx, c.WithSource(terms).withTransferHeaders(terms.CreationID, false), http.MethodGet, "/v1/bulk/records", query, "")
 }
 
 // Destination says which cluster may take a bulk write.
@@ -62,26 +60,38 @@ type Destination struct {
 	CreationID string
 	// HasAbsoluteTimes says that the deadlines come from a backup, even if BackupID is empty.
 	HasAbsoluteTimes bool
+	// LossEpoch is that of its Terms at the start of the transfer, or nil for any.
+	LossEpoch *uint64
+	// RestoreID is that of its Terms, or a result of BeginRestore.
+	RestoreID uint64
 }
 
 func (d Destination) buildQuery() url.Values { return url.Values{"backup_id": {d.BackupID}} }
 
-func (c *Client) withTransferHeaders(creationID string, hasAbsoluteTimes bool) *Client {
-	extended := *c
-	extended.header = http.Header{creationIDHeader: {creationID}, absoluteTimesHeader: {strconv.FormatBool(hasAbsoluteTimes)}}
-	return &extended
-}
-
 // WriteBatch calls [bulk.WriteBatch] on the node, if its cluster is destination.
 func (c *Client) WriteBatch(ctx context.Context, destination Destination, batch *bulk.Batch) (bulk.Outcome, error) {
-	c = c.withTransferHeaders(destination.CreationID, destination.HasAbsoluteTimes)
-	return callEndpoint[bulk.Outcome](ctx, c, http.MethodPost, "/v1/bulk/records", destination.buildQuery(), string(batch.Encode()))
+	return callEndpoint[bulk.Outcome](ctx, c.withDestination(destination), http.MethodPost, "/v1/bulk/records", destination.buildQuery(), string(batch.Encode()))
+}
+
+// WriteBatchOnce is WriteBatch with [bulk.WriteBatchOnce], if the cluster serves clients and stores stamps.
+func (c *Client) WriteBatchOnce(ctx context.Context, destination Destination, epoch, createdAt int64, batch *bulk.Batch) (bulk.Outcome, error) {
+	c = c.withHeader(http.Header{stampEpochHeader: formatNumber(uint64(epoch)), createdAtHeader: formatNumber(uint64(createdAt))})
+	return c.WriteBatch(ctx, destination, batch)
+}
+
+type restoreStart struct {
+	RestoreID uint64 `json:"restore_id,string"`
+}
+
+// BeginRestore returns a RestoreID for destination, once no write that an earlier restore, repair or import has sent can commit.
+func (c *Client) BeginRestore(ctx context.Context, destination Destination) (restoreID uint64, err error) {
+	start, err := callEndpoint[restoreStart](ctx, c.withDestination(destination), http.MethodPost, "/v1/bulk/begin-restore", destination.buildQuery(), "")
+	return start.RestoreID, err
 }
 
 // EndRestore lets clients into a cluster that has every record of the backup. It is safe to repeat.
 func (c *Client) EndRestore(ctx context.Context, destination Destination) error {
-	c = c.withTransferHeaders(destination.CreationID, destination.HasAbsoluteTimes)
-	_, err := callEndpoint[struct{}](ctx, c, http.MethodPost, "/v1/bulk/end-restore", destination.buildQuery(), "")
+	_, err := callEndpoint[struct{}](ctx, c.withDestination(destination), http.MethodPost, "/v1/bulk/end-restore", destination.buildQuery(), "")
 	return err
 }
 
@@ -133,6 +143,7 @@ func (s *Server) getTerms(request *http.Request) (any, error) {
 	}
 	terms := Terms{ClusterID: current.Settings.ClusterID, PartitionCount: clustermap.PartitionID(len(current.Partitions))}
 	terms.CreationID, terms.AwaitedBackup = formatCreationID(&current.Settings), current.Settings.AwaitedBackup
+	terms.LossEpoch, terms.RestoreID, terms.FormatVersion = new(current.GetLossEpoch()), current.Settings.RestoreID, current.GetFormatVersion()
 	if scope := getUser(request).GetScope(); scope != clientapi.AllKeys {
 		terms.Prefixes = scope.ListPrefixes()
 	}
@@ -173,7 +184,11 @@ func (s *Server) readPage(request *http.Request) (*largeReply, error) {
 			return nil, newError(CodeRefused, "this cluster has finished its restore or never awaited one")
 		}
 	}
-	page, err := bulk.ReadPage(request.Context(), bulk.LimitSource(s.store, getUser(request).GetScope()), cursor)
+	scope := getUser(request).GetScope()
+	page, err := bulk.ReadPage(request.Context(), bulk.LimitSource(s.store, scope), cursor)
+	if err == nil {
+		err = s.checkSource(request, scope)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -207,24 +222,37 @@ func decodeBatch[B interface{ ValidateExternal() error }](s *Server, request *ht
 	return batch, nil
 }
 
-// checkDestination returns an error unless the cluster can take the bulk write of request.
-func (s *Server) checkDestination(request *http.Request, hasAbsoluteTimes bool) error {
+// checkDestination returns the Settings.RestoreID that request expects, or an error unless the cluster can take its bulk write.
+func (s *Server) checkDestination(request *http.Request, hasAbsoluteTimes bool) (restoreID uint64, err error) {
 	current, err := s.waitForTransferMap(request)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if query := request.URL.Query(); query.Get("backup_id") == clustermap.StandbyBackupID {
 		err = checkMirrorWrite(query, &current.Settings)
 	} else {
 		err = checkBackupID(query.Get("backup_id"), current.Settings.AwaitedBackup)
 	}
-	if err != nil {
-		return err
+	run, parseErr := parseRestoreRun(request, current)
+	if err = cmp.Or(err, parseErr); err != nil {
+		return 0, err
+	}
+	if err := current.CheckRestoreRun(run); err != nil {
+		return 0, newError(CodeRefused, "%v", err)
 	}
 	if hasAbsoluteTimes && s.node.GetTimeStatus().IsAhead {
-		return newError(CodeUnavailable, "cluster time is far ahead of the wall clocks, so restored records would expire early; see 'roamkv step-time'")
+		return 0, newError(CodeUnavailable, "cluster time is far ahead of the wall clocks, so restored records would expire early; see 'roamkv step-time'")
 	}
-	return nil
+	return run.RestoreID, nil
+}
+
+// completeOutcome adds what the command needs for its next write.
+func (s *Server) completeOutcome(outcome bulk.Outcome) bulk.Outcome {
+	if now, isSynchronized := s.node.GetClusterTime(); isSynchronized {
+		outcome.ClusterTime = now
+	}
+	outcome.RestoreID = s.node.Map().Settings.RestoreID
+	return outcome
 }
 
 func (s *Server) writeBatch(request *http.Request, encoded []byte) (any, error) {
@@ -241,23 +269,51 @@ func (s *Server) writeBatch(request *http.Request, encoded []byte) (any, error) 
 			return nil, err
 		}
 	}
-	if err := s.checkDestination(request, mode == bulk.Restore || request.Header.Get(absoluteTimesHeader) == "true"); err != nil {
+	overwrite, err := parseStampHeaders(request)
+	if err == nil {
+		overwrite.RestoreID, err = s.checkDestination(request, mode == bulk.Restore || request.Header.Get(absoluteTimesHeader) == "true")
+	}
+	if err != nil {
 		return nil, err
 	}
-	return bulk.WriteBatch(s.store, batch, mode), nil
+	if mode == bulk.KeepExisting && overwrite.Epoch > 0 && s.node.Map().GetFormatVersion() >= overwriteFormatVersion {
+		return s.completeOutcome(bulk.WriteBatchOnce(s.store, batch, overwrite)), nil
+	}
+	return s.completeOutcome(bulk.WriteBatch(s.store, batch, mode)), nil
+}
+
+func (s *Server) beginRestore(request *http.Request) (any, error) {
+	backupID := request.URL.Query().Get("backup_id")
+	if backupID != "" {
+		if err := checkWholeRestore(getUser(request)); err != nil {
+			return nil, err
+		}
+	}
+	current, err := s.waitForTransferMap(request)
+	if err == nil {
+		err = checkBackupID(backupID, current.Settings.AwaitedBackup)
+	}
+	if err != nil {
+		return nil, err
+	}
+	restoreID, err := s.controller.BeginRestore(request.Context())
+	return restoreStart{restoreID}, err
 }
 
 func (s *Server) endRestore(request *http.Request) (any, error) {
 	if err := checkWholeRestore(getUser(request)); err != nil {
 		return nil, err
 	}
-	backupID := request.URL.Query().Get("backup_id")
 	current, err := s.waitForTransferMap(request)
-	if err != nil || current.Settings.AwaitedBackup == "" {
-		return struct{}{}, err
-	}
-	if err := checkBackupID(backupID, current.Settings.AwaitedBackup); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	return struct{}{}, s.controller.EndRestore(request.Context())
+	run, err := parseRestoreRun(request, current)
+	if err == nil && current.Settings.AwaitedBackup != "" {
+		err = checkBackupID(request.URL.Query().Get("backup_id"), current.Settings.AwaitedBackup)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return struct{}{}, convertStandbyRefusal(s.controller.EndRestore(request.Context(), run))
 }

@@ -13,14 +13,13 @@ import (
 const overwriteFormatVersion = 6
 
 // WriteChanges calls [bulk.WriteChanges] on the node, if its cluster is destination.
-// The mode must be [bulk.Exact] if and only if destination has a BackupID.
+// The mode must be [bulk.Exact] if and only if destination has a BackupID. The RestoreID is that of destination.
 func (c *Client) WriteChanges(ctx context.Context, destination Destination, overwrite bulk.Overwrite, batch *bulk.ChangeBatch) (bulk.Outcome, error) {
 	query := destination.buildQuery()
 	query.Set("mode", string(overwrite.Mode))
 	query.Set("epoch", strconv.FormatInt(overwrite.Epoch, 10))
 	query.Set("created_at", strconv.FormatInt(overwrite.CreatedAt, 10))
-	c = c.withTransferHeaders(destination.CreationID, true)
-	return callEndpoint[bulk.Outcome](ctx, c, http.MethodPost, "/v1/bulk/changes", query, string(batch.Encode()))
+	return callEndpoint[bulk.Outcome](ctx, c.withDestination(destination), http.MethodPost, "/v1/bulk/changes", query, string(batch.Encode()))
 }
 
 func parseOverwrite(query url.Values) (bulk.Overwrite, error) {
@@ -51,11 +50,11 @@ func (s *Server) writeChanges(request *http.Request, encoded []byte) (any, error
 			return nil, err
 		}
 	}
-	if err := s.checkDestination(request, true); err != nil {
+	if overwrite.RestoreID, err = s.checkDestination(request, true); err != nil {
 		return nil, err
 	}
 	if version := s.node.Map().GetFormatVersion(); version < overwriteFormatVersion {
 		return nil, newError(CodeUnavailable, "the cluster has format %d, and overwrites need format %d, which begins a minute after the last node's upgrade", version, overwriteFormatVersion)
 	}
-	return bulk.WriteChanges(s.store, batch, overwrite), nil
+	return s.completeOutcome(bulk.WriteChanges(s.store, batch, overwrite)), nil
 }

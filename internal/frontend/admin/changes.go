@@ -90,6 +90,10 @@ func (s *Server) readChanges(request *http.Request) (any, error) {
 	case err != nil:
 		return nil, err
 	}
+	if err := s.checkSource(request, query.Scope); err != nil {
+		response.input.releaseAll()
+		return nil, err
+	}
 	const changeCodingFactor = 4 // the binary encoding, and its Base64 in the encoder's buffer and in that one's copy
 	response.reply = &largeReply{changeCodingFactor * bulk.MeasureChanges(page.Changes), func() any {
 		return &encodedChangePage{[][]byte{bulk.EncodeChanges(page.Changes)}, page.Next, page.Watermark.UTC(), page.IsCaughtUp}

@@ -50,7 +50,8 @@ type clusterController interface {
 	RemoveNode(ctx context.Context, name string, kind clientapi.RemovalKind) error
 	AssessDeclaration(name string) node.DeclarationRisk
 	AcknowledgeDataLoss(ctx context.Context) (clustermap.DataLoss, error)
-	EndRestore(ctx context.Context) error
+	BeginRestore(ctx context.Context) (restoreID uint64, err error)
+	EndRestore(ctx context.Context, run *clustermap.RestoreRun) error
 	ReportMirror(ctx context.Context, report clustermap.MirrorReport) error
 	Promote(ctx context.Context) error
 	PlanTimeStep() (time.Duration, error)

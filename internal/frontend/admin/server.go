@@ -147,6 +147,7 @@ func (s *Server) visitEndpoints(handle func(pattern string, role access.Role, ha
 	handle("GET /v1/bulk/changes", access.RoleReadOnly, withoutDeadlines(withParameters(s.readChanges, "cursor", "prefix", "part", "parts", "count", "wait")))
 	handle("POST /v1/bulk/records", access.RoleReadWrite, withParameters(s.withBody(s.reserveBulkInput, bulk.MaxBatchBytes, s.writeBatch), "backup_id"))
 	handle("POST /v1/bulk/changes", access.RoleReadWrite, withParameters(s.withBody(s.reserveBulkInput, bulk.MaxBatchBytes, s.writeChanges), "backup_id", "mode", "epoch", "created_at"))
+	handle("POST /v1/bulk/begin-restore", access.RoleReadWrite, withParameters(s.beginRestore, "backup_id"))
 	handle("POST /v1/bulk/end-restore", access.RoleAdmin, withParameters(s.endRestore, "backup_id"))
 	handle("GET /v1/standby/mirror", access.RoleAdmin, withParameters(s.getMirrorState))
 	handle("PUT /v1/standby/mirror", access.RoleAdmin, withParameters(s.withBody(s.reserveBulkInput, maxMirrorReportBytes, s.reportMirror)))

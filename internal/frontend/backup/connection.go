@@ -83,6 +83,11 @@ func (c Connection) readTerms(ctx context.Context) (terms admin.Terms, err error
 	return terms, err
 }
 
+func hasCode(err error, code admin.Code) bool {
+	reply, found := errors.AsType[*admin.Error](err)
+	return found && reply.Code == code
+}
+
 func isRetryable(err error) bool {
 	reply, found := errors.AsType[*admin.Error](err)
 	return found && reply.IsRetryable()

@@ -93,7 +93,7 @@ func exportCluster(ctx context.Context, source Connection, terms admin.Terms, ou
 		return Summary{}, err
 	}
 	// Only a reading that follows the scan bounds its states, whatever the delays of the replies and the rate of cluster time.
-	finalTerms, err := source.readTermsOf(ctx, terms.CreationID)
+	finalTerms, err := source.readUnchangedTerms(ctx, terms)
 	if err != nil {
 		return Summary{}, err
 	}

@@ -60,7 +60,9 @@ func (d *testDirectory) restart() {
 	d.writer = newDirectoryWriter(d.path, saved, Connection{}, FollowOptions{Retention: 1000 * time.Hour, Logger: slog.New(slog.DiscardHandler)})
 }
 
-func (d *testDirectory) beginChain() { require.NoError(d.t, d.writer.BeginCopy(d.t.Context())) }
+func (d *testDirectory) beginChain() {
+	require.NoError(d.t, d.writer.BeginCopy(d.t.Context(), admin.Terms{}))
+}
 
 // finishFull stands in for CopyRecords.
 func (d *testDirectory) finishFull(startSecond, endSecond int, states ...bulk.Change) {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
 	"github.com/roamkv/roamkv/internal/support/durablefile"
 )
@@ -89,7 +90,7 @@ func (w *directoryWriter) close() error {
 }
 
 // BeginCopy implements Sink. The earlier chains stay, since they restore the times before the gap.
-func (w *directoryWriter) BeginCopy(context.Context) error {
+func (w *directoryWriter) BeginCopy(context.Context, admin.Terms) error {
 	if err := w.close(); err != nil {
 		return err
 	}
@@ -118,12 +119,12 @@ func (w *directoryWriter) createFile(name string) (*os.File, error) {
 }
 
 // CopyRecords implements Sink. It writes the full backup that beginFull has begun.
-func (w *directoryWriter) CopyRecords(ctx context.Context) error {
+func (w *directoryWriter) CopyRecords(ctx context.Context, initial admin.Terms) error {
 	w.mutex.Lock()
 	full := w.pendingFull
 	w.mutex.Unlock()
 	w.options.Logger.Info("taking a full backup", "file", full.getName())
-	terms, err := w.source.readTerms(ctx)
+	terms, err := w.source.readUnchangedTerms(ctx, initial)
 	if err != nil {
 		return err
 	}
@@ -238,7 +239,7 @@ func (w *directoryWriter) SavePosition(ctx context.Context, position Position) e
 		}
 	}
 	if w.pendingFull.Number == 0 && w.isFullDue() {
-		return w.startRefresh(ctx)
+		return w.startRefresh(ctx, position.getTerms())
 	}
 	return nil
 }
@@ -265,7 +266,7 @@ func (w *directoryWriter) isFullDue() bool {
 	return changeBytes > max(changesPerFullFactor*newest.Bytes, minChangesPerFull) || isOld && changeBytes > 0
 }
 
-func (w *directoryWriter) startRefresh(ctx context.Context) error {
+func (w *directoryWriter) startRefresh(ctx context.Context, terms admin.Terms) error {
 	if err := w.beginFull(); err != nil {
 		return err
 	}
@@ -273,7 +274,7 @@ func (w *directoryWriter) startRefresh(ctx context.Context) error {
 	w.stopRefresh = cancel
 	w.refreshes.Go(func() {
 		defer cancel()
-		err := w.CopyRecords(ctx)
+		err := w.CopyRecords(ctx, terms)
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.refreshErr = err

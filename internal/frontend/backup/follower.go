@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -24,14 +23,13 @@ const (
 	defaultSaveInterval = 250 * time.Millisecond
 )
 
-// errPrefixesChanged ends a feed like a gap, because it has other keys than the full copy.
-var errPrefixesChanged = errors.New("the prefixes of the user have changed")
-
 // Position is how far a Follower has come. With the zero value, it begins with a full copy.
 type Position struct {
 	// CreationID identifies the source, and Prefixes are those of its user.
 	CreationID string   `json:"creation_id"`
 	Prefixes   []string `json:"prefixes,omitempty"`
+	// LossEpoch is the source's, or nil if that has not reported one.
+	LossEpoch *uint64 `json:"loss_epoch,omitempty"`
 	// Cursors has one element for each reader.
 	Cursors []string `json:"cursors"`
 	// CompleteAt is the source's cluster time before which the sink has every acknowledged write, or a later state of its record.
@@ -40,12 +38,17 @@ type Position struct {
 	SavedAt time.Time `json:"saved_at"`
 }
 
+// getTerms returns the part of the source's terms on which p depends.
+func (p Position) getTerms() admin.Terms {
+	return admin.Terms{CreationID: p.CreationID, Prefixes: p.Prefixes, LossEpoch: p.LossEpoch}
+}
+
 // Sink is where a Follower puts the records of its source. It must order the states of a key by their versions.
 type Sink interface {
 	// BeginCopy precedes a full copy, while no other call is in progress. The last position is then no longer valid.
-	BeginCopy(ctx context.Context) error
-	// CopyRecords scans the source. It runs beside WriteChanges, since it may take longer than a cursor lasts.
-	CopyRecords(ctx context.Context) error
+	BeginCopy(ctx context.Context, terms admin.Terms) error
+	// CopyRecords scans the source under the terms of BeginCopy. It runs beside WriteChanges, since it may take longer than a cursor lasts.
+	CopyRecords(ctx context.Context, terms admin.Terms) error
 	// WriteChanges is a ChangeVisitor, and is called concurrently. It may leave the changes unsynced.
 	WriteChanges(ctx context.Context, changes []bulk.Change, readAt time.Time) error
 	// SavePosition makes the earlier changes durable, and then position. The calls follow CopyRecords, and do not overlap.
@@ -83,10 +86,10 @@ func (f Follower) Run(ctx context.Context, saved Position) error {
 	f.Source = f.Source.WithRetriesForEver(f.Logger)
 	for {
 		err := f.followFeed(ctx, saved)
-		if reply, found := errors.AsType[*admin.Error](err); !errors.Is(err, errPrefixesChanged) && (!found || reply.Code != admin.CodeGap) {
+		if !hasCode(err, admin.CodeGap) {
 			return err
 		}
-		f.Logger.Warn("the change feed cannot continue (GAP), so a new full copy begins", "cause", err)
+		f.Logger.Warn("the change feed cannot continue (GAP), so a new full copy is needed", "cause", err)
 		saved = Position{CreationID: saved.CreationID}
 		if err := sleep(ctx, maxRetryDelay); err != nil {
 			return err
@@ -104,6 +107,15 @@ func (c Connection) readTermsOf(ctx context.Context, creationID string) (admin.T
 	return terms, err
 }
 
+// readUnchangedTerms is readTermsOf, and fails with a gap if a transfer that began with initial cannot continue.
+func (c Connection) readUnchangedTerms(ctx context.Context, initial admin.Terms) (admin.Terms, error) {
+	terms, err := c.readTermsOf(ctx, initial.CreationID)
+	if err == nil {
+		err = initial.CheckUnchanged(terms)
+	}
+	return terms, err
+}
+
 // followFeed runs until the first error.
 func (f Follower) followFeed(ctx context.Context, saved Position) error {
 	terms, err := f.Source.readTermsOf(ctx, saved.CreationID)
@@ -112,15 +124,20 @@ func (f Follower) followFeed(ctx context.Context, saved Position) error {
 	}
 	needsCopy := len(saved.Cursors) == 0
 	if needsCopy {
+		saved.Prefixes = terms.Prefixes
+	}
+	saved.LossEpoch = cmp.Or(saved.LossEpoch, terms.LossEpoch) // Without one, a cursor that is still valid has seen no loss.
+	f.Source.Client = f.Source.Client.WithSource(saved.getTerms())
+	if needsCopy {
 		start, _, err := f.readPage(ctx, bulk.ChangeRequest{})
 		if err == nil {
-			err = f.Sink.BeginCopy(ctx)
+			err = f.Sink.BeginCopy(ctx, terms)
 		}
 		if err != nil {
 			return err
 		}
 		readerCount := min(max(f.ReaderCount, 1), int(terms.PartitionCount))
-		saved.Prefixes, saved.Cursors, saved.CompleteAt = terms.Prefixes, slices.Repeat([]string{start.Next}, readerCount), start.Watermark
+		saved.Cursors, saved.CompleteAt = slices.Repeat([]string{start.Next}, readerCount), start.Watermark
 	}
 	progress := &feedProgress{cursors: slices.Clone(saved.Cursors), watermarks: slices.Repeat([]time.Time{saved.CompleteAt}, len(saved.Cursors))}
 	group, ctx := errgroup.WithContext(ctx)
@@ -130,7 +147,7 @@ func (f Follower) followFeed(ctx context.Context, saved Position) error {
 	}
 	group.Go(func() error {
 		if needsCopy {
-			if err := f.Sink.CopyRecords(ctx); err != nil {
+			if err := f.Sink.CopyRecords(ctx, terms); err != nil {
 				return err
 			}
 			saved.CompleteAt = time.Time{} // The first position is saved at once.
@@ -168,13 +185,9 @@ func (f Follower) savePositions(ctx context.Context, saved Position, progress *f
 	for {
 		next := saved
 		if next.Cursors, next.CompleteAt = progress.getPosition(); next.CompleteAt.After(saved.CompleteAt) || !slices.Equal(next.Cursors, saved.Cursors) {
-			// The terms follow the cursors, so a change of the prefixes is seen before a position that depends on it is saved.
-			terms, err := f.Source.readTermsOf(ctx, saved.CreationID)
+			terms, err := f.Source.readUnchangedTerms(ctx, saved.getTerms())
 			if err != nil {
 				return err
-			}
-			if !slices.Equal(terms.Prefixes, saved.Prefixes) {
-				return errPrefixesChanged
 			}
 			next.SavedAt = terms.ClusterTime.UTC()
 			if err := f.Sink.SavePosition(ctx, next); err != nil {

@@ -48,6 +48,10 @@ func startProxy(t *testing.T, getTarget func() string, serve func(http.ResponseW
 	return backup.Connection{Client: client, Timeout: testcluster.Timeout}
 }
 
+func forwardRequest(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
+	forward.ServeHTTP(writer, request)
+}
+
 // forwardAndThen calls beforeReply once the node has answered request, and then passes that reply on.
 func forwardAndThen(writer http.ResponseWriter, request *http.Request, forward http.Handler, beforeReply func()) {
 	reply := httptest.NewRecorder()
@@ -244,7 +248,7 @@ func TestStepBackAfterRestoreDelaysNoNewIdleTimeout(t *testing.T) {
 	cluster := backuptest.StartCluster(t, testcluster.Options{}, backupID)
 	cluster.RestartAllWithClockOffsets(time.Hour, time.Hour, time.Hour)
 	ctx, target := t.Context(), cluster.Node(0)
-	require.NoError(t, cluster.Internal(0).EndRestore(ctx))
+	require.NoError(t, cluster.Internal(0).EndRestore(ctx, nil))
 	for index := range cluster.Len() {
 		cluster.Internal(index).SetWallClockOffset(0)
 	}

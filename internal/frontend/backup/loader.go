@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -65,8 +66,11 @@ func loadInto(ctx context.Context, target Connection, destination admin.Destinat
 	if err != nil {
 		return Report{}, err
 	}
-	destination.CreationID = terms.CreationID
-	l := loader{target: target, destination: destination, differentKeyHashes: map[uint64]bool{}}
+	destination.CreationID, destination.LossEpoch, destination.RestoreID = terms.CreationID, terms.LossEpoch, terms.RestoreID
+	l := loader{
+		target: target, destination: destination, epoch: terms.ClusterTime.UnixMilli(),
+		clock: Clock{terms.ClusterTime, time.Now()}, differentKeyHashes: map[uint64]bool{},
+	}
 	// An empty batch checks the role and backupID, even if there are no records.
 	if err := l.writeBatch(ctx, new(bulk.Batch)); err != nil {
 		return Report{}, err
@@ -82,6 +86,8 @@ func loadInto(ctx context.Context, target Connection, destination admin.Destinat
 	})
 	if err = group.Wait(); err == nil && destination.BackupID != "" {
 		err = l.endRestore(ctx)
+	} else if err == nil {
+		err = l.writeBatch(ctx, new(bulk.Batch)) // It is refused if the cluster has lost an earlier one.
 	}
 	return l.report, err
 }
@@ -92,7 +98,7 @@ func (l *loader) endRestore(ctx context.Context) error {
 		return nil
 	}
 	err := l.retryWrite(ctx, func(ctx context.Context) error { return l.target.Client.EndRestore(ctx, l.destination) })
-	l.report.IsEndUnconfirmed = err != nil
+	l.report.IsEndUnconfirmed = err != nil && !hasCode(err, admin.CodeRefused)
 	return err
 }
 
@@ -110,11 +116,15 @@ func (l *loader) retryWrite(ctx context.Context, call func(context.Context) erro
 }
 
 type loader struct {
-	target      Connection
-	destination admin.Destination
+	target Connection
+	// epoch is that of the stamps of writeBatch (Q5).
+	epoch int64
 
-	mutex  sync.Mutex
-	report Report
+	mutex sync.Mutex
+	// The RestoreID of destination, and clock, follow the node's replies.
+	destination admin.Destination
+	clock       Clock
+	report      Report
 	// differentKeyHashes lets a key that is sent repeatedly count once.
 	differentKeyHashes map[uint64]bool
 }
@@ -126,8 +136,27 @@ func (l *loader) writeBatch(ctx context.Context, batch *bulk.Batch) error {
 		for _, entry := range entries {
 			remaining.Add(entry)
 		}
-		return l.target.Client.WriteBatch(ctx, l.destination, remaining)
+		destination, clock := l.getTargetState()
+		return l.target.Client.WriteBatchOnce(ctx, destination, l.epoch, clock.Now().UnixMilli(), remaining)
 	})
+}
+
+func (l *loader) getTargetState() (admin.Destination, Clock) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.destination, l.clock
+}
+
+// updateTargetState lets a transfer into a cluster that serves clients continue after the start of another repair (Q5).
+func (l *loader) updateTargetState(outcome bulk.Outcome) {
+	if outcome.ClusterTime.IsZero() {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.clock = (Clock{outcome.ClusterTime, time.Now()}); l.destination.BackupID == "" {
+		l.destination.RestoreID = outcome.RestoreID
+	}
 }
 
 // writeEntries sends the entries that fail again, as when the node is at its
@@ -137,7 +166,7 @@ func writeEntries[E any](ctx context.Context, l *loader, entries []E, getKey fun
 		var outcome bulk.Outcome
 		err := l.retryWrite(ctx, func(ctx context.Context) (err error) {
 			outcome, err = send(ctx, entries)
-			if err == nil && len(outcome.Failed) > 0 && len(outcome.Failed) == len(entries) {
+			if l.updateTargetState(outcome); err == nil && len(outcome.Failed) > 0 && len(outcome.Failed) == len(entries) {
 				return &admin.Error{Code: admin.CodeOutcomeUnknown, Message: outcome.Failure}
 			}
 			return err

@@ -35,13 +35,15 @@ type Mirror struct {
 	Source Connection
 	// Standby has at least one connection. The writes are spread over all of them.
 	Standby []Connection
-	Logger  *slog.Logger
+	// AcceptedLossEpoch, unless it is nil, names the source's loss of data that a full copy may repeat in the standby.
+	AcceptedLossEpoch *uint64
+	Logger            *slog.Logger
 }
 
 // Run returns when ctx ends, or a cluster refuses. It retries for ever, except its first request to the standby,
 // and that to a source which the standby has never followed.
 func (m Mirror) Run(ctx context.Context) error {
-	sink := &standbySink{source: m.Source.WithRetriesForEver(m.Logger.With("cluster", "source")), logger: m.Logger}
+	sink := &standbySink{source: m.Source.WithRetriesForEver(m.Logger.With("cluster", "source")), acceptedLossEpoch: m.AcceptedLossEpoch, logger: m.Logger}
 	for _, connection := range m.Standby {
 		sink.standby = append(sink.standby, connection.WithRetriesForEver(m.Logger.With("cluster", "standby")))
 	}
@@ -55,10 +57,11 @@ func (m Mirror) Run(ctx context.Context) error {
 
 // standbySink implements Sink. WriteChanges, which runs concurrently, uses only fields that BeginCopy sets.
 type standbySink struct {
-	source     Connection
-	standby    []Connection
-	writeCount atomic.Uint64
-	logger     *slog.Logger
+	source            Connection
+	standby           []Connection
+	writeCount        atomic.Uint64
+	logger            *slog.Logger
+	acceptedLossEpoch *uint64
 
 	standbyTerms, sourceTerms admin.Terms
 	sourceClock               Clock
@@ -94,7 +97,9 @@ func (s *standbySink) loadState(ctx context.Context) (saved Position, err error)
 	if err := json.Unmarshal([]byte(s.report.Position), &saved); err != nil {
 		return saved, fmt.Errorf("standby: invalid position: %w", err)
 	}
+	s.recordSourceLoss(saved.LossEpoch)
 	// The standby must accept this source before the first write.
+	s.report.SourceID = formatSourceID(s.sourceTerms)
 	if err := s.sendReport(ctx); err != nil {
 		return saved, err
 	}
@@ -133,14 +138,14 @@ func (s *standbySink) readSourceClock(ctx context.Context) error {
 	})
 }
 
-// sendReport adds the source's identity and terms to the report, and stores it in the standby.
+// sendReport adds the source's terms to the report, and stores it in the standby.
 func (s *standbySink) sendReport(ctx context.Context) error {
 	if time.Since(s.sourceClock.readAt) > clockReadInterval {
 		if err := s.readSourceClock(ctx); err != nil {
 			return err
 		}
 	}
-	s.report.SourceID, s.report.SourceTerm = formatSourceID(s.sourceTerms), computeSourceTerm(s.sourceTerms, s.sourceClock.Now())
+	s.report.SourceTerm = computeSourceTerm(s.sourceTerms, s.sourceClock.Now())
 	s.report.SourceCeiling = *cmp.Or(s.sourceTerms.Ceiling, new(clustermap.Ceiling))
 	err := s.standby[0].retryCall(ctx, func(ctx context.Context) error {
 		return s.standby[0].Client.ReportMirror(ctx, s.standbyTerms.CreationID, s.report)
@@ -157,15 +162,40 @@ func (s *standbySink) selectConnection() Connection {
 
 func (s *standbySink) newOverwriter() *Overwriter {
 	destination := admin.Destination{BackupID: clustermap.StandbyBackupID, CreationID: s.standbyTerms.CreationID}
-	return NewOverwriter(s.standby[0], func(ctx context.Context, overwrite bulk.Overwrite, batch *bulk.ChangeBatch) (bulk.Outcome, error) {
+	return NewOverwriter(s.standby[0], destination, func(ctx context.Context, destination admin.Destination, overwrite bulk.Overwrite, batch *bulk.ChangeBatch) (bulk.Outcome, error) {
 		return s.selectConnection().Client.WriteChanges(ctx, destination, overwrite, batch)
 	}, bulk.Exact, s.report.CopyEpoch)
 }
 
+func (s *standbySink) recordSourceLoss(lossEpoch *uint64) {
+	if lossEpoch != nil {
+		s.report.SourceLossEpoch = max(s.report.SourceLossEpoch, *lossEpoch)
+	}
+}
+
+// checkSourceLoss refuses a full copy that could delete or replace the last copies of records (M30).
+func (s *standbySink) checkSourceLoss(terms admin.Terms) error {
+	lossEpoch, cause := uint64(0), "the source runs an earlier release, which does not report whether it has lost data"
+	if terms.LossEpoch != nil {
+		lossEpoch, cause = *terms.LossEpoch, "the source may have lost data since the standby's last copy"
+	}
+	isCopied := terms.LossEpoch != nil && lossEpoch <= s.report.SourceLossEpoch
+	if s.report.CopyEpoch == 0 || isCopied || s.acceptedLossEpoch != nil && *s.acceptedLossEpoch == lossEpoch {
+		return nil
+	}
+	return &admin.Error{Code: admin.CodeRefused, Message: fmt.Sprintf("%s, so the standby may have the only copy of some records, which a new full copy would delete; "+
+		"either stop the source and run 'roamkv promote', or start the mirror with --accept-source-loss %d", cause, lossEpoch)}
+}
+
 // BeginCopy implements Sink.
-func (s *standbySink) BeginCopy(ctx context.Context) error {
+func (s *standbySink) BeginCopy(ctx context.Context, terms admin.Terms) error {
+	if err := s.checkSourceLoss(terms); err != nil {
+		return err
+	}
+	s.recordSourceLoss(terms.LossEpoch)
+	s.report.SourceID = formatSourceID(terms)
 	s.report.CopyEpoch, s.report.CopyID, s.report.Position = s.report.CopyEpoch+1, rand.Uint64()|1, ""
-	s.overwriter, s.sourceClock = s.newOverwriter(), Clock{} // The prefixes may have changed.
+	s.overwriter, s.sourceClock = s.newOverwriter(), Clock{} // A step of its time causes a gap.
 	if err := s.sendReport(ctx); err != nil {
 		return err
 	}
@@ -174,9 +204,12 @@ func (s *standbySink) BeginCopy(ctx context.Context) error {
 }
 
 // CopyRecords implements Sink.
-func (s *standbySink) CopyRecords(ctx context.Context) error {
+func (s *standbySink) CopyRecords(ctx context.Context, terms admin.Terms) error {
 	startedAt := time.Now()
-	err := s.source.VisitRecords(ctx, s.WriteChanges)
+	err := s.source.visitSelection(ctx, terms, Selection{}, false, ignoreProgress, s.WriteChanges)
+	if err == nil {
+		_, err = s.source.readUnchangedTerms(ctx, terms)
+	}
 	if err == nil && s.report.CopyEpoch > 1 {
 		err = s.deleteExtraKeys(ctx)
 	}
@@ -188,11 +221,6 @@ func (s *standbySink) CopyRecords(ctx context.Context) error {
 
 // deleteExtraKeys sends a deletion with the lowest version for every key. It removes only those that this copy has not written (Q5).
 func (s *standbySink) deleteExtraKeys(ctx context.Context) error {
-	// The standby refuses this report if the user's prefixes have changed during the copy.
-	s.sourceClock = Clock{}
-	if err := s.sendReport(ctx); err != nil {
-		return err
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(pruneConcurrency)
 	for partition := range s.standbyTerms.PartitionCount {
@@ -250,6 +278,7 @@ func (s *standbySink) SavePosition(ctx context.Context, position Position) error
 	if err != nil {
 		return fmt.Errorf("standby: %w", err)
 	}
+	s.recordSourceLoss(position.LossEpoch)
 	lag := max(selectLater(s.sourceClock.Now(), position.SavedAt).Sub(position.CompleteAt), 0)
 	s.report.Position, s.report.CompleteAt = string(encoded), standbyClock.Now().Add(-lag).UnixMilli()
 	return s.sendReport(ctx)

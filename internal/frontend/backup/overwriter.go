@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
 )
 
@@ -18,7 +19,7 @@ const maxClockAge = time.Minute
 var ErrOutdated = errors.New("the cluster refused an overwrite that was prepared over two minutes ago, or before a step of cluster time")
 
 // ChangeSender makes one attempt to write a batch, as [admin.Client.WriteChanges] does.
-type ChangeSender func(context.Context, bulk.Overwrite, *bulk.ChangeBatch) (bulk.Outcome, error)
+type ChangeSender func(context.Context, admin.Destination, bulk.Overwrite, *bulk.ChangeBatch) (bulk.Outcome, error)
 
 // Overwriter writes changes to a cluster under one epoch. In whichever order they
 // arrive there, each record ends with its highest version. It is safe for concurrent use.
@@ -32,8 +33,8 @@ type Overwriter struct {
 }
 
 // NewOverwriter returns an Overwriter that reads cluster time and its timeout from target.
-func NewOverwriter(target Connection, send ChangeSender, mode bulk.OverwriteMode, epoch int64) *Overwriter {
-	return &Overwriter{loader: loader{target: target}, send: send, overwrite: bulk.Overwrite{Mode: mode, Epoch: epoch}}
+func NewOverwriter(target Connection, destination admin.Destination, send ChangeSender, mode bulk.OverwriteMode, epoch int64) *Overwriter {
+	return &Overwriter{loader: loader{target: target, destination: destination}, send: send, overwrite: bulk.Overwrite{Mode: mode, Epoch: epoch}}
 }
 
 // WriteChanges returns once each change is written, superseded or too large. readAt is a
@@ -51,7 +52,8 @@ func (o *Overwriter) WriteChanges(ctx context.Context, changes []bulk.Change, re
 	for _, batch := range bulk.SplitChanges(changes) {
 		group.Go(func() error {
 			return writeEntries(ctx, &o.loader, batch.Changes, getKey, func(ctx context.Context, remaining []bulk.Change) (bulk.Outcome, error) {
-				return o.send(ctx, overwrite, &bulk.ChangeBatch{Changes: remaining})
+				destination, _ := o.loader.getTargetState()
+				return o.send(ctx, destination, overwrite, &bulk.ChangeBatch{Changes: remaining})
 			})
 		})
 	}

@@ -20,7 +20,6 @@ import (
 func startMirror(t *testing.T, mirror backup.Mirror) (done <-chan error, stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	result, exited := make(chan error, 1), make(chan struct{})
-	mirror.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	go func() {
 		defer close(exited)
 		result <- mirror.Run(ctx)
@@ -33,7 +32,7 @@ func startMirror(t *testing.T, mirror backup.Mirror) (done <-chan error, stop fu
 }
 
 func buildMirror(t *testing.T, source, standby *roamkv.Node) backup.Mirror {
-	return backup.Mirror{Source: backuptest.Connect(t, source), Standby: []backup.Connection{backuptest.Connect(t, standby)}}
+	return backup.Mirror{Source: backuptest.Connect(t, source), Standby: []backup.Connection{backuptest.Connect(t, standby)}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
 }
 
 // waitUntilMirrored returns once standby claims every earlier write of its source.
@@ -77,7 +76,7 @@ func TestStandbyOfRestoredClusterStaysBelowCeiling(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
 	restored := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, clustermap.FormatBackupID(clustermap.BackupOrigin{TokenFloor: 1}, 1))
-	require.NoError(t, restored.Internal(0).EndRestore(ctx))
+	require.NoError(t, restored.Internal(0).EndRestore(ctx, nil))
 	source := restored.Node(0)
 	standby := promoteNewStandby(t, source)
 

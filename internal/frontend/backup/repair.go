@@ -13,6 +13,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 // This file makes a cluster's records equal to those of a backup: it scans the cluster, and then writes only what differs.
@@ -90,7 +91,26 @@ type repairer struct {
 }
 
 func (r *repairer) getDestination() admin.Destination {
-	return admin.Destination{BackupID: r.terms.AwaitedBackup, CreationID: r.terms.CreationID}
+	return admin.Destination{BackupID: r.terms.AwaitedBackup, CreationID: r.terms.CreationID, LossEpoch: r.terms.LossEpoch, RestoreID: r.terms.RestoreID}
+}
+
+// fenceEarlierRuns precedes the scan, which would miss a write that an interrupted run has sent (Q5).
+func (r *repairer) fenceEarlierRuns(ctx context.Context) error {
+	if r.terms.FormatVersion < wire.Format7 {
+		return nil
+	}
+	return r.target.retryCall(ctx, func(ctx context.Context) (err error) {
+		r.terms.RestoreID, err = r.target.Client.BeginRestore(ctx, r.getDestination())
+		return err
+	})
+}
+
+// checkDestination sends an empty batch, which is refused for the user's role or after a loss of data.
+func (r *repairer) checkDestination(ctx context.Context, epoch int64) error {
+	return r.target.retryCall(ctx, func(ctx context.Context) error {
+		_, err := r.target.Client.WriteChanges(ctx, r.getDestination(), bulk.Overwrite{Mode: r.mode, Epoch: epoch, CreatedAt: epoch}, new(bulk.ChangeBatch))
+		return err
+	})
 }
 
 func (r *repairer) repairCluster(ctx context.Context) (RepairReport, error) {
@@ -98,28 +118,26 @@ func (r *repairer) repairCluster(ctx context.Context) (RepairReport, error) {
 		err := r.findDifferences(ctx, func([]bulk.Change) error { return context.Cause(ctx) })
 		return r.report, err
 	}
-	send := func(ctx context.Context, overwrite bulk.Overwrite, batch *bulk.ChangeBatch) (bulk.Outcome, error) {
-		return r.target.Client.WriteChanges(ctx, r.getDestination(), overwrite, batch)
-	}
 	epoch := r.terms.ClusterTime.UnixMilli()
-	// An empty batch checks the role, even if no record differs.
-	err := r.target.retryCall(ctx, func(ctx context.Context) error {
-		_, err := send(ctx, bulk.Overwrite{Mode: r.mode, Epoch: epoch, CreatedAt: epoch}, new(bulk.ChangeBatch))
-		return err
-	})
+	err := r.fenceEarlierRuns(ctx)
+	if err == nil {
+		err = r.checkDestination(ctx, epoch)
+	}
 	if err != nil {
 		return RepairReport{}, err
 	}
-	overwriter := NewOverwriter(r.target, send, r.mode, epoch)
-	group, ctx := errgroup.WithContext(ctx)
+	overwriter := NewOverwriter(r.target, r.getDestination(), r.target.Client.WriteChanges, r.mode, epoch)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(1 + writeConcurrency)
 	group.Go(func() error {
-		return r.findDifferences(ctx, func(changes []bulk.Change) error {
-			group.Go(func() error { return overwriter.WriteChanges(ctx, changes, time.Now()) })
-			return context.Cause(ctx)
+		return r.findDifferences(groupContext, func(changes []bulk.Change) error {
+			group.Go(func() error { return overwriter.WriteChanges(groupContext, changes, time.Now()) })
+			return context.Cause(groupContext)
 		})
 	})
-	err = group.Wait()
+	if err = group.Wait(); err == nil {
+		err = r.checkDestination(ctx, epoch)
+	}
 	written := overwriter.GetReport()
 	written.ExistingCount, written.ExpiredCount, written.Unmatched = r.report.ExistingCount, r.report.ExpiredCount, r.report.Unmatched
 	r.report.Report = written

@@ -13,7 +13,7 @@ type ChangeRequest struct {
 	// Cursor is the Next of the previous page. An empty one returns no changes, and a cursor for the present time.
 	Cursor string
 	Prefix string
-	// Part, from 0, selects one of PartCount ranges of the partitions. A PartCount of 0 keeps the range of Cursor.
+	// Part, from 0, selects one of PartCount ranges of the partitions. A PartCount of 0 means 1.
 	Part, PartCount int
 	// Count limits the changes, up to node.MaxChangeCount. 0 means that.
 	Count int

@@ -4,8 +4,11 @@ import (
 	"errors"
 
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
+
+var errOtherRestoreID = errors.New("another restore or repair has just begun")
 
 // OverwriteMode says which parts of a record an overwrite replaces.
 type OverwriteMode string
@@ -27,13 +30,19 @@ type Overwrite struct {
 	Epoch int64
 	// CreatedAt is the target's cluster time, in Unix milliseconds, before the changes were read.
 	CreatedAt int64
+	// RestoreID must be that of the target's settings.
+	RestoreID uint64
+}
+
+func (o Overwrite) buildGuard(version versioned.Version) record.Operation {
+	return record.RequireNewerStamp(record.Stamp{Epoch: o.Epoch, Version: version}, o.CreatedAt).WithRestoreID(o.RestoreID)
 }
 
 // WriteChanges is WriteBatch for changes, each of which replaces its record unless that has a stamp as high.
 func WriteChanges(target Target, batch *ChangeBatch, overwrite Overwrite) (outcome Outcome) {
 	requests := make([]*node.Request, len(batch.Changes))
 	for index, change := range batch.Changes {
-		guard := record.RequireNewerStamp(record.Stamp{Epoch: overwrite.Epoch, Version: change.Version}, overwrite.CreatedAt)
+		guard := overwrite.buildGuard(change.Version)
 		write := overwrite.Mode.buildOperation(stopIdleTimeout(change.Record.WithPortableQueue()))
 		requests[index] = newRequest(change.Key, []record.Operation{guard, write}, overwrite.Mode == Exact)
 	}
@@ -44,6 +53,8 @@ func WriteChanges(target Target, batch *ChangeBatch, overwrite Overwrite) (outco
 			outcome.WrittenCount++
 		case errors.Is(err, record.ErrSuperseded):
 			outcome.Superseded = append(outcome.Superseded, index)
+		case errors.Is(err, record.ErrOutdated) && result.Found:
+			outcome.addFailure(index, errOtherRestoreID)
 		case errors.Is(err, record.ErrOutdated):
 			outcome.IsOutdated = true
 		default:

@@ -31,6 +31,9 @@ type Outcome struct {
 	// error of one of them.
 	Failed  []int  `json:"failed"`
 	Failure string `json:"failure,omitempty"`
+	// ClusterTime and RestoreID are the node's, for the next Overwrite. Nodes of v0.5.0 set neither.
+	ClusterTime time.Time `json:"cluster_time,omitzero"`
+	RestoreID   uint64    `json:"restore_id,string,omitempty"`
 }
 
 // Mode says what a write does with a key that the cluster has written.
@@ -55,25 +58,73 @@ type Target interface {
 // WriteBatch writes the entries concurrently. It returns within the request
 // timeout, and leaves none of the records in the node's memory.
 func WriteBatch(target Target, batch *Batch, mode Mode) Outcome {
+	return writeBatch(target, batch, mode)
+}
+
+// WriteBatchOnce is WriteBatch with KeepExisting. It stamps each key, so that another attempt cannot
+// fill one that a client has deleted since (Q5). It ignores overwrite.Mode.
+func WriteBatchOnce(target Target, batch *Batch, overwrite Overwrite) Outcome {
+	return writeBatch(target, batch, KeepExisting, overwrite.buildGuard(versioned.Version{}))
+}
+
+func writeBatch(target Target, batch *Batch, mode Mode, guards ...record.Operation) Outcome {
 	requests := make([]*node.Request, len(batch.Entries))
 	now, isSynchronized := target.GetClusterTime()
 	for index, entry := range batch.Entries {
 		// This only saves a write: the owner applies the expiry too.
 		if !isSynchronized || !entry.isExpired(now.UnixMilli()) {
-			requests[index] = newRequest(entry.Key, buildOperations(stopIdleTimeout(entry.Record), mode), mode == Restore)
+			requests[index] = newRequest(entry.Key, slices.Concat(guards, buildOperations(stopIdleTimeout(entry.Record), mode)), mode == Restore)
 		}
 	}
 	runRequests(target, requests)
 
+	// A key that has the stamp was neither written nor compared.
+	reads := make([]*node.Request, len(requests))
+	for index, request := range requests {
+		if request != nil && isSuperseded(request) {
+			reads[index] = newRequest(request.Key, []record.Operation{record.Read()}, false)
+		}
+	}
+	runRequests(target, reads)
+
 	var outcome Outcome
 	for index, request := range requests {
-		if request == nil {
+		switch source := batch.Entries[index].Record; {
+		case request == nil:
 			outcome.ExpiredCount++
-		} else {
-			outcome.addRequest(index, batch.Entries[index].Record, request)
+		case reads[index] != nil:
+			outcome.addRepeat(index, source, request, reads[index])
+		default:
+			outcome.addRequest(index, source, request)
 		}
 	}
 	return outcome
+}
+
+func isSuperseded(request *node.Request) bool {
+	_, err := getLastResult(request)
+	return errors.Is(err, record.ErrSuperseded)
+}
+
+// addRepeat is addRequest for a superseded request, after which read has run.
+func (o *Outcome) addRepeat(index int, source record.Record, request, read *node.Request) {
+	refusal, _ := getLastResult(request)
+	switch result, err := getLastResult(read); {
+	case err != nil:
+		o.addFailure(index, err)
+	case result.Found:
+		o.addExisting(index, result.Record(), source)
+	case refusal.Found:
+		o.ExistingCount++ // It was deleted after an earlier attempt.
+	default:
+		o.Superseded = append(o.Superseded, index)
+	}
+}
+
+func (o *Outcome) addExisting(index int, existing, source record.Record) {
+	if o.ExistingCount++; !hasSameContents(existing, source) {
+		o.Different = append(o.Different, index)
+	}
 }
 
 func newRequest(key string, operations []record.Operation, isRestore bool) *node.Request {
@@ -91,6 +142,9 @@ func runRequests(target Target, requests []*node.Request) {
 			pending.Add(1)
 			target.Submit(request)
 		}
+	}
+	if len(keys) == 0 {
+		return
 	}
 	target.Flush()
 	pending.Wait()
@@ -120,9 +174,8 @@ func (o *Outcome) addRequest(index int, source record.Record, request *node.Requ
 	case errors.Is(err, record.ErrRevisionMismatch):
 		o.ExistingCount++
 	case err == nil:
-		if o.ExistingCount++; !hasSameContents(record.Record(request.GetResults()[0].Value), source) {
-			o.Different = append(o.Different, index)
-		}
+		results := request.GetResults()
+		o.addExisting(index, record.Record(results[len(results)-2].Value), source)
 	default:
 		o.addFailure(index, err)
 	}

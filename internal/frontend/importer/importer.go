@@ -34,6 +34,7 @@ const (
 	ReasonFieldExpiry  = "hash with field expiry"
 	ReasonSourceMemory = "too large for the free memory of the source"
 	ReasonDifferent    = "exists with other contents"
+	ReasonSuperseded   = "deleted after a later import or repair had written it"
 	ReasonDatabase     = "not in database 0 of the cluster"
 )
 
@@ -69,6 +70,9 @@ func Import(ctx context.Context, source *Source, pattern string, target backup.C
 	}
 	if loaded.Different.Count > 0 {
 		i.report.Skipped[ReasonDifferent] = loaded.Different
+	}
+	if loaded.Superseded.Count > 0 {
+		i.report.Skipped[ReasonSuperseded] = loaded.Superseded
 	}
 	return i.report, err
 }

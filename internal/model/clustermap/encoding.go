@@ -37,6 +37,9 @@ func (s *Settings) Code(c *wire.Codec) {
 		wire.Uint(c, &s.FeedResetEpoch)
 		s.Standby.Code(c)
 	}
+	if c.Version() >= wire.Format7 {
+		wire.Uint(c, &s.RestoreID)
+	}
 }
 
 // decodeFormat2Options begins with one integer, which has MemoryDurability in bit 0,

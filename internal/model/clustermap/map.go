@@ -73,6 +73,8 @@ type Settings struct {
 	FeedResetEpoch uint64
 	// Standby is the progress of a mirror, and the promotion (M30, M31).
 	Standby Standby
+	// RestoreID is random, and names the last restore or repair that has begun, or is 0. Overwrites must have it (Q5).
+	RestoreID uint64
 }
 
 // Member is one incarnation of a node.

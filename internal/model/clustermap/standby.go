@@ -38,6 +38,8 @@ type MirrorState struct {
 	Position string `json:"position"`
 	// CompleteAt is the standby's cluster time, in Unix milliseconds, before which it has every write of the source, or 0.
 	CompleteAt int64 `json:"complete_at,string"`
+	// SourceLossEpoch is the source's last loss that the standby has copied, or that preceded its first copy. It needs format 7.
+	SourceLossEpoch uint64 `json:"source_loss_epoch,string"`
 }
 
 // Code implements wire.Codable.
@@ -48,6 +50,9 @@ func (s *MirrorState) Code(c *wire.Codec) {
 	wire.Uint(c, &s.CopyID)
 	wire.String(c, &s.Position)
 	wire.Int(c, &s.CompleteAt)
+	if c.Version() >= wire.Format7 {
+		wire.Uint(c, &s.SourceLossEpoch)
+	}
 }
 
 // Standby is zero unless the cluster was created as a standby.
@@ -137,6 +142,7 @@ func (s *Settings) ApplyMirrorReport(report *MirrorReport, now time.Time) {
 		next.CompleteAt = s.Standby.CompleteAt
 	}
 	next.SourceTerm = max(next.SourceTerm, s.Standby.SourceTerm)
+	next.SourceLossEpoch = max(next.SourceLossEpoch, s.Standby.SourceLossEpoch)
 	// The raise covers the difference between the clocks of the two clusters.
 	s.Standby.MirrorState, s.TermCeiling = next, max(s.TermCeiling, report.SourceCeiling).RaiseTo(report.SourceTerm, now)
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"encoding/binary"
 
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -33,6 +34,22 @@ func (s *Stamp) Code(c *wire.Codec) {
 // It fails with ErrSuperseded, and Found if the stamps are equal, or with ErrOutdated.
 func RequireNewerStamp(stamp Stamp, createdAt int64) Operation {
 	return Operation{Kind: KindRequireNewerStamp, Number: stamp.Epoch, SecondNumber: createdAt, Expected: string(appendVersion(nil, stamp.Version))}
+}
+
+// WithRestoreID returns o, a RequireNewerStamp, for the cluster whose settings have restoreID instead of 0.
+// In any other it fails with ErrOutdated and Found.
+func (o Operation) WithRestoreID(restoreID uint64) Operation {
+	if restoreID != 0 {
+		o.Name = string(binary.LittleEndian.AppendUint64(nil, restoreID))
+	}
+	return o
+}
+
+// GetRestoreID returns the parameter of WithRestoreID.
+func (o *Operation) GetRestoreID() uint64 {
+	var encoded [8]byte
+	copy(encoded[:], o.Name)
+	return binary.LittleEndian.Uint64(encoded[:])
 }
 
 // GetStamp returns the parameters of a RequireNewerStamp, or false for any other operation.

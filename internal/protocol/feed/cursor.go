@@ -22,11 +22,12 @@ func (r *Range) Code(c *wire.Codec) {
 }
 
 // cursor is all that the feed knows of a reader. Its text is the unpadded URL-safe Base64
-// of cursorFormat, these fields and a CRC-32, and so begins with a letter.
+// of its format, these fields and a CRC-32, and so begins with a letter.
 type cursor struct {
 	// clusterHash tells apart the clusters, including those with the same credentials.
 	clusterHash uint64
 	partitions  Range
+	coverage    coverage
 	// closure is that of the present round, or else of the last one.
 	closure Closure
 	// isInRound is set if the other fields are.
@@ -39,10 +40,14 @@ type cursor struct {
 	lastKey   string
 }
 
-const cursorFormat uint8 = 1
+// The formats of a cursor. One that covers every key has the first, which v0.5.0 reads too.
+const (
+	cursorFormat         uint8 = 1
+	filteredCursorFormat uint8 = 2
+)
 
 // MaxCursorBytes bounds the text of a cursor, which may include one key.
-const MaxCursorBytes = (clustermap.KeyBytesLimit + 128) * 4 / 3
+const MaxCursorBytes = (clustermap.KeyBytesLimit + 160) * 4 / 3
 
 func hashCluster(settings *clustermap.Settings) uint64 {
 	return xxh3.HashStringSeed(settings.ClusterID, settings.CreationID) >> 8 // 56 bits fill 8 bytes of a varint.
@@ -50,8 +55,13 @@ func hashCluster(settings *clustermap.Settings) uint64 {
 
 func (r *cursor) Code(c *wire.Codec) {
 	format := cursorFormat
-	if wire.Uint(c, &format); format != cursorFormat {
-		c.Fail("the format is %d, expected %d", format, cursorFormat)
+	if r.coverage != (coverage{}) {
+		format = filteredCursorFormat
+	}
+	if wire.Uint(c, &format); format == filteredCursorFormat {
+		r.coverage.Code(c)
+	} else if format != cursorFormat {
+		c.Fail("the format is %d, expected %d or %d", format, cursorFormat, filteredCursorFormat)
 	}
 	wire.Uint(c, &r.clusterHash)
 	r.partitions.Code(c)

@@ -45,7 +45,7 @@ type Request struct {
 	// Only the keys that start with Prefix and are in Scope are returned.
 	Prefix string
 	Scope  clientapi.KeyScope
-	// Part, from 0, selects one of PartCount equal ranges of the partitions. A PartCount of 0 keeps the range of Cursor.
+	// Part, from 0, selects one of PartCount equal ranges of the partitions. A PartCount of 0 means 1.
 	Part, PartCount int
 	// Count limits the changes. 0 or more than MaxCount means that.
 	Count int
@@ -80,14 +80,14 @@ type Page struct {
 // selectRange returns the partitions of the request's part, which must be within covered.
 func (r *Request) selectRange(covered Range, partitionCount int) (Range, error) {
 	if r.PartCount == 0 && r.Part == 0 {
-		return covered, nil
+		r.PartCount = 1
 	}
 	if r.PartCount < 1 || r.PartCount > partitionCount || r.Part < 0 || r.Part >= r.PartCount {
 		return Range{}, fmt.Errorf("%w: part %d of %d does not exist; parts count from 0, and there can be 1 to %d", ErrInvalid, r.Part, r.PartCount, partitionCount)
 	}
 	part := Range{clustermap.PartitionID(r.Part * partitionCount / r.PartCount), clustermap.PartitionID((r.Part + 1) * partitionCount / r.PartCount)}
 	if part.First < covered.First || part.End > covered.End {
-		return Range{}, fmt.Errorf("%w: the cursor belongs to another part than %d of %d", ErrInvalid, r.Part, r.PartCount)
+		return Range{}, fmt.Errorf("%w: the cursor belongs to another part than %d of %d, and has skipped keys of that; pass its part", ErrInvalid, r.Part, r.PartCount)
 	}
 	return part, nil
 }

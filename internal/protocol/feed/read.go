@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -99,6 +100,13 @@ func (r *Read) checkRequest() (err error) {
 		r.cursor = cursor{clusterHash: hashCluster(&current.Settings), partitions: Range{0, clustermap.PartitionID(len(current.Partitions))}}
 	case r.cursor.clusterHash != hashCluster(&current.Settings) || int(r.cursor.partitions.End) > len(current.Partitions):
 		return r.reportGap("it belongs to another cluster")
+	case !r.cursor.coverage.hasScope(request.Scope):
+		return r.reportGap("it was read by a user with other prefixes, or the user's prefixes have changed since")
+	case !r.cursor.coverage.hasPrefix(request.Prefix):
+		return r.reportGap("it was read with another prefix, and has skipped keys of this one")
+	}
+	if current.GetFormatVersion() >= wire.Format7 {
+		r.cursor.coverage = newCoverage(request)
 	}
 	partitions, err := request.selectRange(r.cursor.partitions, len(current.Partitions))
 	if err != nil {

@@ -185,10 +185,44 @@ func TestDamagedCursorIsInvalid(t *testing.T) {
 func TestLongestCursorIsValid(t *testing.T) {
 	longest := cursor{
 		clusterHash: 1<<56 - 1, partitions: Range{1 << 15, 1 << 16}, isInRound: true, after: 1 << 62, partition: 1 << 15,
-		closure: Closure{Time: 1 << 62, LastIncarnation: 1 << 62, JoinFloor: 1 << 62, ResetEpoch: 1 << 63},
-		hasKey:  true, lastKey: strings.Repeat("k", clustermap.KeyBytesLimit),
+		closure:  Closure{Time: 1 << 62, LastIncarnation: 1 << 62, JoinFloor: 1 << 62, ResetEpoch: 1 << 63},
+		coverage: coverage{1<<56 - 1, 1<<56 - 1, 1 << 31},
+		hasKey:   true, lastKey: strings.Repeat("k", clustermap.KeyBytesLimit),
 	}
 	parsed, err := parseCursor(longest.format())
 	require.NoError(t, err)
 	require.Equal(t, longest, parsed)
+}
+
+// F3: K1519, K1525.
+func TestCursorServesOnlyKeysThatItHasCovered(t *testing.T) {
+	one, both := clientapi.NewKeyScope("a"), clientapi.NewKeyScope("a", "b")
+	for _, test := range []struct {
+		first, second Request
+		expected      error
+	}{
+		{Request{Scope: one}, Request{Scope: one}, nil},
+		{Request{}, Request{Scope: one, Prefix: "a", PartCount: 2}, nil},
+		{Request{Prefix: "a"}, Request{Prefix: "ab"}, nil},
+		{Request{Scope: one}, Request{Scope: both}, ErrGap},
+		{Request{Scope: one}, Request{}, ErrGap},
+		{Request{Prefix: "a"}, Request{}, ErrGap},
+		{Request{Prefix: "a"}, Request{Prefix: "b"}, ErrGap},
+		{Request{PartCount: 2}, Request{}, ErrInvalid},
+	} {
+		host := newTestHost()
+		test.first.Cursor = takeCursor(t, host)
+		_, page := readRound(t, host, test.first)
+		test.second.Cursor = page.Next
+		_, err := readPage(t, NewReader(host), test.second)
+		require.ErrorIs(t, err, test.expected, "%+v", test)
+	}
+}
+
+// During a roll, a node of v0.5.0 may get the cursor.
+func TestFormat6HasOnlyCursorsOfFirstFormat(t *testing.T) {
+	host := newTestHost()
+	host.clusterMap.Settings.FormatVersion = 6
+	_, page := readRound(t, host, Request{Prefix: "a", Scope: clientapi.NewKeyScope("a")})
+	require.Equal(t, takeCursor(t, host), page.Next)
 }

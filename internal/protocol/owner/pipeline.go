@@ -69,6 +69,8 @@ type pipeline struct {
 	// loaded is the result of the load, if there was one. It points to loadedBuffer.
 	loaded       *versioned.Copy
 	loadedBuffer versioned.Copy
+	// restoreID is that of the map under which the last overwrite ran (Q5).
+	restoreID uint64
 	// grantedEntries are the entries of sealed logs that the load applies (L11).
 	grantedEntries string
 

@@ -33,6 +33,8 @@ func (r *stepRunner) applyOverwrite(p *pipeline, s step, stamp record.Stamp, cre
 	switch order := stamp.Compare(m.Stamp.Stamp); {
 	case r.isFencedMirrorWrite(stamp, s.operations[1:]):
 		refusal.Failure = record.FailureOutdated
+	case s.operations[0].GetRestoreID() != r.clusterMap.Settings.RestoreID:
+		refusal = record.Result{Failure: record.FailureOutdated, Found: true}
 	case order <= 0:
 		refusal = record.Result{Failure: record.FailureSuperseded, Found: order == 0}
 	case createdAt+lifetime <= max(now, int64(m.RequestFloor)), createdAt > now+r.config.BatchWindow.Milliseconds():
@@ -49,8 +51,15 @@ func (r *stepRunner) applyOverwrite(p *pipeline, s step, stamp record.Stamp, cre
 		return result, isChanged
 	}
 	m.Stamp = storedStamp{stamp, max(m.Stamp.ExpiresAt, now+lifetime+r.config.BatchWindow.Milliseconds())}
+	p.restoreID = r.clusterMap.Settings.RestoreID
 	p.markChanged()
 	return result, true
+}
+
+// hasEarlierOverwrite reports whether p has yet to commit an overwrite that ran before the last restore or repair began.
+func (n *shardState) hasEarlierOverwrite(p *pipeline) bool {
+	return (p.isDirty || p.sent != nil) && p.restoreID != n.clusterMap.Settings.RestoreID &&
+		p.latest.getMetadata().Stamp != decodeMetadata(p.getBase().Metadata).Stamp
 }
 
 // getStampRetentionEnd returns when the request floor can replace the stamp of m, or 0 if there is none.

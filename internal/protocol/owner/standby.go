@@ -45,13 +45,13 @@ func (shard *Shard) retireEntry(e *entry) {
 	}
 }
 
-// HasFencedWrite reports whether a write that the installed map would refuse to a mirror may be in flight.
+// HasFencedWrite reports whether a write that the installed map would refuse to a mirror or a restore may be in flight.
 func (shard *Shard) HasFencedWrite() bool {
 	settings := &shard.clusterMap.Settings
 	return slices.ContainsFunc(shard.pipelines, func(p *pipeline) bool {
 		if settings.IsStandby() {
 			return (p.isDirty || p.sent != nil) && p.latest.getMetadata().Stamp.Epoch != settings.Standby.CopyEpoch
 		}
-		return shard.predatesPromotion(p.entry)
+		return shard.predatesPromotion(p.entry) || shard.hasEarlierOverwrite(p)
 	})
 }

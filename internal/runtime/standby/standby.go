@@ -1,4 +1,4 @@
-// Package standby passes the requests of a mirror and of a promotion to the leader, and waits for their fences (M30, M31).
+// Package standby passes the requests of a mirror, a promotion and a restore to the leader, and waits for their fences (M30, M31, Q5).
 package standby
 
 import (
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/core"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/runtime/query"
@@ -48,6 +49,9 @@ func NewController(host Host) *Controller {
 func (c *Controller) ReportMirror(ctx context.Context, report clustermap.MirrorReport) error {
 	ctx, cancel := c.host.WithDefaultTimeout(ctx)
 	defer cancel()
+	if c.host.Core.Map().GetFormatVersion() < wire.Format7 {
+		report.SourceLossEpoch = 0
+	}
 	err := c.requestUntil(ctx, membership.SettingsRequest{Mirror: &report}, func(current *clustermap.Map) (bool, error) {
 		return current.Settings.HasMirrorReport(&report), current.Settings.CheckMirrorReport(&report)
 	})
@@ -121,7 +125,7 @@ func (c *Controller) waitForMirrorFence(ctx context.Context) error {
 		return len(pending) == 0
 	})
 	if err != nil {
-		return fmt.Errorf("node %q may still have writes of the mirror in progress: %w", pending[0].Name, err)
+		return fmt.Errorf("node %q may still have writes of a mirror or an earlier restore in progress: %w", pending[0].Name, err)
 	}
 	return nil
 }

@@ -4,7 +4,7 @@ package mutation
 var standbyMutations = []mutation{
 	{
 		"M30 the end of a restore opens a standby", "simulator.TestStandbyRefusesClientsUntilItsPromotion",
-		forceTrue("protocol/membership/leader#addSettingsChange", "!next.IsStandby()"),
+		forceTrue("protocol/membership/leader#updateRestore", "!next.IsStandby()"),
 	},
 	{
 		"M30 a standby follows any source", "clustermap.TestStandbyFollowsOneSourceAndOneCopy",
@@ -61,5 +61,45 @@ var standbyMutations = []mutation{
 	{
 		"Q3 a restored queue has an id of its source", "record.TestRestoredQueueRefusesCursorOfClusterWithSameVersions",
 		skipStatement("model/record", "context.Version.Counter ^= context.CreationID"),
+	},
+	{
+		"Q5 an owner runs the overwrite of an earlier restore", "simulator.TestRestoreFencesOverwritesOfEarlierRun",
+		forceFalse("protocol/owner", "s.operations[0].GetRestoreID() != r.clusterMap.Settings.RestoreID"),
+	},
+	{
+		"Q5 the fence of a restore ignores an overwrite in flight", "simulator.TestRestoreFencesOverwritesOfEarlierRun",
+		forceFalse("protocol/owner", "shard.hasEarlierOverwrite(p)"),
+	},
+	{
+		"Q5 a late request revives an earlier restore", "simulator.TestLateRequestsOfEarlierRestoreChangeNothing",
+		forceTrue("protocol/membership/leader", "plan.start.PreviousRestoreID == next.RestoreID"),
+	},
+	{
+		"Q5 an import has no stamps", "backup.TestLateBatchOfSelectedKeysRecreatesNoDeletedKey",
+		forceFalse("frontend/admin", "overwrite.Epoch > 0"),
+	},
+	{
+		"M10 a late request ends a later restore", "simulator.TestLateRequestsOfEarlierRestoreChangeNothing",
+		forceTrue("protocol/membership/leader", "l.getMap().CheckRestoreRun(plan.end.Run) == nil"),
+	},
+	{
+		"M10 a restore succeeds across a loss", "backup.TestTransferIntoClusterFailsAcrossLoss",
+		forceFalse("model/clustermap", "m.GetLossEpoch() > run.LossEpoch"),
+	},
+	{
+		"M30 a mirror copies a loss of its source", "backup.TestMirrorKeepsLastCopyUntilLossIsAccepted",
+		forceTrue("frontend/backup", "lossEpoch <= s.report.SourceLossEpoch"),
+	},
+	{
+		"F3 a cursor serves a user with more prefixes", "feed.TestCursorServesOnlyKeysThatItHasCovered",
+		forceFalse("protocol/feed", "!r.cursor.coverage.hasScope(request.Scope)"),
+	},
+	{
+		"F3 a cursor serves another prefix", "feed.TestCursorServesOnlyKeysThatItHasCovered",
+		forceFalse("protocol/feed", "!r.cursor.coverage.hasPrefix(request.Prefix)"),
+	},
+	{
+		"F3 a part's cursor serves a request without a part", "feed.TestCursorServesOnlyKeysThatItHasCovered",
+		replaceText("protocol/feed#selectRange", "r.PartCount = 1", "if true { return covered, nil }"),
 	},
 }

@@ -14,9 +14,9 @@ import (
 // settingsPlan is the leader's input for changes of the settings. Its times are in
 // lease table time.
 type settingsPlan struct {
-	request           messages.SettingsRequest
-	isRestoreComplete bool
-	standby           standbyPlan
+	request messages.SettingsRequest
+	restore restorePlan
+	standby standbyPlan
 	// unrecordedLoss awaits Settings.DataLoss, and acknowledgedLossEpoch is the highest of the requests (M22).
 	unrecordedLoss        clustermap.DataLoss
 	acknowledgedLossEpoch uint64
@@ -30,7 +30,9 @@ type settingsPlan struct {
 func (l *Leader) handleSettingsRequest(request *messages.SettingsRequest) {
 	switch {
 	case request.EndsRestore:
-		l.settings.isRestoreComplete = true
+		l.settings.restore.end = new(*request)
+	case request.NextRestoreID != 0:
+		l.settings.restore.start = new(*request)
 	case request.Mirror != nil:
 		l.settings.standby.report = request.Mirror
 	case request.Promotes:
@@ -62,13 +64,7 @@ func (l *Leader) addSettingsChange(planned *clustermap.Delta, absentNodes []clus
 		l.member.ReportRemoval(name)
 	}
 	next.AbsentZones = placement.PlanAbsentZones(current, delta, removedNames, absentNodes)
-	if l.settings.isRestoreComplete && next.AwaitedBackup != "" && !next.IsStandby() && l.time.GetCurrent().IsSynchronized() {
-		next.AwaitedBackup, next.RestoredAt = "", l.time.GetCurrent().UnixMilli()
-	}
-	// After a step back, the former value would postpone every new idle timeout.
-	if l.time.GetCurrent().IsSynchronized() {
-		next.RestoredAt = min(next.RestoredAt, l.time.GetCurrent().UnixMilli())
-	}
+	l.updateRestore(&next)
 	l.expireFormerLeases(&next)
 	l.updatePeakMemberCount(&next, planned)
 	l.applyRequest(&next)

@@ -29,9 +29,11 @@ type SettingsRequest struct {
 	// taken effect after Epoch, so a delayed request reverts nothing (M11).
 	Parameters clustermap.Parameters
 	Epoch      uint64
-	// EndsRestore says that every record of the awaited backup has committed, which
-	// remains true however late it arrives (M10).
+	// EndsRestore says that Run has committed every record of the awaited backup. It is ignored if that has failed since (M10).
 	EndsRestore bool
+	Run         *clustermap.RestoreRun
+	// NextRestoreID, unless it is 0, replaces Settings.RestoreID if that is PreviousRestoreID (Q5).
+	PreviousRestoreID, NextRestoreID uint64
 	// AcknowledgedLossEpoch, unless it is 0, removes the Settings.DataLoss that has this epoch (M22).
 	AcknowledgedLossEpoch uint64
 	// Mirror, unless it is nil, is for a standby (M30), and so is Promotes (M31).
@@ -51,6 +53,11 @@ func (m *SettingsRequest) Code(c *wire.Codec) {
 		wire.Uint(c, &m.AcknowledgedLossEpoch)
 		wire.Optional(c, &m.Mirror)
 		wire.Bool(c, &m.Promotes)
+	}
+	if c.Version() >= wire.Format7 {
+		wire.Optional(c, &m.Run)
+		wire.Uint(c, &m.PreviousRestoreID)
+		wire.Uint(c, &m.NextRestoreID)
 	}
 }
 
