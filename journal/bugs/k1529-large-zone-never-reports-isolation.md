@@ -10,4 +10,5 @@ State: fixed
 - **Cost.** No node can tell dead coordinators from cut-off ones. While most are down, every node therefore reports its isolation, and session clients wait for a leader. No token ends meanwhile (N6).
   Above 125 members, the report waits for the first full round of queries.
 - **Tests.** `TestMostMembersWithoutMostCoordinatorsAreIsolated`. `TestLateRepliesOfMostMembersEndIsolation` asserted the old rule in exactly this split, and now asserts the same of `lacksMembers`.
+  `TestNodeThatReachesMostMembersWithoutLeaderIsNotIsolated` stopped three of five coordinators, and now stops three of six. A refused connection is no proof of a stop (K292), so it cannot exempt the former case.
   In the first reproduction, the notices fail after 3.3 s, and no will is published.

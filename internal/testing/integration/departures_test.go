@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -81,9 +82,14 @@ func TestIsolatedNodeSaysSoAndCatchesUp(t *testing.T) {
 	require.Equal(t, "key", receiveValue(t, events).Key)
 }
 
+// Three zones of three nodes have six coordinators, so neither half of those can elect a leader (N9).
 func TestNodeThatReachesMostMembersWithoutLeaderIsNotIsolated(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 7})
+	nodeCount := 0
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 9, Configure: func(config *roamkv.Config) {
+		config.Zone = "zone-" + strconv.Itoa(nodeCount%3)
+		nodeCount++
+	}})
 	// A first coordinator that was slow to start may have been replaced.
 	var coordinators, others []int
 	waitUntil(t, func(t *assert.CollectT) {
@@ -98,7 +104,12 @@ func TestNodeThatReachesMostMembersWithoutLeaderIsNotIsolated(t *testing.T) {
 				others = append(others, index)
 			}
 		}
-		require.Len(t, coordinators, 5)
+		require.Len(t, coordinators, 6)
+		known := cluster.Internal(others[0]).Status().Coordinators
+		require.Len(t, known, 6)
+		for _, coordinator := range known {
+			require.True(t, coordinator.IsRaftVoter)
+		}
 	})
 	cluster.Stop(coordinators[:3]...)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
