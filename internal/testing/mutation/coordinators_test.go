@@ -15,6 +15,10 @@ var coordinatorMutations = []mutation{
 		forceTrue("protocol/membership/coordinator", "c.member.IsLogSynced()"),
 	},
 	{
+		"M12 the format rises during a planned stop", "membership.TestFormatAwaitsNodeThatStopsInOrderToGoBack",
+		forceFalse("protocol/membership/coordinator", "slices.ContainsFunc(current.Members, mayBeGoingBack)"),
+	},
+	{
 		"M6 a start number is used before its sync", "membership.TestCoordinatorIsSilentUntilStartNumberIsDurable",
 		replaceText("protocol/membership/coordinator", "&c.Identity)\n\tc.blockUntilSynced()", "&c.Identity)"),
 	},

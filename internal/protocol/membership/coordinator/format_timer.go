@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -30,12 +31,20 @@ func (c *Coordinator) advanceFormatTimer() {
 		return
 	}
 	version := FindCommonVersion(current.Members)
+	if slices.ContainsFunc(current.Members, mayBeGoingBack) {
+		version = min(version, current.GetFormatVersion())
+	}
 	if version > current.GetFormatVersion() {
 		version = min(version, FindCommonVersion(c.member.ListAbsentNodes(c.State.Map)))
 	}
 	if t.checkedMap, t.checkedAt = current, now; version != t.version {
 		t.version, t.elapsed = version, 0
 	}
+}
+
+// mayBeGoingBack reports whether member is stopping, and may return with the former release and its disk.
+func mayBeGoingBack(member clustermap.Member) bool {
+	return !member.Ephemeral && member.Draining && !member.Decommissioning
 }
 
 // GetCommonFormat returns the newest format that all nodes support, and whether they have done so for FormatRaiseDelay.

@@ -10,6 +10,9 @@ import (
 // MaxAbsenceForFormat is for how long a node that has failed without a notice keeps the format that it supports (M12).
 const MaxAbsenceForFormat = 24 * time.Hour
 
+// rollbackDelayCount is for how many of Config.FormatRaiseDelay the format awaits any node after its planned stop.
+const rollbackDelayCount = 10
+
 // ReportAbsences replaces the times since which nodes have been absent, by name. A node
 // that left before this process started may support no newer format. The layer keeps absentSince.
 func (m *Member) ReportAbsences(absentSince map[string]time.Time) { m.reportedAbsences = absentSince }
@@ -32,8 +35,11 @@ func (m *Member) ListAbsentNodes(current *clustermap.Map) (absent []clustermap.M
 		seen[member.Name] = true
 	}
 	for _, removal := range slices.Backward(m.expulsions.stableEntries) {
-		isRecent := m.Now.Wall-time.Duration(removal.Time.UnixNano()) < MaxAbsenceForFormat
-		if isRecent && !seen[removal.Name] && !removal.Decommissioning && removal.Incarnation > m.removedUpTo[removal.Name] {
+		absence := m.Now.Wall - time.Duration(removal.Time.UnixNano())
+		if removal.Draining && absence < rollbackDelayCount*m.Config.FormatRaiseDelay {
+			removal.MaxFormatVersion = current.GetFormatVersion() // It may return with the former release.
+		}
+		if absence < MaxAbsenceForFormat && !seen[removal.Name] && !removal.Decommissioning && removal.Incarnation > m.removedUpTo[removal.Name] {
 			absent = append(absent, removal.Member)
 		}
 		seen[removal.Name] = true
