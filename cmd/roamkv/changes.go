@@ -136,12 +136,13 @@ func (p *changePrinter) readPages(ctx context.Context, client *admin.Client, pag
 		return err
 	}
 	request, hasConnected, failureCount := p.request, false, 0
+	var loggedAt time.Time
 	if p.isOnce {
 		request.Wait = 0
 	}
 	// The cursor may be in the middle of an old round, so only the second end of a round is surely after the start.
 	for roundCount := 0; !p.isOnce || roundCount < 2; {
-		callCtx, cancel := context.WithTimeout(ctx, timeout+request.Wait)
+		callCtx, cancel := admin.WithProgressTimeout(ctx, timeout+request.Wait, timeout)
 		page, err := client.ReadChanges(callCtx, request)
 		if cancel(); err != nil {
 			reply, _ := errors.AsType[*admin.Error](err)
@@ -149,7 +150,8 @@ func (p *changePrinter) readPages(ctx context.Context, client *admin.Client, pag
 			if ctx.Err() != nil || reply == nil || !reply.IsRetryable() || (!hasConnected || p.isOnce) && failureCount >= client.CountAddresses() {
 				return err
 			}
-			if failureCount == 1 {
+			if failureCount == 1 || time.Since(loggedAt) >= timeout {
+				loggedAt = time.Now()
 				p.command.PrintErrln("roamkv: retrying:", escapeLines(err.Error()))
 			}
 			time.Sleep(changeRetryDelay)

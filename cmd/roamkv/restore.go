@@ -86,6 +86,9 @@ func (c *restoreCommand) runRestore(target backup.Connection, display *progressD
 	}
 	if history := file.Summary.History; history != nil {
 		c.PrintErrf("The backup has the records' states at %s.\n", backup.FormatTime(history.CompleteAt))
+		if history.MaxLagSeconds > 0 {
+			c.PrintErrf("A record that changed both before and after that time may have a state from up to %.1f s earlier.\n", history.MaxLagSeconds)
+		}
 	}
 	return c.writeRecords(file, target, display)
 }

@@ -1,9 +1,10 @@
 # K1599: after a change of the CA, the mirror, a followed backup and `changes` retry for ever
 
-State: open
+State: fixed
 
-- **Found by** a model, as a tester of 581ae35d.
-- **Symptom.** The new CA is added to their CA file, and the nodes restart with its certificates. All three keep running, and deliver nothing.
-- **Cause.** `admin.NewClient` loads the authorities once, and a failed verification is retryable.
-- **Proposed fix,** untried. Read the file again after a failed verification.
-- **Test.** None. It has not been written.
+- **Found by** a model that tested the release's executable.
+- **Symptom.** All three kept running, and delivered nothing. `changes` logged only its first failure.
+- **Cause.** The client read its authorities once.
+- **Fix.** It reads the file for each connection, and keeps the last valid contents. `changes` logs a lasting failure in each `--timeout`, like the others.
+- **Cost.** One read of a file for each TLS handshake.
+- **Test.** `TestClientFollowsItsAuthorityFile`.

@@ -1,9 +1,10 @@
 # K1600: a full backup disk cannot be freed by a shorter `--keep`
 
-State: open
+State: fixed
 
-- **Found by** a model, as a tester of 581ae35d.
-- **Symptom.** Each start of `backup --follow` exits with "no space left on device", and deletes nothing, although all but one full backup are due. The manual forbids deleting files by hand.
-- **Cause.** Only `directoryWriter.SavePosition` prunes, and the append of the backlog always fails before it.
-- **Proposed fix,** untried. Prune in `recoverDirectory`, and reserve space for one manifest.
-- **Test.** None. It has not been written.
+- **Found by** a model that tested the release's executable.
+- **Symptom.** Each start exited with 1, and deleted nothing.
+- **Cause.** Only a saved position pruned the directory, and the append before it failed.
+- **Fix.** The start prunes. If even the manifest does not fit, it deletes the files first; after a crash in between, the next start prunes the same files before it checks for them. The error of a full disk names this remedy.
+- **Cost.** None. A directory with one full backup has nothing to prune, and needs a larger disk.
+- **Test.** `TestStartPrunesDirectoryEvenIfDiskIsFull`.

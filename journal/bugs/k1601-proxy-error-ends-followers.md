@@ -1,9 +1,10 @@
 # K1601: one 503 of an HTTP proxy ends the mirror, a followed backup and `changes`
 
-State: open
+State: fixed
 
-- **Found by** a model, as a tester of 581ae35d.
-- **Symptom.** With each node behind HAProxy in HTTP mode, the crash of one makes all three exit with 1, instead of turning to their next address.
-- **Cause.** `admin.callNode` gives every reply without roamkv's JSON the code `CodeInternal`, which is not retryable.
-- **Proposed fix,** untried. Treat such a 502, 503 or 504 like a missing reply.
-- **Test.** None. It has not been written.
+- **Found by** a model that tested the release's executable.
+- **Symptom.** All three exited with 1 when one node behind HAProxy was killed.
+- **Cause.** Every reply without roamkv's JSON was an internal error, which is final.
+- **Fix.** Such a 502, 503 or 504 counts as a missing reply: unavailable for a read, and an unknown outcome for a write. A node also reports a body that has stalled as unavailable, instead of invalid.
+- **Cost.** None.
+- **Test.** `TestErrorOfProxyIsRetried`.

@@ -1,9 +1,10 @@
 # K1602: a repair within the grace period recreates sessions that never expire
 
-State: open
+State: fixed
 
-- **Found by** a model, as a tester of 581ae35d.
-- **Symptom.** 200 held sessions with an idle timeout are backed up and deleted, and their front end stops. After `restore --overwrite` within the grace period, none ever expires (Q6).
-- **Cause.** `record.editor.repair` omits the saved timeout if a suspended one exists, but does not apply that either. It returns only with a resume, and otherwise ends with the token.
-- **Proposed fix,** untried. Give the record the suspended timeout.
-- **Test.** None. It has not been written.
+- **Found by** a model that tested the release's executable.
+- **Symptom.** All 200 repaired records had no expiry after their grace period.
+- **Cause.** The repair omitted the saved idle timeout because the token had a suspended one, which returns only if the session continues.
+- **Fix.** The repair gives the record the suspended timeout (Q6).
+- **Cost.** None.
+- **Test.** `TestRepairAppliesSuspendedIdleTimeout`.

@@ -1,9 +1,10 @@
 # K1604: a mirror does not exit at a promotion that follows the manual
 
-State: open
+State: fixed
 
-- **Found by** a model, as a tester of 581ae35d.
-- **Symptom.** It still runs 45 s after the promotion. No data is affected.
-- **Cause.** `Follower.savePositions` calls the standby only after the feed has advanced.
-- **Proposed fix,** untried. Poll the standby while the source is unavailable.
-- **Test.** None. It has not been written.
+- **Found by** a model that tested the release's executable.
+- **Symptom.** With its source stopped, it still ran 45 s after the promotion.
+- **Cause.** It called the standby only when the feed had advanced.
+- **Fix.** It also reads the standby's state every second.
+- **Cost.** One small request a second.
+- **Test.** `TestMirrorOfStoppedSourceExitsAtPromotion`.

@@ -3,7 +3,6 @@ package admin
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -83,13 +81,15 @@ func NewClient(config ClientConfig) (*Client, error) {
 		}
 		bases = append(bases, *base)
 	}
-	authorities, err := access.LoadAuthorities(config.AuthorityFile)
-	if err != nil {
+	dialer := &tlsDialer{authorityFile: config.AuthorityFile}
+	if err := dialer.loadAuthorities(); err != nil {
 		return nil, err
 	}
-	tlsConfig := &tls.Config{RootCAs: authorities}
 	return &Client{bases: bases, baseIndex: new(atomic.Int32), user: config.User, password: config.Password, http: http.Client{
-		Transport:     &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: !config.KeepsConnections, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleConnectionTimeout},
+		Transport: &http.Transport{
+			DialContext: dialNode, DialTLSContext: dialer.dialNode,
+			DisableKeepAlives: !config.KeepsConnections, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleConnectionTimeout,
+		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, nil
 }
@@ -148,7 +148,7 @@ func (c *Client) DeleteRecord(ctx context.Context, query url.Values) (Record, er
 func callEndpoint[T any](ctx context.Context, c *Client, method, path string, query url.Values, body string) (T, error) {
 	index := c.baseIndex.Load()
 	result, err := callNode[T](ctx, c, &c.bases[index], method, path, query, body)
-	if failure, found := errors.AsType[*Error](err); found && failure.IsRetryable() && !errors.Is(ctx.Err(), context.Canceled) {
+	if failure, found := errors.AsType[*Error](err); found && failure.IsRetryable() && (ctx.Err() == nil || hasTimedOut(ctx)) {
 		c.baseIndex.CompareAndSwap(index, (index+1)%int32(len(c.bases)))
 	}
 	return result, err
@@ -168,11 +168,8 @@ func callNode[T any](ctx context.Context, c *Client, base *url.URL, method, path
 		if !isConnected.Load() {
 			return result, newError(CodeUnavailable, "cannot reach a node's HTTP port at %s: %v", base, err)
 		}
-		failure := newError(CodeUnavailable, "no reply from %s: %v", base, err)
-		if method != http.MethodGet {
-			failure = newError(CodeOutcomeUnknown, "no reply from %s, so the request may have been applied: %v", base, err)
-		}
-		failure.IsUnanswered = errors.Is(ctx.Err(), context.DeadlineExceeded)
+		failure := newNoReplyError(base, method, err)
+		failure.IsUnanswered = hasTimedOut(ctx)
 		return result, failure
 	}
 	if reply.statusCode == http.StatusOK && decodeReply(reply.content, reply.contentType, &result) == nil {
@@ -181,10 +178,20 @@ func callNode[T any](ctx context.Context, c *Client, base *url.URL, method, path
 	if failure := new(Error); json.Unmarshal(reply.content, failure) == nil && failure.Code != "" {
 		return result, failure
 	}
-	if reply.statusCode == http.StatusNotFound {
+	switch reply.statusCode {
+	case http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return result, newNoReplyError(base, method, fmt.Errorf("a proxy answered HTTP %d: %.200q", reply.statusCode, reply.content))
+	case http.StatusNotFound:
 		return result, newError(CodeInternal, "unexpected reply from %s: HTTP 404 for %s; the node may run an earlier release than this command", base, path)
 	}
 	return result, newError(CodeInternal, "unexpected reply from %s: HTTP %d: %.200q", base, reply.statusCode, reply.content)
+}
+
+func newNoReplyError(base *url.URL, method string, cause error) *Error {
+	if method != http.MethodGet {
+		return newError(CodeOutcomeUnknown, "no reply from %s, so the request may have been applied: %v", base, cause)
+	}
+	return newError(CodeUnavailable, "no reply from %s: %v", base, cause)
 }
 
 type rawReply struct {
@@ -198,6 +205,9 @@ func (c *Client) sendRequest(ctx context.Context, method, target, body string, a
 	if err != nil {
 		return rawReply{}, err
 	}
+	if len(body) >= transferChunkBytes {
+		request.Body = io.NopCloser(reportProgress(ctx, request.Body))
+	}
 	if maps.Copy(request.Header, c.header); acceptsPayloads {
 		request.Header.Set("Accept", payloadsContentType)
 	}
@@ -210,6 +220,6 @@ func (c *Client) sendRequest(ctx context.Context, method, target, body string, a
 	}
 	defer response.Body.Close()
 	content := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxResponseBytes)+bytes.MinRead))
-	_, err = content.ReadFrom(io.LimitReader(response.Body, maxResponseBytes))
+	_, err = content.ReadFrom(io.LimitReader(reportProgress(ctx, response.Body), maxResponseBytes))
 	return rawReply{response.StatusCode, response.Header.Get("Content-Type"), content.Bytes()}, err
 }

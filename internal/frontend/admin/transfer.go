@@ -2,8 +2,10 @@ package admin
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
+	"os"
 	"strconv"
 	"time"
 )
@@ -62,7 +64,8 @@ func (r *largeResponse) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
 	writeHeader(writer, http.StatusOK, contentType)
 	// An error means that the client is gone.
-	_ = coding.copyWhileProgressing(request, writer, bytes.NewReader(encoded))
+	extendDeadline := func() { _ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout)) }
+	_ = coding.copyWhileProgressing(request, writer, &progressReader{Reader: bytes.NewReader(encoded), onProgress: extendDeadline})
 }
 
 // withBody serves an endpoint that takes a body of at most maxBytes.
@@ -76,9 +79,11 @@ func (s *Server) withBody(reserve inputReserver, maxBytes int, serve func(reques
 		if request.ContentLength >= 0 {
 			bodyBytes = int(request.ContentLength)
 		}
+		// It fails only if the socket is closed, which the read reports.
+		extendDeadline := func() { _ = getSocketOfRequest(request).SetReadDeadline(time.Now().Add(readTimeout)) }
 		input, err := reserve(request, bodyCopyCount*bodyBytes)
 		if bodyCopyCount*bodyBytes > maxFreeBytes { // The wait for memory does not count as the client's time.
-			_ = getSocketOfRequest(request).SetReadDeadline(time.Now().Add(readTimeout)) // fails only if closed, which the read reports
+			extendDeadline()
 		}
 		if err != nil {
 			discardBody(request)
@@ -86,7 +91,10 @@ func (s *Server) withBody(reserve inputReserver, maxBytes int, serve func(reques
 		}
 		defer input.releaseAll()
 		body := bytes.NewBuffer(make([]byte, 0, max(int(request.ContentLength), 0)))
-		if err := input.copyWhileProgressing(request, body, http.MaxBytesReader(nil, request.Body, int64(maxBytes))); err != nil {
+		source := &progressReader{Reader: http.MaxBytesReader(nil, request.Body, int64(maxBytes)), onProgress: extendDeadline}
+		if err := input.copyWhileProgressing(request, body, source); errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, newError(CodeUnavailable, "the body stalled for %v: %v", readTimeout, err)
+		} else if err != nil {
 			return nil, newError(CodeInvalid, "read the body, of at most %d bytes: %v", maxBytes, err)
 		}
 		return serve(request, body.Bytes())

@@ -43,16 +43,17 @@ func (c Connection) retryCall(ctx context.Context, call func(context.Context) er
 }
 
 func (c Connection) retryUntilTimeout(ctx context.Context, call func(context.Context) error) error {
-	callContext, cancel := context.WithTimeout(ctx, c.Timeout)
+	deadline := time.Now().Add(c.Timeout)
+	callContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	var lastErr error
 	for delay := firstRetryDelay; callContext.Err() == nil; delay = min(2*delay, maxRetryDelay) {
-		err := c.attemptCall(callContext, call)
+		err := c.attemptCall(ctx, time.Until(deadline), call)
 		if !isRetryable(err) {
 			return err
 		}
 		// The error of an attempt that the timeout cut short says less than the one before.
-		if lastErr == nil || callContext.Err() == nil {
+		if lastErr == nil || time.Now().Before(deadline) {
 			lastErr = err
 		}
 		_ = sleep(callContext, delay) // The loop ends after an error.
@@ -94,12 +95,13 @@ func isRetryable(err error) bool {
 }
 
 // attemptCall leaves time for another node, if there is one, in case this one is paused.
-func (c Connection) attemptCall(ctx context.Context, call func(context.Context) error) error {
-	timeout := c.Timeout
+// It exceeds timeout only while its request or reply is being transferred, since a retry would be as slow.
+func (c Connection) attemptCall(ctx context.Context, timeout time.Duration, call func(context.Context) error) error {
+	stallTimeout := c.Timeout / attemptsPerTimeout
 	if c.Client.CountAddresses() > 1 {
-		timeout /= attemptsPerTimeout
+		timeout = min(timeout, stallTimeout)
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := admin.WithProgressTimeout(ctx, timeout, stallTimeout)
 	defer cancel()
 	return call(ctx)
 }
@@ -108,7 +110,7 @@ func (c Connection) attemptCall(ctx context.Context, call func(context.Context) 
 // password fails at once.
 func (c Connection) checkNode(ctx context.Context) (terms admin.Terms, err error) {
 	for range c.Client.CountAddresses() {
-		err = c.attemptCall(ctx, func(ctx context.Context) (err error) {
+		err = c.attemptCall(ctx, c.Timeout, func(ctx context.Context) (err error) {
 			terms, err = c.Client.GetTerms(ctx)
 			return err
 		})

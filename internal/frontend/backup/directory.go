@@ -11,12 +11,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/roamkv/roamkv/internal/support/durablefile"
+	"github.com/roamkv/roamkv/internal/runtime/storage"
 )
 
 // This file opens the directory of a continuous backup, and runs its Follower.
@@ -42,7 +43,7 @@ type FollowOptions struct {
 // When ctx ends, it saves the writes that were acknowledged until then if it can do so within seconds. It returns the
 // time before which the directory has all writes, which is zero if it has no full backup yet.
 func Follow(ctx context.Context, source Connection, path string, options FollowOptions) (completeAt time.Time, err error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := storage.MakeDurableDirectory(filepath.Clean(path)); err != nil {
 		return time.Time{}, err
 	}
 	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
@@ -50,7 +51,7 @@ func Follow(ctx context.Context, source Connection, path string, options FollowO
 		return time.Time{}, fmt.Errorf("lock %s: %w", path, cmp.Or(err, errors.New("another 'roamkv backup --follow' is writing to it")))
 	}
 	defer lock.Close()
-	saved, err := recoverDirectory(path)
+	saved, err := recoverDirectory(path, options.Retention)
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -80,6 +81,9 @@ func Follow(ctx context.Context, source Connection, path string, options FollowO
 	if err = errors.Join(err, writer.close()); err == nil {
 		err = writer.manifest.checkFiles(path)
 	}
+	if isDiskFull(err) {
+		err = fmt.Errorf("%w\nenlarge the disk, or start again with a shorter --keep, which can delete the files before the newest full backup", err)
+	}
 	return writer.getCompleteAt(), err
 }
 
@@ -94,8 +98,9 @@ func (w *directoryWriter) waitUntilCurrent(ctx context.Context) {
 	}
 }
 
-// recoverDirectory returns the manifest of the directory, which it creates if there is no backup. It removes what a crash has left.
-func recoverDirectory(path string) (*manifest, error) {
+// recoverDirectory returns the manifest of the directory, which it creates if there is no backup. It removes what a crash has left,
+// and what retention does not need, so that a full disk has space again.
+func recoverDirectory(path string, retention time.Duration) (*manifest, error) {
 	entries, err := os.ReadDir(path)
 	if err != nil {
 		return nil, err
@@ -103,18 +108,40 @@ func recoverDirectory(path string) (*manifest, error) {
 	m, err := readManifest(path)
 	if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return dataFileName.MatchString(entry.Name()) }) {
 		m = &manifest{DirectoryID: max(rand.Uint32(), 1)}
-		err = errors.Join(m.writeTo(path), durablefile.SyncDirectory(filepath.Dir(filepath.Clean(path))))
+		return m, errors.Join(m.writeTo(path), removeUnlistedFiles(path, m, ""))
 	}
 	if err != nil {
 		return nil, adviseNewDirectory(err)
 	}
+	isPruned := m.pruneBefore(m.Position.CompleteAt.Add(-retention))
 	if err := m.checkFiles(path); err != nil {
 		return nil, err
 	}
 	if err := m.truncateLastSegment(path); err != nil {
 		return nil, err
 	}
+	if isPruned {
+		if err := m.writePruned(path, m.writeTo); err != nil {
+			return nil, err
+		}
+	}
 	return m, removeUnlistedFiles(path, m, "")
+}
+
+// writePruned calls write, which stores m. If the disk is full, it first deletes the files that m no longer lists.
+// After a crash in between, the next start prunes those again before it looks for them.
+func (m *manifest) writePruned(directory string, write func(directory string) error) error {
+	if err := write(directory); !isDiskFull(err) {
+		return err
+	}
+	if err := removeUnlistedFiles(directory, m, ""); err != nil {
+		return err
+	}
+	return write(directory)
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func adviseNewDirectory(err error) error {

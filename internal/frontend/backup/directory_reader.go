@@ -39,6 +39,9 @@ type History struct {
 	Periods []Period `json:"periods"`
 	// CompleteAt is the requested time if that is in a period, and otherwise the end of the last period before it.
 	CompleteAt time.Time `json:"complete_at"`
+	// MaxLagSeconds is the follower's highest lag in the hour or so around the requested time, or 0 if that is unknown.
+	// The feed may have merged a change with one that followed within that lag.
+	MaxLagSeconds float64 `json:"max_lag_s,omitempty"`
 }
 
 // CheckRecent returns an error if the restored states may be over a minute older than those at until.
@@ -184,6 +187,9 @@ func (m *manifest) summarizeStates(summary Summary, c *chain, until time.Time) S
 		if !period.From.After(until) && period.To.After(summary.StartedAt) {
 			history.CompleteAt = slices.MinFunc([]time.Time{period.To, until.UTC()}, time.Time.Compare)
 		}
+	}
+	if index := slices.IndexFunc(c.Segments, func(s segment) bool { return !s.CompleteAt.Before(until) }); index >= 0 {
+		history.MaxLagSeconds = c.Segments[index].MaxLag.Seconds()
 	}
 	// The tokens of a new cluster must exceed all that the source has issued, and not only those before until.
 	newest := m.Chains[len(m.Chains)-1].Fulls[len(m.Chains[len(m.Chains)-1].Fulls)-1].Summary

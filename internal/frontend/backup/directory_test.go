@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -55,7 +56,7 @@ func (d *testDirectory) restart() {
 		d.writer.pendingFull = fullBackup{} // Its file remains.
 		require.NoError(d.t, d.writer.close())
 	}
-	saved, err := recoverDirectory(d.path)
+	saved, err := recoverDirectory(d.path, 1000*time.Hour)
 	require.NoError(d.t, err)
 	d.writer = newDirectoryWriter(d.path, saved, Connection{}, FollowOptions{Retention: 1000 * time.Hour, Logger: slog.New(slog.DiscardHandler)})
 }
@@ -304,7 +305,7 @@ func TestEveryDamageOfDirectoryIsDetected(t *testing.T) {
 		}
 		require.NoError(t, os.Remove(path))
 		requireDetection("missing")
-		_, err := recoverDirectory(d.path)
+		_, err := recoverDirectory(d.path, 1000*time.Hour)
 		require.ErrorContains(t, err, path)
 		require.Len(t, d.listNames(), len(contents)-1, "a refused directory has lost a file")
 		require.NoError(t, os.WriteFile(path, original, 0o600))
@@ -397,4 +398,54 @@ func TestAgeOfManifestIsItsLag(t *testing.T) {
 	info, err := os.Stat(filepath.Join(directory, manifestName))
 	require.NoError(t, err)
 	require.WithinDuration(t, time.Now().Add(-lag), info.ModTime(), lag/2)
+}
+
+// K1600.
+func TestStartPrunesDirectoryEvenIfDiskIsFull(t *testing.T) {
+	d := newTestDirectory(t)
+	for _, second := range []int{10, 20} {
+		d.beginChain()
+		d.finishFull(second, second+1, makeChange(second, "key", "value"))
+		d.savePosition(second + 5)
+	}
+	oldestPath := filepath.Join(d.path, d.writer.manifest.Chains[0].Fulls[0].getName())
+	m, err := readManifest(d.path)
+	require.NoError(t, err)
+	require.True(t, m.pruneBefore(getTime(24)))
+	errCrash := errors.New("the command crashes")
+	require.ErrorIs(t, m.writePruned(d.path, func(string) error {
+		if _, err := os.Stat(oldestPath); err == nil {
+			return &os.PathError{Op: "write", Path: manifestName, Err: syscall.ENOSPC}
+		}
+		return errCrash
+	}), errCrash)
+
+	_, err = recoverDirectory(d.path, time.Second)
+	require.NoError(t, err)
+	values, summary, err := readStates(d.path, OpenOptions{ChecksAllFiles: true})
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"key": "value"}, values)
+	require.Len(t, summary.History.Periods, 1)
+}
+
+func TestPagesShrinkOnSlowLinkAndGrowAgain(t *testing.T) {
+	require.Equal(t, 2000, adaptChangeCount(changesPerPage, 4000, time.Minute))
+	require.Equal(t, 1, adaptChangeCount(1, 1, time.Minute))
+	require.Equal(t, 2000, adaptChangeCount(2000, 0, time.Minute))
+	require.Equal(t, 4000, adaptChangeCount(2000, 2000, time.Second))
+	require.Equal(t, changesPerPage, adaptChangeCount(changesPerPage, 1, time.Second))
+}
+
+// K1622.
+func TestHistoryStatesLagAroundRequestedTime(t *testing.T) {
+	d := newTestDirectory(t)
+	d.beginChain()
+	d.finishFull(1, 2)
+	d.writeChanges(makeChange(3, "key", "value"))
+	for _, second := range []int{4, 11, 12} {
+		d.savePosition(second)
+	}
+	_, summary, err := readStates(d.path, OpenOptions{Until: getTime(10)})
+	require.NoError(t, err)
+	require.InDelta(t, 8, summary.History.MaxLagSeconds, 0)
 }

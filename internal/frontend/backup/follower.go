@@ -17,6 +17,8 @@ import (
 
 const (
 	changesPerPage = 10_000
+	// maxPageDuration keeps the pages on a slow link far below the two minutes after which they are outdated (Q5).
+	maxPageDuration = 30 * time.Second
 	// maxPageWait is how long a node waits for a change, and so how much an idle cluster adds to the lag.
 	maxPageWait = 500 * time.Millisecond
 	// defaultSaveInterval is the default of Follower.SaveInterval.
@@ -172,13 +174,25 @@ func (f Follower) readChanges(ctx context.Context, request bulk.ChangeRequest, p
 		if err == nil && len(page.Changes) > 0 {
 			err = f.Sink.WriteChanges(ctx, page.Changes, readAt)
 		}
+		request.Count = adaptChangeCount(request.Count, len(page.Changes), time.Since(readAt))
 		if err == nil {
 			request.Cursor = page.Next
 			progress.recordPage(request.Part, page)
-		} else if err = waitIfOutdated(ctx, err); err != nil {
+		} else if err = f.Source.waitIfOutdated(ctx, err); err != nil {
 			return err
 		}
 	}
+}
+
+// adaptChangeCount returns the limit of the next page, after one with changeCount changes has taken duration under the limit count.
+func adaptChangeCount(count, changeCount int, duration time.Duration) int {
+	switch {
+	case duration > maxPageDuration && changeCount > 0:
+		return max(changeCount/2, 1)
+	case duration < maxPageDuration/4:
+		return min(2*count, changesPerPage)
+	}
+	return count
 }
 
 func (f Follower) savePositions(ctx context.Context, saved Position, progress *feedProgress) error {

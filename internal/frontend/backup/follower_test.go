@@ -160,7 +160,7 @@ func TestRepeatedRestoreOfAnotherTimeLeavesNothingOfTheFirst(t *testing.T) {
 	address := serveHTTP(t, target)
 	interrupted := startProxy(t, func() string { return address }, func(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
 		if request.URL.Path == "/v1/bulk/end-restore" {
-			http.Error(writer, "interrupted", http.StatusBadGateway)
+			http.Error(writer, "interrupted", http.StatusInternalServerError)
 		} else {
 			forward.ServeHTTP(writer, request)
 		}

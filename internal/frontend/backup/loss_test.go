@@ -100,7 +100,7 @@ func TestMirrorKeepsLastCopyUntilLossIsAccepted(t *testing.T) {
 
 	requireRefusal()
 	_, err := mirror.Source.Client.ReadPage(ctx, initialTerms, bulk.Cursor{EndPartition: 1})
-	require.Equal(t, admin.CodeGap, err.(*admin.Error).Code) //nolint:errorlint // the client returns only this type
+	require.Equal(t, admin.CodeGap, getCode(t, err))
 
 	// An interrupted copy leaves no position. The acceptance of another loss does not apply.
 	report := clustermap.MirrorReport{MirrorState: standby.Internal(0).Map().Settings.Standby.MirrorState}

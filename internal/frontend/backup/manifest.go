@@ -86,6 +86,8 @@ type segment struct {
 	Checksum uint32 `json:"checksum"`
 	// CompleteAt is that of the last position before the next segment began.
 	CompleteAt time.Time `json:"complete_at"`
+	// MaxLag is the highest lag outside the interruptions until then. v0.5.0 did not store it.
+	MaxLag time.Duration `json:"max_lag_ns,omitempty"`
 }
 
 func (f fullBackup) getName() string { return fmt.Sprintf("%s%08d", fullPrefix, f.Number) }
@@ -105,7 +107,12 @@ func (c *chain) listSegmentsAfter(full fullBackup) []segment {
 func (c *chain) recordPosition(position Position) {
 	late := Period{c.CompleteAt, position.SavedAt}
 	switch last := len(c.Interruptions) - 1; {
-	case late.From.IsZero() || late.To.Sub(late.From) <= maxNormalLag:
+	case late.From.IsZero():
+	case late.To.Sub(late.From) <= maxNormalLag:
+		if len(c.Segments) > 0 {
+			current := &c.Segments[len(c.Segments)-1]
+			current.MaxLag = max(current.MaxLag, late.To.Sub(late.From))
+		}
 	case last >= 0 && !late.From.After(c.Interruptions[last].To):
 		c.Interruptions[last].To = late.To
 	default:

@@ -47,12 +47,21 @@ func (m Mirror) Run(ctx context.Context) error {
 	for _, connection := range m.Standby {
 		sink.standby = append(sink.standby, connection.WithRetriesForEver(m.Logger.With("cluster", "standby")))
 	}
-	saved, err := sink.loadState(ctx)
-	if err != nil {
-		return err
+	var err error
+	if sink.standbyTerms, err = sink.standby[0].checkNode(ctx); err != nil {
+		return fmt.Errorf("standby: %w", err)
 	}
-	follower := Follower{Source: m.Source, Sink: sink, ReaderCount: mirrorReaderCount, SaveInterval: mirrorSaveInterval, Logger: m.Logger.With("cluster", "source")}
-	return follower.Run(ctx, saved)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return sink.watchStandby(ctx) })
+	group.Go(func() error {
+		saved, err := sink.loadState(ctx)
+		if err != nil {
+			return err
+		}
+		follower := Follower{Source: m.Source, Sink: sink, ReaderCount: mirrorReaderCount, SaveInterval: mirrorSaveInterval, Logger: m.Logger.With("cluster", "source")}
+		return follower.Run(ctx, saved)
+	})
+	return group.Wait()
 }
 
 // standbySink implements Sink. WriteChanges, which runs concurrently, uses only fields that BeginCopy sets.
@@ -71,14 +80,8 @@ type standbySink struct {
 
 // loadState checks both clusters, and returns the position from which to continue.
 func (s *standbySink) loadState(ctx context.Context) (saved Position, err error) {
-	if s.standbyTerms, err = s.standby[0].checkNode(ctx); err == nil {
-		err = s.standby[0].retryCall(ctx, func(ctx context.Context) (err error) {
-			s.report.MirrorState, err = s.standby[0].Client.GetMirrorState(ctx, s.standbyTerms.CreationID)
-			return err
-		})
-	}
-	if err != nil {
-		return saved, fmt.Errorf("standby: %w", err)
+	if s.report.MirrorState, err = s.readMirrorState(ctx); err != nil {
+		return saved, err
 	}
 	// Only the first mirror of a standby takes an unreachable source for a wrong address.
 	readSourceTerms := s.source.readTerms
@@ -90,6 +93,9 @@ func (s *standbySink) loadState(ctx context.Context) (saved Position, err error)
 	}
 	if s.sourceTerms.AwaitedBackup != "" {
 		return saved, &admin.Error{Code: admin.CodeRefused, Message: "the source serves no client: it is a standby itself, or awaits a restore"}
+	}
+	if s.report.MirrorState, err = s.waitForOtherCopy(ctx); err != nil {
+		return saved, err
 	}
 	if s.report.Position == "" {
 		return Position{CreationID: s.sourceTerms.CreationID}, nil
@@ -145,7 +151,7 @@ func (s *standbySink) sendReport(ctx context.Context) error {
 			return err
 		}
 	}
-	s.report.SourceTerm = computeSourceTerm(s.sourceTerms, s.sourceClock.Now())
+	s.report.SourceTerm = max(s.report.SourceTerm, computeSourceTerm(s.sourceTerms, s.sourceClock.Now()))
 	s.report.SourceCeiling = *cmp.Or(s.sourceTerms.Ceiling, new(clustermap.Ceiling))
 	err := s.standby[0].retryCall(ctx, func(ctx context.Context) error {
 		return s.standby[0].Client.ReportMirror(ctx, s.standbyTerms.CreationID, s.report)
@@ -205,6 +211,17 @@ func (s *standbySink) BeginCopy(ctx context.Context, terms admin.Terms) error {
 
 // CopyRecords implements Sink.
 func (s *standbySink) CopyRecords(ctx context.Context, terms admin.Terms) error {
+	group, ctx := errgroup.WithContext(ctx)
+	done := make(chan struct{})
+	group.Go(func() error { return s.reportCopy(ctx, done) })
+	group.Go(func() error {
+		defer close(done)
+		return s.copySource(ctx, terms)
+	})
+	return group.Wait()
+}
+
+func (s *standbySink) copySource(ctx context.Context, terms admin.Terms) error {
 	startedAt := time.Now()
 	err := s.source.visitSelection(ctx, terms, Selection{}, false, ignoreProgress, s.WriteChanges)
 	if err == nil {
@@ -245,7 +262,7 @@ func (s *standbySink) prunePartition(ctx context.Context, partition clustermap.P
 			err = s.WriteChanges(ctx, deletions, readAt)
 		}
 		if errors.Is(err, ErrOutdated) {
-			if err = waitIfOutdated(ctx, err); err == nil {
+			if err = connection.waitIfOutdated(ctx, err); err == nil {
 				continue
 			}
 		}

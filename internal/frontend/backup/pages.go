@@ -63,7 +63,7 @@ func (c Connection) visitRange(ctx context.Context, terms admin.Terms, cursor bu
 		}
 		if err == nil {
 			cursor = page.Next
-		} else if err = waitIfOutdated(ctx, err); err != nil {
+		} else if err = c.waitIfOutdated(ctx, err); err != nil {
 			return err
 		}
 	}
@@ -71,9 +71,12 @@ func (c Connection) visitRange(ctx context.Context, terms admin.Terms, cursor bu
 }
 
 // waitIfOutdated returns nil if the caller should read again after err, and otherwise the error with which it must stop.
-func waitIfOutdated(ctx context.Context, err error) error {
+func (c Connection) waitIfOutdated(ctx context.Context, err error) error {
 	if !errors.Is(err, ErrOutdated) {
 		return err
+	}
+	if c.OnTimeout != nil {
+		c.OnTimeout(err)
 	}
 	return sleep(ctx, maxRetryDelay)
 }

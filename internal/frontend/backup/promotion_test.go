@@ -3,6 +3,8 @@ package backup_test
 import (
 	"context"
 	"log/slog"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -111,4 +113,66 @@ func TestStepBackOfStandbyKeepsItsLag(t *testing.T) {
 	report.Position = "second"
 	require.NoError(t, standby.ReportMirror(ctx, report))
 	require.WithinDuration(t, time.Now().Add(-lag), time.UnixMilli(standby.Map().Settings.Standby.CompleteAt), lag/2)
+}
+
+// K1604.
+func TestMirrorOfStoppedSourceExitsAtPromotion(t *testing.T) {
+	t.Parallel()
+	source, standby := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), backuptest.StartStandby(t, testcluster.Options{Nodes: 1})
+	mirror, address := buildMirror(t, source, standby.Node(0)), serveHTTP(t, source)
+	var isStopped atomic.Bool
+	var refusalCount atomic.Int32
+	mirror.Source = startProxy(t, func() string { return address }, func(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if !isStopped.Load() {
+			forward.ServeHTTP(writer, request)
+			return
+		}
+		refusalCount.Add(1)
+		panic(http.ErrAbortHandler)
+	})
+	done, _ := startMirror(t, mirror)
+	waitUntilMirrored(t, standby.Node(0))
+	isStopped.Store(true)
+	// By then, the last position has been saved.
+	require.Eventually(t, func() bool { return refusalCount.Load() > 50 }, testcluster.Timeout, testcluster.PollInterval)
+	require.NoError(t, standby.Internal(0).Promote(t.Context()))
+
+	require.Eventually(t, func() bool { return len(done) > 0 }, testcluster.Timeout, testcluster.PollInterval)
+	require.ErrorContains(t, <-done, "promoted")
+}
+
+// K1603: the first mirror's copy lasts until the second has read the standby's state more often than an interrupted copy needs.
+func TestSecondMirrorWaitsForCopyInProgress(t *testing.T) {
+	t.Parallel()
+	const readCount = 16
+	source, standby := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), backuptest.StartStandby(t, testcluster.Options{Nodes: 1})
+	sourceAddress, standbyAddress := serveHTTP(t, source), serveHTTP(t, standby.Node(0))
+	first, second := buildMirror(t, source, standby.Node(0)), buildMirror(t, source, standby.Node(0))
+	resumed := make(chan struct{})
+	first.Source = startProxy(t, func() string { return sourceAddress }, func(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.URL.Path == "/v1/bulk/records" {
+			select {
+			case <-resumed:
+			case <-request.Context().Done():
+			}
+		}
+		forward.ServeHTTP(writer, request)
+	})
+	getState := func() clustermap.MirrorState { return standby.Internal(0).Map().Settings.Standby.MirrorState }
+	var stateReadCount atomic.Int32
+	second.Standby[0] = startProxy(t, func() string { return standbyAddress }, func(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.Method == http.MethodGet && request.URL.Path == "/v1/standby/mirror" && stateReadCount.Add(1) == readCount {
+			close(resumed)
+		}
+		forward.ServeHTTP(writer, request)
+	})
+	firstDone, stopFirst := startMirror(t, first)
+	defer stopFirst()
+	require.Eventually(t, func() bool { return getState().CopyEpoch == 1 }, testcluster.Timeout, testcluster.PollInterval)
+	secondDone, stopSecond := startMirror(t, second)
+	defer stopSecond()
+
+	waitUntilMirrored(t, standby.Node(0))
+	require.EqualValues(t, 1, getState().CopyEpoch)
+	require.Zero(t, len(firstDone)+len(secondDone))
 }

@@ -87,7 +87,12 @@ func (e *editor) repair(operation *Operation) Result {
 		return e.newSizeFailure(uint64(source.measureContents()))
 	}
 	e.contentType, e.contents, e.queue, e.expiresAt = source.contentType, source.contents, source.queue, source.expiresAt
-	if !e.context.HasSession || e.idleTimeout == 0 && !e.context.Suspension.hasTimeout() {
+	switch {
+	case e.context.HasSession && e.idleTimeout != 0:
+	case e.context.HasSession && e.context.Suspension.hasTimeout():
+		// A suspended timeout would end with its token, unless the session continues (Q1).
+		e.idleTimeout, e.idleExpiresAt = e.context.Suspension.Timeout, 0
+	default:
 		e.idleTimeout, e.idleExpiresAt = source.idleTimeout, source.idleExpiresAt
 	}
 	e.expire(&e.context)

@@ -88,3 +88,13 @@ func TestRestoredQueueRefusesCursorOfClusterWithSameVersions(t *testing.T) {
 		require.EqualValues(t, 2, standby.run(TrimQueueThrough(standby.record.Queue().GetCursor(2))).Number)
 	}
 }
+
+// K1602.
+func TestRepairAppliesSuspendedIdleTimeout(t *testing.T) {
+	saved := buildRecord(t, Set("saved", 0), SetIdleTimeout(500))
+	o := newOwner(t)
+	o.setSession(true, false)
+	o.context.Suspension = &IdleSuspension{Timeout: 700}
+	require.True(t, o.run(Repair(saved.WithIdleTimeout(500))).Applied)
+	require.Equal(t, o.context.Now+700, o.record.ExpiresAt())
+}
