@@ -88,6 +88,10 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q6 a repair replaces the idle timeout of a session", "record.TestRepairKeepsLocksAndIdleTimeoutOfSession",
-		forceTrue("model/record#repair", "!e.context.HasSession"),
+		forceFalse("model/record#repair", "e.idleTimeout != 0"),
+	},
+	{
+		"Q6 a repair leaves an idle timeout suspended", "record.TestRepairAppliesSuspendedIdleTimeout",
+		skipStatement("model/record#repair", "e.idleTimeout, e.idleExpiresAt = e.context.Suspension.Timeout, 0"),
 	},
 }
