@@ -160,7 +160,7 @@ func newAcknowledgeLossCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "acknowledge-loss",
 		Short: "Clear the status's report of lost data",
-		Long: `After 'roamkv remove --disk-lost --accept-data-loss', the status reports what may have been lost,
+		Long: `After a recovery from too few disks, the status reports what may have been lost,
 and is not healthy. This command removes that report. It recovers nothing.`,
 		Args: cobra.NoArgs,
 	}

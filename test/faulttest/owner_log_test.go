@@ -203,6 +203,8 @@ func TestLogsOutlastCrashOfAllNodesWithOldEmptyAndMissingDisks(t *testing.T) {
 		// A log may wait only if the map names an incarnation or a sync mark that the old disk lacks (L8).
 		if status.Health.BlockedLogs > 0 && !isMapUnchanged {
 			c.removeNode(missing, "--disk-lost")
+			// The leader records a possible loss if it knew of the old disk by then (R23).
+			c.waitUntil("the acknowledgement succeeds", func() bool { return c.pickNode().runBinary("acknowledge-loss") == nil })
 		}
 		written.takeOver(c)
 	})
@@ -324,6 +326,7 @@ func TestLogWithOneCopyWaitsForDeclaration(t *testing.T) {
 			c.removeNode(n, "--disk-lost")
 		}
 		written.takeOver(c)
+		c.acknowledgeDataLoss() // The last holder's disk could have been old (R23).
 	})
 }
 

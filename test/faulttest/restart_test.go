@@ -304,5 +304,6 @@ func TestLostDisksAfterFullOutage(t *testing.T) {
 		for _, n := range lost {
 			c.removeNode(n, "--disk-lost")
 		}
+		c.acknowledgeDataLoss()
 	})
 }

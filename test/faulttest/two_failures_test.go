@@ -300,6 +300,7 @@ func TestDeclarationsOfTwoVotersLoseNoWrite(t *testing.T) {
 		}
 		require.NoError(c.t, declarations.Wait())
 		f.serveEveryKey(c.listRunning(), time.Now())
+		c.acknowledgeDataLoss() // The third disk could have been old (R23).
 		f.retireAfterRepair(lost...)
 	})
 }

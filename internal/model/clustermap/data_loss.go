@@ -80,4 +80,9 @@ func (m *Map) AssessDeclaration(names []string, minRisk LossRisk) (loss DataLoss
 
 // GetLossEpoch returns the epoch of the last map from which on acknowledged writes may be missing, or 0 (M22).
 // It never falls, and an operator's acknowledgement leaves it. Format 6 also raises it when cluster time is stepped back.
-func (m *Map) GetLossEpoch() uint64 { return m.Settings.FeedResetEpoch }
+func (m *Map) GetLossEpoch() uint64 {
+	if m.Settings.FeedResetEpoch == m.Settings.LosslessResetEpoch {
+		return m.Settings.EarlierLossEpoch
+	}
+	return m.Settings.FeedResetEpoch
+}

@@ -39,6 +39,8 @@ func (s *Settings) Code(c *wire.Codec) {
 	}
 	if c.Version() >= wire.Format7 {
 		wire.Uint(c, &s.RestoreID)
+		wire.Uint(c, &s.LosslessResetEpoch)
+		wire.Uint(c, &s.EarlierLossEpoch)
 	}
 }
 
@@ -86,6 +88,9 @@ func (s *Replica) Code(c *wire.Codec) {
 		wire.Bool(c, &s.IsDiscontinued)
 		wire.Uint(c, &s.SyncMark)
 		wire.Uint(c, &s.ReportedEpoch)
+	}
+	if c.Version() >= wire.Format7 {
+		wire.Uint(c, &s.LossRole)
 	}
 }
 

@@ -71,6 +71,9 @@ type Settings struct {
 	DataLoss DataLoss
 	// FeedResetEpoch is that of the last map that invalidated all cursors of the change feed, or 0 (F7).
 	FeedResetEpoch uint64
+	// LosslessResetEpoch is the last FeedResetEpoch that no loss has caused, and
+	// EarlierLossEpoch the result of Map.GetLossEpoch then. Both are 0 before format 7.
+	LosslessResetEpoch, EarlierLossEpoch uint64
 	// Standby is the progress of a mirror, and the promotion (M30, M31).
 	Standby Standby
 	// RestoreID is random, and names the last restore or repair that has begun, or is 0. Overwrites must have it (Q5).
@@ -134,6 +137,9 @@ type Partition struct {
 	PurgeCutoff int64
 	// ChangeFloor is the latest write time of a tombstone that may have been purged (F6). It is 0 before format 6.
 	ChangeFloor int64
+	// LossEpoch is that of the last map from which on the disks may lack acknowledged writes, and LossNumber
+	// is its ConfigNumber until the next copy has finished (R23). Both are 0 before format 7.
+	LossEpoch, LossNumber uint64
 }
 
 // Map is an immutable snapshot. Successive maps share the *Partition values

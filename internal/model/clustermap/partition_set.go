@@ -3,12 +3,22 @@ package clustermap
 import (
 	"bytes"
 	"iter"
+	"slices"
 )
 
 const bitsPerByte = 8
 
 // PartitionSet is an immutable bitmap of partitions. Its zero value is empty.
 type PartitionSet string
+
+// MakePartitionSet returns the set of partitions, which must not be empty.
+func MakePartitionSet(partitions []PartitionID) PartitionSet {
+	bitmap := make([]byte, slices.Max(partitions)/bitsPerByte+1)
+	for _, partition := range partitions {
+		bitmap[partition/bitsPerByte] |= 1 << (partition % bitsPerByte)
+	}
+	return PartitionSet(bitmap)
+}
 
 // MakeComplementSet returns the set of the first partitionCount partitions, less those in excluded.
 func MakeComplementSet(partitionCount int, excluded iter.Seq[PartitionID]) PartitionSet {

@@ -86,4 +86,8 @@ func (t *replicaLists) codeConfiguration(c *wire.Codec, p *Partition) {
 		wire.Uint(c, &p.PurgedConfigNumber)
 		wire.Int(c, &p.ChangeFloor)
 	}
+	if c.Version() >= wire.Format7 {
+		wire.Uint(c, &p.LossEpoch)
+		wire.Uint(c, &p.LossNumber)
+	}
 }

@@ -29,6 +29,8 @@ type Replica struct {
 	SyncMark uint64
 	// ReportedEpoch is one that the process has reported as durable while the partition could not be repaired, or 0 (R8).
 	ReportedEpoch uint64
+	// LossRole is zero before format 7, and in a log (R23).
+	LossRole LossRole
 }
 
 // ReplicaSet lists nodes that have each stored every write that committed while the set was open.
@@ -114,7 +116,7 @@ func (m *Map) predictState(replica *Replica, isStopping map[string]bool) SourceS
 		return SourceAbsent
 	case replica.IsContinuous(member):
 		return SourceContinuous
-	case member.Incarnation == replica.EmptyIncarnation:
+	case member.Incarnation == replica.EmptyIncarnation || replica.LossRole == Void:
 		return SourceOutdated
 	default:
 		return SourceCurrent
@@ -193,7 +195,7 @@ func (p *Partition) GetCopiedSet() []Replica {
 }
 
 // isAbandoned reports whether readers skip set, because an operator has accepted the loss of all its disks and
-// none has returned. A majority set is never skipped, since a declaration of format 5 accepted no such loss.
+// none has returned. A majority set first needs ResolveLostMajority.
 func (m *Map) isAbandoned(set ReplicaSet) bool {
 	return !set.IsMajority && !slices.ContainsFunc(set.Members, func(replica Replica) bool {
 		return !replica.DiskLost || m.predictState(&replica, nil) >= SourceCurrent

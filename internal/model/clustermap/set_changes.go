@@ -78,12 +78,13 @@ func (p *Partition) IsRepairing() bool { return p.IsCopying && !p.IsNew && len(p
 func (p *Partition) FinishCopy() *Partition {
 	next := *p
 	isRepair := p.IsRepairing()
-	if isRepair {
+	if isRepair || p.excludesEarlierDisks() {
 		next.PurgedConfigNumber = p.ConfigNumber
 	}
-	next.ClosedSets, next.IsNew, next.IsCopying = nil, false, false
+	next.ClosedSets, next.IsNew, next.IsCopying, next.LossNumber = nil, false, false, 0
 	next.Voters = slices.Clone(p.Voters)
 	for index := range next.Voters {
+		next.Voters[index].LossRole = NoLossRole
 		if next.Voters[index].SyncMark = 0; isRepair {
 			next.Voters[index].ReportedEpoch = 0
 		}

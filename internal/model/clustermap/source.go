@@ -33,6 +33,9 @@ func (p *Partition) ClassifySource(replica *Replica, source Source) SourceState 
 	if replica.IsContinuous(source.Member) {
 		return SourceContinuous
 	}
+	if replica.LossRole == Void {
+		return SourceOutdated
+	}
 	isCurrent := source.Marks.SyncMark > 0 && source.Marks.SyncMark >= p.CopiedConfigNumber
 	if !isCurrent && !HasReplica(p.GetCopiedSet(), replica.Incarnation) {
 		// A member that has not copied the partition can only show that its disk is not a new one.
@@ -47,18 +50,20 @@ func (p *Partition) ClassifySource(replica *Replica, source Source) SourceState 
 
 // CanReadFrom reports whether sources have every committed write of p between them (R4).
 func (m *Map) CanReadFrom(p *Partition, sources []Source) bool {
-	getState := func(replica *Replica) SourceState {
-		if index := slices.IndexFunc(sources, func(source Source) bool { return source.Member.Name == replica.Name }); index >= 0 {
-			return p.ClassifySource(replica, sources[index])
-		}
-		return min(m.predictState(replica, nil), SourcePending)
-	}
 	for _, set := range p.ListSets() {
+		getState := func(replica *Replica) SourceState {
+			if index := slices.IndexFunc(sources, func(source Source) bool { return source.Member.Name == replica.Name }); index >= 0 {
+				if state := p.ClassifySource(replica, sources[index]); state != SourceOutdated || !m.awaitsLossRecord(set, replica, sources[index].Member) {
+					return state
+				}
+			}
+			return min(m.predictState(replica, nil), SourcePending)
+		}
 		if !m.CanReadSet(set, getState) && !m.isAbandoned(set) {
 			return false
 		}
 	}
-	return true
+	return !m.lacksSurvivor(p, sources)
 }
 
 // IsSoleSource reports whether member is continuous in every set of p, so that a reader needs no other.

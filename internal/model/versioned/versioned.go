@@ -152,7 +152,7 @@ type Source uint8
 const (
 	// Committed is a copy that this owner or the previous one has committed.
 	Committed Source = iota
-	// Loaded is the highest copy in a read quorum, which may not have committed (R4).
+	// Loaded is the highest copy in a read quorum, which may not have committed (R4), or one that the disks may have lost (R24).
 	Loaded
 	// Recovered is the result of a load whose grant had entries of an owner log (L11).
 	Recovered

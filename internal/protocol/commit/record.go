@@ -24,6 +24,8 @@ type dirtyRecord struct {
 	patch   versioned.Patch
 	patched versioned.Version
 	state   sendState
+	// mayLackBase is set from a loss, which may have taken the log with the earlier entries, until the next entry (R24).
+	mayLackBase bool
 	// isScheduled is set while the record is in a flushGroup.
 	isScheduled bool
 	// isAwaited is set once Flush has promised a call of OnCommitted.

@@ -90,6 +90,11 @@ func NewRouter(config Config, logConfig ownerlog.Config, self clustermap.Incarna
 
 // InstallMap follows the Client's. It moves on to the owner's newest log (L7).
 func (r *Router) InstallMap(clusterMap *clustermap.Map) {
+	if r.clusterMap != nil && clusterMap.GetLossEpoch() > r.clusterMap.Epoch {
+		for _, record := range r.records {
+			record.mayLackBase = true
+		}
+	}
 	r.clusterMap, r.zoneRule = clusterMap, clusterMap.GetZoneRule()
 	if r.appender.InstallLogs(clusterMap.ListLogs(r.self)) {
 		r.flushes.expediteAll()
@@ -147,10 +152,10 @@ func (r *Router) isUnbatched(key string) bool {
 
 func (r *Router) appendWrite(record *dirtyRecord, base, copied *versioned.Copy, mayPatch bool) (entryBytes int) {
 	var patch versioned.Patch
-	if mayPatch {
+	if mayPatch && !record.mayLackBase {
 		patch = versioned.MakePatch(base, copied, r.config.AlignValues, copied.CountBytes()/2)
 	}
-	record.patch, record.patched = patch, copied.Version
+	record.patch, record.patched, record.mayLackBase = patch, copied.Version, false
 	now := r.host.Now().Monotonic
 	r.scheduleFlush(record, now)
 	return r.appender.AppendWrite(&record.Record, copied, &patch, now)

@@ -45,6 +45,9 @@ func (shard *Shard) handleHandover(from clustermap.Incarnation, message *lookup.
 	if message.RecentMoves > 0 {
 		e.startContention(shard.now.Monotonic).recentMoves = message.RecentMoves
 	}
+	if shard.rewrites.predatesLoss(e.partition, message.Attempt.ID) {
+		shard.rewrites.markUnstored(e)
+	}
 	shard.setCommitted(e, &message.Copy)
 	if o.purpose == lookup.PurposeAcquire {
 		o.slot.MoveTo(&shard.startPipeline(e).slot)

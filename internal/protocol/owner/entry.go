@@ -31,6 +31,7 @@ type entry struct {
 	// inheritance avoids that too (H22).
 	inheritance session.Inheritance
 	isRemoved   bool
+	storage     storageState
 	key         string
 	sequence    uint64
 	pipeline    *pipeline
@@ -88,7 +89,7 @@ func (shard *Shard) setCommitted(e *entry, copied *versioned.Copy) {
 	shard.memory.countBytes(e, -1)
 	e.requests = e.requests.WithCommitted(copied.Log)
 	e.version, e.deadline, e.holder, e.metadata = copied.Version, copied.Deadline, copied.Holder, copied.Metadata
-	e.readable.store(record.Record(copied.Value), e.isServing())
+	e.readable.store(record.Record(copied.Value), e.isServing() && e.storage == stored)
 	shard.memory.countBytes(e, 1)
 }
 
@@ -111,7 +112,7 @@ func (e *entry) getCommitted() versioned.Copy {
 	}
 }
 
-func (e *entry) publishCommitted() { e.readable.setVisible(e.hasCommitted()) }
+func (e *entry) publishCommitted() { e.readable.setVisible(e.hasCommitted() && e.storage == stored) }
 
 func (e *entry) hasCommitted() bool { return e.version != versioned.Version{} }
 

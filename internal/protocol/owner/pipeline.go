@@ -139,6 +139,9 @@ func (shard *Shard) startPipeline(e *entry) *pipeline {
 	if e.hasCommitted() {
 		e.pipeline.latest.reset(new(e.getCommitted()))
 	}
+	if e.storage == unstored {
+		e.pipeline.markChanged()
+	}
 	shard.pipelines.Add(e.pipeline)
 	e.pipeline.startedAt, e.pipeline.slot.Partition = shard.now.Monotonic, e.partition
 	shard.scheduleCheck(e.pipeline)
@@ -177,6 +180,8 @@ func (p *pipeline) getBase() versioned.Copy {
 
 func (p *pipeline) getBaseSource() versioned.Source {
 	switch {
+	case p.loaded == nil && p.entry.storage != stored:
+		return versioned.Loaded
 	case p.loaded == nil:
 		return versioned.Committed
 	case p.grantedEntries != "":
@@ -274,6 +279,9 @@ func (shard *Shard) advancePipeline(e *entry) {
 		p.sent, p.isDirty, p.processedBytes = &p.sentBuffer, false, 0
 		p.committing, p.uncommitted = p.uncommitted, p.committing
 		p.outsideChanges.markSent()
+		if e.storage == unstored {
+			e.storage = rewriting
+		}
 		shard.stats.Commits++
 		shard.commitOrder.recordSend(p)
 		p.slot.SetBytes(shard.replicator.Commit(e.key, p.getBase(), *p.sent, p.getBaseSource()))
@@ -406,6 +414,9 @@ func (shard *Shard) OnCommitted(key string, version versioned.Version) {
 		return
 	}
 	shard.commitOrder.recordCommit(p)
+	if p.entry.storage == rewriting {
+		p.entry.storage = stored
+	}
 	shard.setCommitted(p.entry, p.sent)
 	// The first replies after a pause may be older than an expulsion.
 	if shard.isProbablyMember() {

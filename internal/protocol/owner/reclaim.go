@@ -117,7 +117,7 @@ func (r *reclaimer) sendReclaims() {
 		visitCount += len(entries)
 		entries = slices.DeleteFunc(entries, func(e *entry) bool {
 			// The next owner must adopt the events in a write (N11).
-			isExcluded := e.handle == nil || e.hasEvents || r.clusterMap.Partitions[next.id].Home == 0
+			isExcluded := e.handle == nil || e.hasEvents || e.storage != stored || r.clusterMap.Partitions[next.id].Home == 0
 			if isExcluded {
 				r.handles.unverified.listEntry(next.former, e)
 			}
@@ -156,6 +156,8 @@ func (r *reclaimer) handleAnswer(message *lookup.ReclaimAnswer) {
 	r.progressAt = r.now.Monotonic
 	// The node's report to a later home has not listed these records (O8).
 	isValid := len(message.Sequences) == len(page.entries) && page.term == r.clusterMap.Partitions[page.id].HomeTerm
+	// The disks may lack a kept copy after a loss, also one of the former incarnation's log (R24).
+	isValid = isValid && r.clusterMap.GetLossEpoch() <= page.former.clusterMap.Epoch
 	prefetchEntries(page.entries)
 	for index, e := range page.entries {
 		switch {

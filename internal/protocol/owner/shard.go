@@ -105,6 +105,7 @@ type Shard struct {
 	steps             stepRunner
 	work              workBudget
 	sweeper           sweeper
+	rewrites          rewriter
 	lastForwardSerial map[forwardStream]uint64
 	drain             *drain
 }
@@ -149,6 +150,7 @@ func (shard *Shard) connectParts(router *events.Router) {
 	}
 	shard.steps = stepRunner{shardState: node, memory: shard.memory, work: &shard.work, sessions: &shard.sessions}
 	shard.sweeper = sweeper{shardState: node, entries: &shard.entries, memory: shard.memory, replicator: shard.replicator, reporter: shard.reporter, owner: shard}
+	shard.rewrites = rewriter{shardState: node, entries: &shard.entries, pipelines: &shard.pipelines, replicator: shard.replicator, owner: shard}
 	shard.tasks = taskTable{shardState: node, locates: map[uint64]*task{}, process: shard.process, stalls: &shard.sessions.stalls}
 	shard.tasks.acquireSum.total, shard.tasks.otherSum.total = &node.shared.pendingAcquireBytes, &node.shared.pendingOtherBytes
 	shard.admitter = admitter{shardState: node, scheduler: shard.scheduler, replicator: shard.replicator, entries: &shard.entries, unverified: &shard.process.unverified}
@@ -217,6 +219,9 @@ func (shard *Shard) InstallMap(next *clustermap.Map) {
 		shard.handles.sweep.expeditePaced()
 		shard.handles.sweep.expediteAfterDepartures(shard.host.GetTimeline())
 	}
+	if len(previous.Members) > 0 {
+		shard.rewrites.markUnstoredEntries(previous)
+	}
 	var changed []clustermap.PartitionID
 	for index, partition := range next.Partitions {
 		if old := previous.Partitions[index]; partition != old && partition.HomeTerm != old.HomeTerm && shard.config.Shard.HasPartition(clustermap.PartitionID(index)) {
@@ -266,6 +271,7 @@ func (shard *Shard) Tick() {
 	shard.home.RetransmitTransfers(shard.now.Monotonic)
 	shard.reporter.SendDueReports(shard.now.Monotonic)
 	shard.home.AuditDirectories(shard.now.Monotonic)
+	shard.rewrites.startRewrites()
 	shard.sweeper.sweepEntries()
 	shard.tickDrain()
 	shard.tickHandles()

@@ -95,6 +95,8 @@ type Input struct {
 	Demotions map[clustermap.Incarnation]clustermap.Demotion
 	// LostDisks names the nodes whose disks an operator declared lost (R8).
 	LostDisks []string
+	// AcceptedLoss has the partitions whose loss an operator has accepted, and the map has yet to record (M22).
+	AcceptedLoss clustermap.PartitionSet
 	// AbsentNodes has the last incarnations of the nodes that have left and may return, latest first (R19).
 	// It is needed only with Removed.
 	AbsentNodes []clustermap.Member
@@ -317,6 +319,7 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	for id, partition := range draft.Partitions {
 		draft.Partitions[id] = recordFacts(draft, partition, p.reports.find(clustermap.PartitionID(id), partition.ConfigNumber), input.LostDisks)
 	}
+	recordLosses(draft, input.AcceptedLoss)
 	p.probations.update(&p.config, draft, now)
 	assignOrphanedHomes(draft, p.probations)
 	if p.layout.update(draft, input) {

@@ -54,6 +54,22 @@ func recordFacts(draft *clustermap.Map, partition *clustermap.Partition, report 
 	return draft.DiscontinueExpelled(partition)
 }
 
+// recordLosses follows recordFacts, so the map that lets readers do without some writes also says so (R23).
+func recordLosses(draft *clustermap.Map, accepted clustermap.PartitionSet) {
+	loss := &draft.Settings.DataLoss
+	accepted = accepted.Union(loss.Partitions)
+	var lost []clustermap.PartitionID
+	for index, partition := range draft.Partitions {
+		id, needsAcknowledgement := clustermap.PartitionID(index), false
+		if draft.Partitions[id], needsAcknowledgement = draft.RecordLoss(draft.ResolveLostMajority(partition, accepted.Contains(id))); needsAcknowledgement {
+			lost = append(lost, id)
+		}
+	}
+	if lost != nil {
+		loss.Partitions, loss.Epoch = loss.Partitions.Union(clustermap.MakePartitionSet(lost)), draft.Epoch
+	}
+}
+
 // reviseSets makes the changes to a partition that cannot wait for their turn. While it lacks
 // sources it makes none, because each node that starts after an outage would add a set.
 func (l *layout) reviseSets(draft *clustermap.Map, id int, input *Input) *clustermap.Partition {

@@ -221,6 +221,7 @@ func (c *testCluster) commit() {
 func (c *testCluster) finishReconfiguration() {
 	c.installEverywhere()
 	for ticks := 0; ticks < 10_000 && !c.canCommit(); ticks++ {
+		c.markEmptyDisks()
 		c.runFor(tickInterval, allPackets)
 	}
 	c.commit()

@@ -100,10 +100,10 @@ func (v *Voter) updateFirstProcess() {
 	}
 }
 
-// hasMissedPurge reports whether the store may have a record whose tombstone the others have purged (R6).
+// hasMissedPurge reports whether the store may have a record whose tombstone the others have purged (R6), or that they have lost (R23).
 func (v *Voter) hasMissedPurge(partition clustermap.PartitionID) bool {
 	configuration := v.clusterMap.Partitions[partition]
-	return configuration.HasSets && v.store.GetSyncMark(uint32(partition))&^erasedFlag < configuration.PurgedConfigNumber
+	return configuration.HasSets && v.store.GetSyncMark(uint32(partition))&^erasedFlag < configuration.GetMinSyncMark(v.member.Name)
 }
 
 // getHeader is Store.GetHeader, except that stale data counts as absent.

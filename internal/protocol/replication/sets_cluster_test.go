@@ -55,6 +55,20 @@ func (c *testCluster) copySets() {
 	c.finishReconfiguration()
 }
 
+// markEmptyDisks applies the reports of empty disks as the leader does, and installs the result (R8, R23).
+func (c *testCluster) markEmptyDisks() {
+	for _, node := range c.nodes {
+		for index := range c.getMap().Partitions {
+			id, p := clustermap.PartitionID(index), c.getMap().Partitions[index]
+			if marked := c.getMap().MarkEmptyDisk(p, node.member.Incarnation); p.HasSets && marked != p && node.reports[id] == (syncReport{p.ConfigNumber, true}) {
+				marked, _ = c.getMap().RecordLoss(marked)
+				c.applyDelta(clustermap.Delta{Partitions: []clustermap.PartitionChange{{ID: id, Partition: *marked}}})
+				c.installEverywhere()
+			}
+		}
+	}
+}
+
 // crash stops and expels the named nodes.
 func (c *testCluster) crash(names string) {
 	for _, name := range strings.Split(names, "") {

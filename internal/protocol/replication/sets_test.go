@@ -105,6 +105,8 @@ func TestLastCurrentDiskSufficesOnceOthersHaveAnsweredOrAreLost(t *testing.T) {
 		return c.getMap().MarkLostDisks(p, []string{"c"})
 	})
 	c.installEverywhere()
+	c.requireLoadWaits("abd") // The map has yet to show that writes may be lost (R23).
+	c.markEmptyDisks()
 	c.requireLoadWaits("ad")
 	c.requireLoaded("abd", "value")
 }

@@ -61,7 +61,7 @@ func (r *Reporter) ListClusterProblems(view *ClusterView) (problems []Problem) {
 	}
 	if loss := view.Map.Settings.DataLoss; !loss.IsZero() {
 		problems = append(problems, Problem{
-			IsCritical: true, Cause: fmt.Sprint("disks were declared lost with --accept-data-loss, so the cluster may have lost ", loss),
+			IsCritical: true, Cause: fmt.Sprint("too few disks remained after others were emptied or declared lost, so the cluster may have lost ", loss),
 			Repair: "check the records, or restore a backup into a new cluster; then run 'roamkv acknowledge-loss'",
 		})
 	}

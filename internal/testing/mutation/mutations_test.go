@@ -36,6 +36,7 @@ var allMutations = slices.Concat(
 	coordinatorMutations,
 	creationMutations,
 	declarationMutations,
+	lossMutations,
 	demotionMutations,
 	diskMutations,
 	ephemeralMutations,

@@ -79,6 +79,9 @@ func (a *attempt) checkLoss(lost *owner.Handle) {
 		(a.history.hasRelease(held) || a.history.mayHaveEnded(a.operation, held, clientapi.TakenOver)) {
 		return // A purged record no longer has the reason for which its token ended.
 	}
+	if _, mayBeLost := p.cluster.invariants.losableCommits[held.key]; reason == clientapi.Expired && mayBeLost {
+		return
+	}
 	if !a.history.mayHaveEnded(a.operation, held, reason) && (reason != clientapi.Drained || !p.core.IsDraining()) {
 		p.cluster.fail("H6: a handle ended by %v without that cause: %v", reason, a.operation)
 	}

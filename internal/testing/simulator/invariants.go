@@ -49,6 +49,8 @@ type invariants struct {
 	eventVersions map[clientapi.Event]versioned.Version
 	// commits has the highest committed version of each key.
 	commits map[string]versioned.Header
+	// losableCommits has those whose disks a script has destroyed.
+	losableCommits map[string]versioned.Header
 	// releasedSequences has the highest sequence under which each key has left a busy owner.
 	releasedSequences map[string]uint64
 	// loadedSequences has the highest sequence under which each key was loaded.

@@ -119,7 +119,11 @@ func (v *invariants) checkAllReplicas() {
 
 // checkReplicas asserts that every read quorum of live voters would load the
 // last commit of key or a later write, unless an owner log has it (P1).
-func (v *invariants) checkReplicas(key string) { v.checkReadQuorums("P1", key, v.commits[key].Version) }
+func (v *invariants) checkReplicas(key string) {
+	if committed := v.commits[key]; committed != v.losableCommits[key] {
+		v.checkReadQuorums("P1", key, committed.Version)
+	}
+}
 
 func (v *invariants) checkReadQuorums(rule, key string, version versioned.Version) {
 	if outdated := v.listOutdatedQuorum(key, version); outdated != nil {

@@ -23,7 +23,7 @@ func TestDeclaredDiskThatHasReturnedIsAwaitedAgain(t *testing.T) {
 		for _, n := range voters[1:] {
 			require.NoError(t, s.declareDiskLost(s.findLeader(), n))
 		}
-		require.True(t, s.invariants.newest.Settings.DataLoss.IsZero())
+		require.Zero(t, s.counters["declarations that accept a loss"])
 		s.stopNode(returning, false)
 		resumeCopies()
 		s.runFor(40 * lease)
@@ -48,7 +48,7 @@ func TestDeclaredHolderThatHasReturnedProvidesTail(t *testing.T) {
 			require.NoError(t, s.declareDiskLost(s.findLeader(), n))
 		}
 
-		require.True(t, s.invariants.newest.Settings.DataLoss.IsZero())
+		require.Zero(t, s.counters["declarations that accept a loss"])
 		s.requireValue(2)
 	})
 }

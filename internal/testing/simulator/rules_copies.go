@@ -35,6 +35,16 @@ func newCopyRules(p *process) *copyRules {
 	return &copyRules{p, map[configurationID][]comparison{}, map[numberedVersion]bool{}, map[numberedVersion][]clustermap.Incarnation{}}
 }
 
+// isExcludedByLoss reports whether erasure removes data from before a loss, which no set counts on (R23).
+func (r *copyRules) isExcludedByLoss(configuration *clustermap.Partition, erasure *storeMutation) bool {
+	for replica := range configuration.ListReplicas() {
+		if replica.Name == r.node.name && replica.LossRole != clustermap.NoLossRole && replica.LossRole != clustermap.Void {
+			return false
+		}
+	}
+	return erasure.previousSyncMark&^erasedFlag < configuration.LossNumber
+}
+
 func (r *copyRules) checkStep(s *step) {
 	if s.received != nil {
 		r.recordFrame(s.received)
@@ -46,7 +56,7 @@ func (r *copyRules) checkStep(s *step) {
 		configuration := s.after.installed.Partitions[mutation.partition]
 		switch {
 		case s.erasesPartition(mutation.partition) && (mutation.isRemoval || mutation.isErasure()):
-			if mutation.isErasure() && mutation.previousSyncMark&^erasedFlag >= configuration.PurgedConfigNumber {
+			if mutation.isErasure() && mutation.previousSyncMark&^erasedFlag >= configuration.PurgedConfigNumber && !r.isExcludedByLoss(configuration, &mutation) {
 				r.failRule("R6", "erased partition %d, although it has missed no purge", mutation.partition)
 			}
 		case configuration.HasSets && mutation.key == "":

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/membership/member"
 )
 
@@ -24,7 +25,14 @@ func (l *Leader) listLostDisks() (names []string) {
 	}
 	if !loss.IsZero() {
 		l.member.Logger.Warn("an operator has accepted the loss of data", "nodes", names, "loss", loss.String())
-		l.settings.unrecordedLoss = l.settings.unrecordedLoss.Add(loss)
+	}
+	if names != nil {
+		possible := l.getMap().AssessDeclaration(names, clustermap.LossIfDiskIsOld)
+		if l.getMap().GetFormatVersion() >= wire.Format7 {
+			// The last disk's process may only be cut off. The planner records the loss if it has restarted (R23).
+			possible.Partitions = loss.Partitions
+		}
+		l.settings.unrecordedLoss = l.settings.unrecordedLoss.Add(possible)
 	}
 	return names
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 )
 
@@ -16,8 +17,13 @@ func (l *Leader) updateFeed(next *clustermap.Settings, delta *clustermap.Delta) 
 		return
 	}
 	hasAcceptedLoss, isSteppingBack := next.DataLoss.Epoch > current.Epoch, next.FeedResetEpoch < l.settings.requiredResetEpoch
-	if hasAcceptedLoss || isSteppingBack || mayLoseUnsyncedWrites(current, delta) {
+	hasLoss := hasAcceptedLoss || mayLoseUnsyncedWrites(current, delta) ||
+		slices.ContainsFunc(delta.Partitions, func(change clustermap.PartitionChange) bool { return change.Partition.LossEpoch > current.Epoch })
+	if hasLoss || isSteppingBack {
 		next.FeedResetEpoch = current.Epoch + 1
+	}
+	if isSteppingBack && !hasLoss && current.GetFormatVersion() >= wire.Format7 {
+		next.LosslessResetEpoch, next.EarlierLossEpoch = next.FeedResetEpoch, current.GetLossEpoch()
 	}
 	if isSteppingBack {
 		clearChangeFloors(current, delta)

@@ -152,6 +152,7 @@ func (l *Leader) proposeMapChange() {
 		// The assessment of a declaration must not count on a member that the same change removes (M22).
 		input.LostDisks = l.listLostDisks()
 	}
+	input.AcceptedLoss = l.settings.unrecordedLoss.Partitions
 	input.Joiners, input.IsOverloaded, input.Demotions = l.listJoiners(), l.IsOverloaded(), l.listDemotionChanges()
 	input.Unconfirmed = l.leases.detector.ListUnconfirmed(l.getTableTime(), l.getLeaseDuration())
 	input.RaftQuorumSize = clustermap.WriteQuorumSize(len(l.coordinator.State.Coordinators.Current.ListRaftVoters()))

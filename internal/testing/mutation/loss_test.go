@@ -1,0 +1,47 @@
+package mutation
+
+// lossMutations remove the parts of R23 and R24.
+var lossMutations = []mutation{
+	{
+		"R23 one restarted disk is no possible loss",
+		"simulator.TestDeclarationBesideOneRestartedDiskIsRecordedAsPossibleLoss simulator.TestEmptyAndOldDiskInSetOfTwoAreRecordedAsPossibleLoss",
+		forceFalse("model/clustermap", "m.reliesOnOneDisk(set)"),
+	},
+	{
+		"R23 readers do not wait for the record", "replication.TestLastCurrentDiskSufficesOnceOthersHaveAnsweredOrAreLost",
+		forceFalse("model/clustermap", "m.awaitsLossRecord(set, replica, sources[index].Member)"),
+	},
+	{
+		"R23 a declared disk that returns before the copy keeps its data", "simulator.TestDeclaredDiskThatReturnsRevivesNoRecord",
+		forceFalse("model/clustermap", "hasAbandonedSet && replica.DiskLost"),
+	},
+	{
+		"R23 a declared disk that returns after the copy keeps its data", "simulator.TestDeclaredDiskThatReturnsRevivesNoRecord",
+		forceFalse("model/clustermap", "p.excludesEarlierDisks()"),
+	},
+	{
+		"R23 readers omit a disk that has data from before the loss", "replication.TestLoadAfterLossAwaitsEveryDiskThatKeepsItsData",
+		forceFalse("model/clustermap", "m.lacksSurvivor(p, sources)"),
+	},
+	{
+		"R23 a majority set is never skipped", "simulator.TestPartitionThatLostItsDisksInFormat5ServesAgain",
+		forceTrue("model/clustermap", "len(p.ClosedSets) == 0 || !p.ClosedSets[0].IsMajority"),
+	},
+	{
+		"R24 owners ignore a loss",
+		"simulator.TestLoggedWriteAfterAcceptedLossNeedsNoLostBase simulator.TestLoggedWriteAfterLossOfUnsyncedWritesNeedsNoLostBase simulator.TestRecordIsNotReadUntilItIsStoredAgain",
+		skipStatement("protocol/owner", "shard.rewrites.markUnstoredEntries(previous)"),
+	},
+	{
+		"R24 idle records are not rewritten", "simulator.TestOwnerStoresItsRecordsAgainAfterLoss",
+		skipStatement("protocol/owner", "shard.rewrites.startRewrites()"),
+	},
+	{
+		"R24 a handover from before the loss counts as stored", "simulator.TestRaceHandoverCrossesLoss",
+		forceFalse("protocol/owner", "shard.rewrites.predatesLoss(e.partition, message.Attempt.ID)"),
+	},
+	{
+		"R24 a record is reclaimed across a loss", "simulator.TestRecordIsNotReclaimedAcrossLoss",
+		forceTrue("protocol/owner", "r.clusterMap.GetLossEpoch() <= page.former.clusterMap.Epoch"),
+	},
+}
