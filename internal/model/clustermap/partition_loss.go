@@ -47,7 +47,8 @@ func (m *Map) RecordLoss(p *Partition) (recorded *Partition, needsAcknowledgemen
 			continue
 		case m.reliesOnOneDisk(set) && m.CanRead(p):
 			needsAcknowledgement = true
-		case !m.Settings.MemoryDurability || set.IsMajority || len(set.Members) < ReplicaCount:
+		case m.Settings.MemoryDurability && !set.IsMajority && len(set.Members) >= ReplicaCount:
+		default:
 			continue
 		}
 		affected = append(affected, set.Members)

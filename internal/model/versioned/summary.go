@@ -10,6 +10,8 @@ import (
 type Summary struct {
 	// KeyCount includes the tombstones.
 	KeyCount, TombstoneCount int32
+	// UnconfirmedCount is the number of copies whose Time is UnconfirmedTime.
+	UnconfirmedCount int32
 	// Digest is the sum of HashVersion over the copies, with a seed of 0.
 	Digest uint64
 	// NewestTime is at least the Time of every copy. A subtraction does not lower it.
@@ -22,7 +24,15 @@ func (s *Summary) CountCopy(keyHash uint64, header *Header, sign int) {
 	if header.Tombstone {
 		s.TombstoneCount += int32(sign)
 	}
+	if header.Time == UnconfirmedTime {
+		s.UnconfirmedCount += int32(sign)
+	}
 	s.Digest += uint64(sign) * HashVersion(keyHash, header.Version, 0)
+}
+
+// HasChangeAfter reports whether the change feed may have to return a copy to a reader that has passed time (F5).
+func (s Summary) HasChangeAfter(time int64) bool {
+	return s.NewestTime > time || s.UnconfirmedCount > 0
 }
 
 // HashVersion identifies one copy, since a version names one value for ever (R1).

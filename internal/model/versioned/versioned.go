@@ -53,6 +53,9 @@ type Header struct {
 	Tombstone bool
 }
 
+// UnconfirmedTime is the Header.Time of a copy that may never have committed. It is in every window of the change feed (F8).
+const UnconfirmedTime = -1
+
 // A Holder has one of these layouts:
 //
 //	 62  61  60                  32 31                    0

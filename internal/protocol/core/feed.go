@@ -87,9 +87,11 @@ func (c *Core) deliverFeedMessage(header wire.Header, message wire.Message) (isF
 // describeAtOwner is readFromOwner for a key that has changed (F4).
 func (s *pageScan) describeAtOwner(key string, scanned versioned.Header) {
 	read, describe := &ownerRead{scan: s, isMatch: true, pendingCount: 1}, new(owner.Describe)
-	read.entry.Key = key
+	if read.entry.Key = key; scanned.Time == versioned.UnconfirmedTime {
+		describe.Unconfirmed = scanned.Version
+	}
 	read.submitRequest(describe, func(*owner.Request) bool {
-		if read.entry.Copy = describe.Result.Copy; describe.Result.Version == scanned.Version && scanned.Time != 0 {
+		if read.entry.Copy = describe.Result.Copy; describe.Result.Version == scanned.Version && scanned.Time > 0 {
 			read.entry.Copy.Time = scanned.Time
 		}
 		return true

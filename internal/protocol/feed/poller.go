@@ -60,11 +60,35 @@ type closePoll struct {
 }
 
 type surveyPoll struct {
-	id        uint64
-	awaited   []clustermap.Incarnation
-	unchanged clustermap.PartitionSet
-	deadline  time.Duration
-	done      func(clustermap.PartitionSet)
+	id uint64
+	// clusterMap is that of the requests.
+	clusterMap   *clustermap.Map
+	awaitedCount int
+	answers      map[clustermap.Incarnation]clustermap.PartitionSet
+	deadline     time.Duration
+	done         func(clustermap.PartitionSet)
+}
+
+// listUnchanged returns the partitions in which no voter has a write in the window, and one of them has every commit.
+// A single voter's answer would let the round pass a write that has reached only another (F8).
+func (s *surveyPoll) listUnchanged(current *clustermap.Map) clustermap.PartitionSet {
+	return clustermap.MakeComplementSet(len(current.Partitions), func(yield func(clustermap.PartitionID) bool) {
+		for index, partition := range current.Partitions {
+			id := clustermap.PartitionID(index)
+			isUnchanged := partition.ConfigNumber == s.clusterMap.Partitions[id].ConfigNumber && hasSoleSource(s.clusterMap, partition) &&
+				!slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool { return !s.answers[voter.Incarnation].Contains(id) })
+			if !isUnchanged && !yield(id) {
+				return
+			}
+		}
+	})
+}
+
+func hasSoleSource(clusterMap *clustermap.Map, partition *clustermap.Partition) bool {
+	return slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool {
+		member := clusterMap.FindMember(voter.Incarnation)
+		return member != nil && partition.IsSoleSource(member)
+	})
 }
 
 // NewPoller returns the Poller of one incarnation.
@@ -90,33 +114,21 @@ func (p *Poller) CloseTime(timeout time.Duration, done func(Closure, error)) {
 // Survey finds partitions without a write after the given time (F5). It calls done exactly once, which must not call the Poller.
 func (p *Poller) Survey(partitions Range, after int64, done func(unchanged clustermap.PartitionSet)) {
 	p.lastID++
-	survey := &surveyPoll{id: p.lastID, deadline: p.host.Now().Monotonic + surveyTimeout, done: done}
+	survey := &surveyPoll{
+		id: p.lastID, clusterMap: p.clusterMap, answers: map[clustermap.Incarnation]clustermap.PartitionSet{},
+		deadline: p.host.Now().Monotonic + surveyTimeout, done: done,
+	}
 	isAsked := map[clustermap.Incarnation]bool{}
 	for _, partition := range p.clusterMap.Partitions[partitions.First:partitions.End] {
-		if voter := p.selectSurveyed(partition, isAsked); voter != 0 {
-			isAsked[voter], survey.awaited = true, append(survey.awaited, voter)
-			p.host.Send(voter, wire.DataLane, &SurveyRequest{ID: survey.id, Partitions: partitions, After: after})
+		for index := range partition.Voters {
+			if voter := partition.Voters[index].Incarnation; !isAsked[voter] && p.clusterMap.IsMember(voter) {
+				isAsked[voter] = true
+				p.host.Send(voter, wire.DataLane, &SurveyRequest{ID: survey.id, Partitions: partitions, After: after})
+			}
 		}
 	}
-	p.surveys = append(p.surveys, survey)
+	survey.awaitedCount, p.surveys = len(isAsked), append(p.surveys, survey)
 	p.Tick()
-}
-
-// selectSurveyed returns a voter that can answer for partition, or 0 if there is none or one is asked already.
-func (p *Poller) selectSurveyed(partition *clustermap.Partition, isAsked map[clustermap.Incarnation]bool) (selected clustermap.Incarnation) {
-	for index := range partition.Voters {
-		voter := partition.Voters[index].Incarnation
-		if isAsked[voter] && len(partition.ClosedSets) == 0 {
-			return 0
-		}
-		if member := p.clusterMap.FindMember(voter); selected == 0 && member != nil && partition.IsSoleSource(member) {
-			selected = voter
-		}
-	}
-	if isAsked[selected] {
-		return 0
-	}
-	return selected
 }
 
 // HandleReply takes a member's answer.
@@ -131,8 +143,7 @@ func (p *Poller) HandleReply(from clustermap.Incarnation, reply *Reply) {
 	}
 	for _, survey := range p.surveys {
 		if survey.id == reply.ID {
-			survey.awaited = slices.DeleteFunc(survey.awaited, func(voter clustermap.Incarnation) bool { return voter == from })
-			if survey.unchanged = survey.unchanged.Union(reply.Unchanged); len(survey.awaited) == 0 {
+			if survey.answers[from] = reply.Unchanged; len(survey.answers) == survey.awaitedCount {
 				p.Tick()
 			}
 			return
@@ -154,9 +165,9 @@ func (p *Poller) Tick() {
 	now := p.host.Now().Monotonic
 	p.closes = slices.DeleteFunc(p.closes, func(poll *closePoll) bool { return p.advanceClose(poll, now) })
 	p.surveys = slices.DeleteFunc(p.surveys, func(survey *surveyPoll) bool {
-		isFinished := len(survey.awaited) == 0 || now >= survey.deadline
+		isFinished := len(survey.answers) == survey.awaitedCount || now >= survey.deadline
 		if isFinished {
-			survey.done(survey.unchanged)
+			survey.done(survey.listUnchanged(p.clusterMap))
 		}
 		return isFinished
 	})
@@ -196,7 +207,7 @@ func (p *Poller) Close() {
 		poll.done(Closure{}, errCloseIncomplete)
 	}
 	for _, survey := range p.surveys {
-		survey.done(survey.unchanged)
+		survey.done("")
 	}
 	p.closes, p.surveys = nil, nil
 }

@@ -224,7 +224,7 @@ func formatTime(unixMilliseconds int64) string {
 }
 
 func (r *Read) reportReset() error {
-	return r.reportGap("the cluster may have lost writes since, or its time was stepped back")
+	return r.reportGap("the cluster may have lost or recovered writes since, or its time was stepped back")
 }
 
 func (r *Read) reportGap(reason string) error {

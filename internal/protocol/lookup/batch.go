@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -30,6 +31,8 @@ type Call struct {
 	MaxResultBytes int
 	// IsDescribe asks for the record's state for the change feed, which replaces the Outcome (F4). Format 5 lacks it.
 	IsDescribe bool
+	// Unconfirmed is that of owner.Describe. It needs format 7.
+	Unconfirmed versioned.Version
 }
 
 // Code implements wire.Codable.
@@ -49,6 +52,9 @@ func (m *Call) Code(c *wire.Codec) {
 	if m.Detached.Code(c); c.Version() >= 6 {
 		wire.Int(c, &m.MaxResultBytes)
 		wire.Bool(c, &m.IsDescribe)
+	}
+	if m.IsDescribe && c.Version() >= wire.Format7 {
+		m.Unconfirmed.Code(c)
 	}
 }
 

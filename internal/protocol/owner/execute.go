@@ -43,7 +43,7 @@ func (shard *Shard) executeTask(p *pipeline, t *task) error {
 	case *detachToken:
 		return convertStatus(shard.sessions.detachToken(p, payload.detachment), request, &shard.config)
 	case *Describe:
-		payload.Result = shard.describeState(p)
+		payload.Result = shard.describeState(p, payload.Unconfirmed)
 		return nil
 	case *Acknowledge:
 		t.inDoubt = true
@@ -74,7 +74,7 @@ func (shard *Shard) executeTask(p *pipeline, t *task) error {
 // executeCall runs a forwarded request, and returns its encoded outcome.
 func (shard *Shard) executeCall(p *pipeline, c *lookup.Call) string {
 	if c.IsDescribe {
-		return shard.encodeString(new(shard.describeState(p)))
+		return shard.encodeString(new(shard.describeState(p, c.Unconfirmed)))
 	}
 	p.entry.countUse()
 	if c.Detached.Token != 0 {

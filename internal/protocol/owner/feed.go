@@ -30,6 +30,8 @@ func (shard *Shard) CloseTime(closedTime int64) (isClosed bool) {
 
 // Describe reads the committed state of a record for the change feed, and does not move it (F4).
 type Describe struct {
+	// Unconfirmed, if not zero, is a version that voters have marked. An owner that has it writes the record again (F8).
+	Unconfirmed versioned.Version
 	// Result has no request log, and of the metadata only the token. Its Time is that which a write would get.
 	Result DescribedCopy
 }
@@ -45,8 +47,11 @@ func (d *DescribedCopy) Code(c *wire.Codec) {
 	wire.Int(c, &d.Time)
 }
 
-func (shard *Shard) describeState(p *pipeline) DescribedCopy {
+func (shard *Shard) describeState(p *pipeline, unconfirmed versioned.Version) DescribedCopy {
 	s := &p.latest
+	if s.version == unconfirmed {
+		p.markChanged()
+	}
 	// Decoding s itself would make its next write encode the metadata again.
 	stored := &s.decoded
 	if !s.isDecoded {

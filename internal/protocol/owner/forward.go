@@ -68,7 +68,7 @@ func makeCall(request *Request) lookup.Call {
 	case *Acknowledge:
 		return lookup.Call{Acknowledged: payload.ID}
 	case *Describe:
-		return lookup.Call{IsDescribe: true}
+		return lookup.Call{IsDescribe: true, Unconfirmed: payload.Unconfirmed}
 	case *detachToken:
 		return lookup.Call{Detached: payload.detachment}
 	}

@@ -24,7 +24,7 @@ func (w *TimeWindow) Code(c *wire.Codec) {
 func (w TimeWindow) IsZero() bool { return w == TimeWindow{} }
 
 func (w TimeWindow) contains(writeTime int64) bool {
-	return w.IsZero() || w.After < writeTime && writeTime < w.Before
+	return w.IsZero() || writeTime == versioned.UnconfirmedTime || w.After < writeTime && writeTime < w.Before
 }
 
 // A partition lists a write for every keysPerRecentChange of its keys, and at least minRecentChanges. A reader
@@ -71,7 +71,7 @@ func (v *Voter) visitCandidates(request *ScanRequest, visit func(string, version
 		state.recentChanges = &recentChanges{completeAfter: summary.NewestTime}
 	}
 	recent := state.recentChanges
-	if recent.maxCount = max(int(summary.KeyCount)/keysPerRecentChange, minRecentChanges); request.Changes.After < recent.completeAfter {
+	if recent.maxCount = max(int(summary.KeyCount)/keysPerRecentChange, minRecentChanges); request.Changes.After < recent.completeAfter || summary.UnconfirmedCount > 0 {
 		v.store.Range(partition, visit)
 		return
 	}
@@ -89,14 +89,15 @@ func (v *Voter) visitCandidates(request *ScanRequest, visit func(string, version
 	}
 }
 
-// ListUnchangedPartitions returns those from first to before end, of any shard, of which this node
-// has every committed write, and none after the given time (F5).
+// ListUnchangedPartitions returns those from first to before end, of any shard, of which this node is a voter,
+// and has no write after the given time. Before format 7 it must also have every committed write (F5).
 func (v *Voter) ListUnchangedPartitions(first, end clustermap.PartitionID, after int64) clustermap.PartitionSet {
 	return clustermap.MakeComplementSet(len(v.partitions), func(yield func(clustermap.PartitionID) bool) {
 		for index, configuration := range v.clusterMap.Partitions {
 			partition := clustermap.PartitionID(index)
 			hasNoChange := first <= partition && partition < end && configuration.IsPlaced() &&
-				configuration.IsSoleSource(v.member) && v.store.GetSummary(uint32(partition)).NewestTime <= after
+				(configuration.IsSoleSource(v.member) || v.clusterMap.HasUnconfirmedCopies() && clustermap.HasReplica(configuration.Voters, v.self)) &&
+				!v.store.GetSummary(uint32(partition)).HasChangeAfter(after)
 			if !hasNoChange && !yield(partition) {
 				return
 			}

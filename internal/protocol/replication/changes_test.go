@@ -99,8 +99,11 @@ func TestScanOfChangesDoubtsClosedSetWithoutSoleSource(t *testing.T) {
 	require.Len(t, page.Doubtful, 1)
 }
 
+// A poller of format 6 takes any one answer.
 func TestOnlyVoterWithEveryWriteReportsPartitionAsUnchanged(t *testing.T) {
-	c := newSetCluster(t)
+	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, FormatVersion: 6}, "abcdop")
+	c.openSet("abc")
+	c.finishReconfiguration()
 	c.write("abc", "key", makeTimedCopy(1, 10))
 	c.switchSet("abd")
 	isUnchanged := func(name string, after int64) bool {

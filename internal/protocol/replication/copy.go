@@ -66,6 +66,7 @@ type fetch struct {
 	source clustermap.Incarnation
 	// keepsLocal is set if the local copy is known to be a source's copy too.
 	keepsLocal bool
+	evidence   orphanEvidence
 }
 
 func (v *Voter) newCopyTask(partition clustermap.PartitionID) *copyTask {
@@ -95,7 +96,8 @@ func (v *Voter) hasEnoughReplies(task *copyTask, replies []sourceReply) bool {
 	case configuration.IsRepairing():
 		return len(replies) == len(task.peers)
 	}
-	return v.clusterMap.CanReadFrom(task.configuration, append(v.listReplySources(replies), v.makeSource(task.partition)))
+	sources := append(v.listReplySources(replies), v.makeSource(task.partition))
+	return v.clusterMap.CanReadFrom(task.configuration, sources) && !v.awaitsOrphanEvidence(task, sources)
 }
 
 func (v *Voter) listReplySources(replies []sourceReply) (sources []clustermap.Source) {
@@ -127,7 +129,7 @@ func (v *Voter) stepCopy(task *copyTask) {
 	switch page := &task.page; {
 	case !page.compared:
 		v.beginComparison(task)
-	case len(page.fetches) > 0 && page.hadHealthySources && !v.clusterMap.IsHealthyVoter(page.fetches[0].source):
+	case len(page.fetches) > 0 && page.hadHealthySources && page.fetches[0].source != v.self && !v.clusterMap.IsHealthyVoter(page.fetches[0].source):
 		// A source with slow reads sends a few copies in time for each fetch, and so never times out.
 		task.page = copyPage{}
 		v.beginComparison(task)
@@ -237,12 +239,13 @@ func (v *Voter) finishComparison(task *copyTask) {
 	}
 	highest := selectHighestVersions(replies, page.lastHash, keepsLocal)
 	v.copies.budget.spend(len(highest))
-	v.findLocalOrphans(task, replies, highest)
+	localOrphans := v.findOrphans(task, replies, highest)
 	if slices.Contains(keepsLocal, false) {
 		v.removeUnlistedKeys(task, highest, keepsLocal)
 	}
 	page.fetches = slices.DeleteFunc(highest, func(candidate fetch) bool { return !v.needsCopy(task, candidate) })
 	slices.SortStableFunc(page.fetches, func(a, b fetch) int { return cmp.Compare(a.source, b.source) })
+	page.fetches = append(page.fetches, localOrphans...)
 }
 
 // selectHighestVersions returns, in key order, the highest listed version of
@@ -310,18 +313,19 @@ func (v *Voter) handleFetchReply(from clustermap.Incarnation, reply *FetchReply)
 	byteCount := 0
 	for index := range reply.Entries {
 		entry, fetched := &reply.Entries[index], task.page.fetches[index]
+		isMarked := v.markOrphan(task, fetched, entry)
 		// Both the source and this node may have accepted writes since the comparison.
 		fetched.Version = entry.Copy.Version
-		if v.needsCopy(task, fetched) {
-			_, found := v.store.GetHeader(uint32(task.partition), entry.Key)
+		if held, found := v.store.GetHeader(uint32(task.partition), entry.Key); fetched.source == v.self {
+			if isMarked && held.Version == fetched.Version {
+				v.putCopy(task.partition, entry.Key, entry.Copy)
+			}
+		} else if v.needsCopy(task, fetched) {
 			v.putCopy(task.partition, entry.Key, entry.Copy)
 			v.trackExpiry(task.partition, entry.Copy.Header)
 			v.trackStoredCopy(task.partition, entry.Key)
 			v.partitions[task.partition].recentChanges.add(entry.Key, entry.Copy.Time)
 			v.unsettled.recordSequence(task.partition, entry.Key, entry.Copy.Version.Sequence, !found)
-			if task.configuration.IsRepairing() {
-				v.recordOrphan(entry.Key, entry.Copy.Header)
-			}
 		}
 		byteCount += entry.countBytes()
 		v.stats.FetchedCopies++

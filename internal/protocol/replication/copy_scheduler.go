@@ -138,6 +138,7 @@ func (v *Voter) writeSyncMark(task *copyTask) {
 	if !task.configuration.HasSets || task.configuration.IsRepairing() {
 		v.copies.budget.spend(v.listTombstones(task.partition, number))
 	}
+	v.copies.budget.spend(v.recordUnconfirmedCopies(task.partition))
 	v.store.SetSyncMark(uint32(task.partition), number)
 	v.stats.CopiedPartitions++
 	v.copies.unsynced = append(v.copies.unsynced, unsyncedMark{partition: task.partition, number: number, position: v.store.Position()})

@@ -51,7 +51,7 @@ func (v *Voter) listTombstones(partition clustermap.PartitionID, number uint64) 
 	var tombstones []KeyVersion
 	v.store.Range(uint32(partition), func(key string, header versioned.Header) bool {
 		cost++
-		if header.Tombstone && header.Holder == 0 && header.Deadline <= maxDeadline && header.Time <= changeFloor {
+		if header.Tombstone && header.Holder == 0 && header.Deadline <= maxDeadline && header.Time <= changeFloor && header.Time != versioned.UnconfirmedTime {
 			tombstones = append(tombstones, KeyVersion{Key: key, Version: header.Version})
 		}
 		return true

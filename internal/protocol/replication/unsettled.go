@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
 // unsettledCopies tracks the copies of a Voter that may yet be lost or replaced by an
@@ -138,7 +139,7 @@ func (v *Voter) listUnsettledKeys(partition clustermap.PartitionID, entries []En
 		key, sequence := entries[index].Key, entries[index].Copy.Version.Sequence
 		isUnsynced := unsynced[key] || u.inheritedPosition > 0
 		isLate := reconfigured.mayContain(key)
-		if isUnsynced || isLate && !v.clusterMap.Partitions[partition].HasSets || loads != nil && loads.sequences[key] > sequence || withValues && v.storesLaterSequence(partition, key, sequence) {
+		if isUnsynced || entries[index].Copy.Time == versioned.UnconfirmedTime || isLate && !v.clusterMap.Partitions[partition].HasSets || loads != nil && loads.sequences[key] > sequence || withValues && v.storesLaterSequence(partition, key, sequence) {
 			keys = append(keys, key)
 		} else if isLate {
 			lateKeys = append(lateKeys, key)

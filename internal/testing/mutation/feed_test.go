@@ -19,12 +19,33 @@ var feedMutations = []mutation{
 		append(forceFalse("protocol/feed#checkRequest", "!current.HasWriteTimes()"), forceFalse("protocol/core#CloseTime", "!plane.view.clusterMap.HasWriteTimes()")...),
 	},
 	{
-		"F8 a restarted voter keeps its orphans", "simulator.TestFeedAgreesWithScanAfterOrphanAndRoll",
-		replaceText("protocol/replication", "v.findLocalOrphans(task, replies, highest)", ""),
+		"F8 a restarted voter does not mark its orphans", "simulator.TestFeedReturnsOrphanWhoseVoterIsOnlySource",
+		forceFalse("protocol/replication#handleFetchReply", "isMarked && held.Version == fetched.Version"),
 	},
 	{
-		"F8 a repair spreads an orphan without a hint", "simulator.TestFeedReturnsOrphanThatRepairHasSpread",
-		forceFalse("protocol/replication#handleFetchReply", "task.configuration.IsRepairing()"),
+		"F8 no copy is marked", "simulator.TestFeedReturnsOrphanWhoseHintsAreLost simulator.TestFeedReturnsOrphanAfterPowerLosses",
+		skipStatement("protocol/replication#markOrphan", "header.Time = versioned.UnconfirmedTime"),
+	},
+	{
+		"F8 a copy does without the voter that is in all sets", "replication.TestCopyMarksVersionThatVoterOfAllSetsLacks",
+		forceFalse("protocol/replication", "v.awaitsOrphanEvidence(task, sources)"),
+	},
+	{
+		"F8 a marked tombstone is purged", "replication.TestUnconfirmedTombstoneIsNotPurged",
+		forceTrue("protocol/replication#listTombstones", "header.Time != versioned.UnconfirmedTime"),
+	},
+	{
+		"F8 an owner leaves the mark", "simulator.TestOwnerRewritesCopyThatIsMarkedAsUnconfirmed",
+		forceFalse("protocol/owner", "s.version == unconfirmed"),
+	},
+	{
+		"F8 a copy without evidence keeps the cursors", "simulator.TestCopyWithoutDisksThatFeedHasReadIsGap",
+		forceFalse("protocol/membership/leader", "maySpreadOrphans(current, delta)"),
+	},
+	{
+		"F5 one voter's answer suffices", "simulator.TestRoundFindsOrphanOnAnyVoter",
+		replaceText("protocol/feed", "!slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool { return !s.answers",
+			"slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool { return s.answers"),
 	},
 	{
 		"F2 a time is closed while a write is in flight", "simulator.TestRaceWriteIsInFlightWhileRoundBegins",

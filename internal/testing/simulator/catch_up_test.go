@@ -24,6 +24,8 @@ func TestOldDisksInTurnBesideAbsentVoterLoseNoWrite(t *testing.T) {
 				s.execute(absent.process, &operation{key: key, action: actionIncrement})
 				clear(s.invariants.commits) // The check of the voters' disks assumes at most one bad one.
 				resumeCopies := s.network.addCut(&cut{sources: s.nodes, targets: s.nodes, kind: replication.KindFetchReply})
+				// The old disk makes the write look like an orphan, whose write-back would bring it to that disk too (F8).
+				resumeLoads := s.network.addCut(&cut{sources: s.nodes, targets: s.nodes, kind: replication.KindLoadRequest})
 				if s.cutPower(absent, first); losesPower {
 					s.cutPower(second)
 					s.startNode(second)
@@ -37,6 +39,7 @@ func TestOldDisksInTurnBesideAbsentVoterLoseNoWrite(t *testing.T) {
 				resumeCopies()
 				s.await("readiness", first.process.core.IsReady)
 				require.NotEmpty(t, s.getPartition(key).ClosedSets, "readiness must not wait for the substitute")
+				resumeLoads()
 				s.cutPower(first, second)
 				second.disk = secondDisk
 				s.startNode(first)

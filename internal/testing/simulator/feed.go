@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/feed"
 )
@@ -89,6 +90,7 @@ func (r *feedReader) readPage(p *process, count int, timeout time.Duration, then
 		for key, header := range r.invariants.commits {
 			start.expected[key] = header.Version
 		}
+		r.expectSpreadVersions(start.expected)
 	}
 	var read *feed.Read
 	advance := func() {
@@ -155,6 +157,30 @@ func (r *feedReader) checkPage(p *process, start feedPosition, page *feed.Page, 
 		next.expected, r.roundCount = nil, r.roundCount+1
 	}
 	r.position = next
+}
+
+// expectSpreadVersions adds each version that all voters hold, which a scan would return even if it never committed (F8).
+func (r *feedReader) expectSpreadVersions(expected map[string]versioned.Version) {
+	newest := r.invariants.newest
+	// An earlier format marks nothing, and only the end of a copy may reset the cursors.
+	for _, earlier := range r.invariants.maps {
+		if !earlier.HasUnconfirmedCopies() {
+			return
+		}
+	}
+	for stored, copied := range r.invariants.versions {
+		partition := newest.Partitions[newest.HashKey(stored.Key)]
+		if len(partition.ClosedSets) == 0 && !copied.Tombstone && !slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool {
+			p := r.invariants.incarnations[voter.Incarnation]
+			if p == nil || p.isDead {
+				return true
+			}
+			held, _ := p.disk.getHeader(newest, stored.Key)
+			return held.Version != stored.Version
+		}) {
+			expected[stored.Key] = selectHigher(expected[stored.Key], stored.Version)
+		}
+	}
 }
 
 func selectHigher(a, b versioned.Version) versioned.Version {

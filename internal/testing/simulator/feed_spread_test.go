@@ -1,14 +1,17 @@
 package simulator
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/feed"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 const orphanKey = "key"
@@ -80,11 +83,111 @@ func TestFeedReturnsOrphanThatRepairHasSpread(t *testing.T) {
 func TestFeedReturnsOrphanWhoseHintsAreLost(t *testing.T) {
 	runWithOrphan(t, 20, func(s *script, writer *node) {
 		s.startNode(writer)
-		s.network.intercept = func(sent *packet) bool { return sent.getKind() == replication.KindLoadRequest }
+		s.dropLoads()
 		s.await("a repair", func() bool { return s.haveEqualVersions(orphanKey) })
 		s.runFor(60 * s.settings.leaseDuration)
-	}, func(t *testing.T, scanned, changed any) {
-		knownissue.ExpectFailure(t, "K1420", func(t knownissue.T) { require.Equal(t, scanned, changed) })
+	}, requireEqualValues)
+}
+
+// dropLoads makes every hint fail.
+func (s *script) dropLoads() {
+	s.network.intercept = func(sent *packet) bool { return sent.getKind() == replication.KindLoadRequest }
+}
+
+// K1420: the marks are on the disks, and hold back the purge of a tombstone.
+func TestFeedReturnsOrphanAfterPowerLosses(t *testing.T) {
+	runWithOrphan(t, 20, func(s *script, writer *node) {
+		s.startNode(writer)
+		s.dropLoads()
+		s.await("a repair", func() bool { return s.haveEqualVersions(orphanKey) })
+		for range 2 {
+			s.runFor(5 * s.settings.leaseDuration)
+			s.cutPower(s.nodes...)
+			s.startNodes()
+			s.awaitHealth()
+		}
+	}, requireEqualValues)
+}
+
+// K1420: the writer's disk is the only source of the later voters, which cannot tell the write from a committed one.
+func TestFeedReturnsOrphanWhoseVoterIsOnlySource(t *testing.T) {
+	runWithOrphan(t, 0, func(s *script, writer *node) {
+		s.startNode(writer)
+		s.dropLoads()
+		s.awaitHealth()
+		others := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == writer })
+		for _, n := range others {
+			s.stopNode(n, false)
+			n.disk.replicas = newEmptyDisk().replicas
+		}
+		s.startNodes()
+		s.awaitHealth()
+	}, requireEqualValues)
+}
+
+// K1420: the voter that has the write keeps running. A round that asked only another voter would pass it.
+func TestRoundFindsOrphanOnAnyVoter(t *testing.T) {
+	for voterIndex := range fullCopyCount {
+		t.Run(fmt.Sprint("voter ", voterIndex), func(t *testing.T) {
+			runOnHealthyCluster(t, withLongRetention(newStaticSettings(7)), func(s *script) {
+				voters, r := s.listVoters(orphanKey), s.openFeed(s.findLeader())
+				writer := s.listOthers(voters...)[0]
+				s.execute(writer.process, &operation{key: orphanKey, action: actionIncrement})
+				require.EqualValues(t, 1, r.readValue(orphanKey))
+				s.network.intercept = func(sent *packet) bool {
+					return sent.getKind() == replication.KindWriteRequest && sent.source == writer && sent.getRecipient() != voters[voterIndex].process.core.Self()
+				}
+				s.startOperation(writer, &operation{key: orphanKey, action: actionIncrement})
+				s.runFor(s.settings.leaseDuration / 4)
+				s.cutPower(writer)
+				s.awaitExpulsion(writer)
+				changed := r.readValue(orphanKey)
+
+				for _, n := range voters {
+					held, _ := n.disk.getHeader(s.invariants.newest, orphanKey)
+					require.Equal(t, s.invariants.commits[orphanKey].Version, held.Version)
+				}
+				require.Equal(t, s.scanValue(s.findLeader(), orphanKey), changed)
+			})
+		})
+	}
+}
+
+// F8: an old disk makes a committed copy look like an orphan. Its owner ends the mark, or each round would return it.
+func TestOwnerRewritesCopyThatIsMarkedAsUnconfirmed(t *testing.T) {
+	runOnHealthyCluster(t, withLongRetention(newStaticSettings(7)), func(s *script) {
+		voters, r := s.listVoters(orphanKey), s.openFeed(s.findLeader())
+		s.acquireAndIncrement(s.listOthers(voters...)[0], orphanKey)
+		require.EqualValues(t, 1, r.readValue(orphanKey))
+		store, partition := voters[0].disk.replicas, uint32(s.invariants.newest.HashKey(orphanKey))
+		marked, _, err := store.Get(partition, orphanKey)
+		require.NoError(t, err)
+		marked.Time = versioned.UnconfirmedTime
+		store.Put(partition, orphanKey, marked)
+
+		require.EqualValues(t, 1, r.readValue(orphanKey))
+		require.Zero(t, store.GetSummary(partition).UnconfirmedCount)
+	})
+}
+
+// F8: the only voter that a round could read is lost, and the others return with a write that it lacked.
+func TestCopyWithoutDisksThatFeedHasReadIsGap(t *testing.T) {
+	runWithPlainVoters(t, withLongRetention(newStaticSettings(9)), func(s *script, _ string, voters []*node) {
+		r := s.openFeed(s.findLeader())
+		resumeCopies := s.network.addCut(&cut{sources: s.nodes, targets: s.nodes, kind: replication.KindCompareReply})
+		s.cutPower(voters[:2]...)
+		s.runFor(10 * s.settings.leaseDuration)
+		require.NoError(t, r.readRound())
+		s.loseNodes(voters[2:])
+		s.awaitExpulsion(voters[2])
+		s.startNode(voters[0])
+		s.startNode(voters[1])
+		resumeCopies()
+		s.awaitHealth()
+		s.runFor(s.settings.leaseDuration)
+
+		require.ErrorIs(t, r.readRound(), feed.ErrGap)
+		require.Zero(t, s.invariants.newest.GetLossEpoch())
 	})
 }
 

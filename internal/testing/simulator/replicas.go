@@ -37,8 +37,10 @@ func (s observedStore) SetSyncMark(partition uint32, number uint64) {
 }
 
 func (s observedStore) Put(partition uint32, key string, copied versioned.Copy) {
+	held, _ := s.GetHeader(partition, key)
 	s.Store.Put(partition, key, copied)
 	s.recordCopy(partition, key, copied)
+	s.step.mutations[len(s.step.mutations)-1].keepsVersion = held.Version == copied.Version
 	s.checkValue(partition, key)
 }
 
@@ -85,7 +87,7 @@ func (s observedStore) checkValue(partition uint32, key string) {
 func (v *invariants) recordVersion(key string, held versioned.Copy) {
 	stored := &recordVersion{Copy: held}
 	first := storeIfAbsent(v.versions, replication.KeyVersion{Key: key, Version: held.Version}, stored)
-	if first.Time == 0 || held.Time == 0 { // Format 5 omits it.
+	if min(first.Time, held.Time) <= 0 { // Format 5 omits it, and a mark replaces it (F8).
 		first.Time = max(first.Time, held.Time)
 		held.Time = first.Time
 	}

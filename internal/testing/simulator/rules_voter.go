@@ -40,7 +40,7 @@ func (r *voterRules) checkStep(s *step) {
 		clear(r.loadSequences)
 	}
 	for _, mutation := range s.mutations {
-		if mutation.isRemoval {
+		if mutation.isRemoval || mutation.keepsVersion {
 			mutation.position = 0 // Unless this process stored the copy, it was durable at the start.
 		}
 		storeIfAbsent(r.positions, replication.KeyVersion{Key: mutation.key, Version: mutation.header.Version}, mutation.position)

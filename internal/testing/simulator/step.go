@@ -70,9 +70,11 @@ type processState struct {
 
 // storeMutation changes the copy of key or, if that is empty, the sync mark.
 type storeMutation struct {
-	partition clustermap.PartitionID
-	position  uint64
-	key       string
+	// keepsVersion is set if the store had that version already (F8).
+	keepsVersion bool
+	partition    clustermap.PartitionID
+	position     uint64
+	key          string
 	// header is that of the stored or removed copy.
 	header                     versioned.Header
 	isRemoval                  bool

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 )
 
@@ -19,11 +18,10 @@ func (l *Leader) updateFeed(next *clustermap.Settings, delta *clustermap.Delta) 
 	hasAcceptedLoss, isSteppingBack := next.DataLoss.Epoch > current.Epoch, next.FeedResetEpoch < l.settings.requiredResetEpoch
 	hasLoss := hasAcceptedLoss || mayLoseUnsyncedWrites(current, delta) ||
 		slices.ContainsFunc(delta.Partitions, func(change clustermap.PartitionChange) bool { return change.Partition.LossEpoch > current.Epoch })
-	if hasLoss || isSteppingBack {
+	if hasLoss {
 		next.FeedResetEpoch = current.Epoch + 1
-	}
-	if isSteppingBack && !hasLoss && current.GetFormatVersion() >= wire.Format7 {
-		next.LosslessResetEpoch, next.EarlierLossEpoch = next.FeedResetEpoch, current.GetLossEpoch()
+	} else if isSteppingBack || maySpreadOrphans(current, delta) {
+		next.ResetFeed(current, current.Epoch+1)
 	}
 	if isSteppingBack {
 		clearChangeFloors(current, delta)
@@ -49,6 +47,14 @@ func clearChangeFloors(current *clustermap.Map, delta *clustermap.Delta) {
 		changes[index].Partition.ChangeFloor = 0
 	}
 	delta.Partitions = changes
+}
+
+// maySpreadOrphans reports whether delta ends a copy that could not tell all orphans from committed writes (F8).
+func maySpreadOrphans(current *clustermap.Map, delta *clustermap.Delta) bool {
+	return slices.ContainsFunc(delta.Partitions, func(change clustermap.PartitionChange) bool {
+		copied := current.Partitions[change.ID]
+		return change.Partition.CopiedConfigNumber != copied.CopiedConfigNumber && current.MayHideOrphans(copied)
+	})
 }
 
 // mayLoseUnsyncedWrites reports whether delta removes the last member of a replica set or of a log, with memory durability.
