@@ -53,7 +53,7 @@ func (c *client) RunCommand(line []string) {
 		err = found.run(c, arguments, options)
 	}
 	if err != nil {
-		c.transaction.handleError(found)
+		c.handleRefusal(found, line, err)
 		c.GetWriter().WriteErrors(err, options.errorCount)
 	}
 }

@@ -4,6 +4,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/frontend/access/accesstest"
 	"github.com/roamkv/roamkv/internal/frontend/resp/conn"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/runtime/node"
@@ -64,4 +67,16 @@ func TestRepeatAfterInvalidWatchIsNoConflictWhileFirstAttemptCanApply(t *testing
 		requireTransactionReply(delayed, increment, []any{int64(1)})
 		requireTransactionReply(repeating, increment, []any{int64(1)})
 	}
+}
+
+func TestForbiddenWatchFailsOnlyTransactionOfItsPipeline(t *testing.T) {
+	policy, _ := accesstest.FollowUsers(t, accesstest.FormatUser("user", "write", `"own:"`))
+	client := connectUser(t, startSingleNode(t, conn.Config{Access: policy}), "user")
+	client.RequireError("WATCH foreign", "NOPERM")
+	requireTransactionReply(client, "INCR own:1", []any{int64(1)})
+
+	client.SendCommands("WATCH foreign", "MULTI", "INCR own:1", "EXEC")
+	require.Equal(t, resptest.NullArray{}, client.ReceiveElements(4)[3])
+	client.RequireError("WATCH foreign own:1", "NOPERM")
+	requireTransactionReply(client, "INCR own:1", resptest.NullArray{})
 }

@@ -59,13 +59,23 @@ type transaction struct {
 	size        int
 }
 
+// handleRefusal treats a WATCH of one forbidden key as a failed one, whose conflict a client that has read the error does not inherit.
+func (c *client) handleRefusal(refused *command, line []string, err error) {
+	if refused == watchCommand && !c.transaction.isOpen && len(line) == 2 && strings.HasPrefix(err.Error(), "NOPERM ") {
+		c.WaitUntilIdle()
+		c.transaction.markWatchFailed(c.GetBatchCount())
+	} else {
+		c.transaction.handleError(refused)
+	}
+}
+
 // handleError records that a command, which is nil if unknown, was refused.
 func (t *transaction) handleError(refused *command) {
 	switch {
 	case t.isOpen && refused == execCommand:
 		*t = transaction{}
 	case t.isOpen:
-		t.isAborted, t.invocations = true, nil
+		t.isAborted, t.invocations, t.size = true, nil, 0
 	case refused == watchCommand:
 		t.markWatchFailed(math.MaxUint64)
 	}
@@ -177,7 +187,9 @@ func (c *client) queueInTransaction(found *command, arguments []string, options 
 	if found.name == queuedUnwatch.name {
 		found = queuedUnwatch
 	}
-	t.size += codec.MeasureArguments(arguments)
+	if !t.isAborted { // An aborted transaction keeps no command.
+		t.size += codec.MeasureArguments(arguments)
+	}
 	switch {
 	case found.run != nil && found.name != acquireName:
 		return newTransactionError(found.name)

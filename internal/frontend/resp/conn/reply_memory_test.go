@@ -121,3 +121,16 @@ func TestWaitingCommandEndsWhenRepliesBehindItExhaustBudget(t *testing.T) {
 	}
 	requireEmptyBudgetAfterClose(t, server)
 }
+
+func TestAbortedTransactionIsNotCharged(t *testing.T) {
+	const valueBytes, commandCount = 500_000, 40
+	server := startSingleNode(t, Config{StallTimeout: longStallTimeout})
+	client := resptest.ConnectClient(t, server)
+	client.RequireReply("MULTI", resptest.OKReply)
+	for range commandCount {
+		client.SendRaw(resptest.EncodeCommand("SET", "key", strings.Repeat("x", valueBytes)))
+		client.ReceiveReply()
+	}
+	require.Eventually(t, func() bool { return server.Stats().MemoryBytes < 4*valueBytes }, testcluster.Timeout, testcluster.PollInterval)
+	client.RequireError("EXEC", "EXECABORT")
+}
