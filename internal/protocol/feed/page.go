@@ -47,6 +47,8 @@ type pageBuilder struct {
 	scans []*partitionScan
 	// nextPartition follows those of scans.
 	nextPartition clustermap.PartitionID
+	// excludedBytes is the size of the entries that were read, but are outside scope.
+	excludedBytes int
 }
 
 // planScans returns the partitions to scan next, or none if the page is complete.
@@ -68,7 +70,7 @@ func (b *pageBuilder) planScans() (planned []*partitionScan) {
 	if fill > 0 {
 		count = min(count, 1+int(float64(len(b.scans))*(targetFill-fill)/fill))
 	}
-	for ; b.skipUnchanged() && len(planned) < min(count, maxScanCount); b.nextPartition++ {
+	for ; b.skipUnchanged() && len(planned) < min(count, b.getMaxScanCount()); b.nextPartition++ {
 		scan := &partitionScan{partition: b.nextPartition}
 		if scan.partition == b.start.partition {
 			scan.afterKey = b.start.lastKey
@@ -77,6 +79,14 @@ func (b *pageBuilder) planScans() (planned []*partitionScan) {
 	}
 	b.scans = append(b.scans, planned...)
 	return planned
+}
+
+// getMaxScanCount limits a batch of scans to about a page of the entries that addEntry discards.
+func (b *pageBuilder) getMaxScanCount() int {
+	if b.excludedBytes == 0 {
+		return maxScanCount
+	}
+	return min(maxScanCount, 1+len(b.scans)*FullPageBytes/b.excludedBytes)
 }
 
 // skipUnchanged advances nextPartition to one that may have changed, and reports whether there is any.
@@ -117,7 +127,11 @@ func (b *pageBuilder) addEntry(scan *partitionScan, entry *replication.Entry, cu
 	// A scan cannot start after the empty key.
 	isReturned := b.start.hasKey && scan.partition == b.start.partition && entry.Key <= b.start.lastKey
 	// An owner describes a key that nobody has written without a time (F1).
-	if isReturned || entry.Copy.Time == 0 || !b.scope.ContainsKey(entry.Key) {
+	if isReturned || entry.Copy.Time == 0 {
+		return nil
+	}
+	if !b.scope.ContainsKey(entry.Key) {
+		b.excludedBytes += len(entry.Key) + len(entry.Copy.Value)
 		return nil
 	}
 	token, err := owner.DecodeToken(entry.Copy.Metadata)
@@ -149,9 +163,9 @@ func (b *pageBuilder) takeChanges(next *cursor) (changes []Change, partitionCoun
 			} else {
 				next.partition, next.hasKey, next.lastKey = scan.partition, true, change.Key
 			}
-			return changes, 1 + int(float64(scanIndex)*targetFill)
+			return changes, min(1+int(float64(scanIndex)*targetFill), b.getMaxScanCount())
 		}
 	}
 	next.moveToPartition(b.nextPartition)
-	return changes, int(float64(len(b.scans)) * targetFill / max(b.measureFill(len(changes), byteCount), minFill))
+	return changes, min(int(float64(len(b.scans))*targetFill/max(b.measureFill(len(changes), byteCount), minFill)), b.getMaxScanCount())
 }

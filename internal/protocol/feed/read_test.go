@@ -226,3 +226,20 @@ func TestFormat6HasOnlyCursorsOfFirstFormat(t *testing.T) {
 	_, page := readRound(t, host, Request{Prefix: "a", Scope: clientapi.NewKeyScope("a")})
 	require.Equal(t, takeCursor(t, host), page.Next)
 }
+
+// Two prefixes without a common part make the voters send the values of all keys.
+func TestBatchOfScansIsLimitedByValuesOutsideScope(t *testing.T) {
+	page := pageBuilder{start: &cursor{partitions: Range{End: 1024}}, scope: clientapi.NewKeyScope("billing:", "invoice:"), maxCount: MaxCount}
+	excluded := replication.Entry{Key: "media:1", Copy: versioned.Copy{Header: versioned.Header{Time: 1}, Value: strings.Repeat("x", FullPageBytes/4)}}
+	scanCount := 0
+	for planned := page.planScans(); len(planned) > 0; planned = page.planScans() {
+		require.LessOrEqual(t, len(planned), initialScanCount)
+		for _, scan := range planned {
+			scan.result, scanCount = &replication.ScanPage{Entries: []replication.Entry{excluded}, Done: true}, scanCount+1
+		}
+		require.NoError(t, page.addResults(nil))
+	}
+	require.Equal(t, 1024, scanCount)
+	_, nextCount := page.takeChanges(new(cursor))
+	require.LessOrEqual(t, nextCount, initialScanCount)
+}
