@@ -3,12 +3,16 @@ package main
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -147,4 +151,23 @@ func TestLargestDurationsAndSizesDoNotOverflow(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, ":1\r\n", reply)
 	require.NotContains(t, served.terminate(t), "deadline exceeded")
+}
+
+// The node sizes its pollers and workers by GOMAXPROCS once it has its data directory.
+func TestProcessorsAreNotScaledDuringSlowStart(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	node := createSingleNode(t)
+	node.requireService(t, startProcess(t, node.serveArguments...))
+	const processorCount = 8
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
+	var exitCode atomic.Int32
+	go func() {
+		exitCode.Store(int32(runCommand(t.Context(), node.serveArguments, nil, io.Discard, io.Discard)))
+	}()
+
+	minCount := processorCount
+	for ; exitCode.Load() == 0; time.Sleep(testcluster.PollInterval) {
+		minCount = min(minCount, runtime.GOMAXPROCS(0))
+	}
+	require.Equal(t, processorCount, minCount)
 }

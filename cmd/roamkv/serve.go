@@ -43,7 +43,6 @@ func newServeCommand() *cobra.Command {
 		// The command's context ends at the first signal, and a drain continues after it.
 		ctx, stopScaling := context.WithCancel(context.WithoutCancel(command.Context()))
 		defer stopScaling()
-		go daemon.ScaleProcessors(ctx)
 		go daemon.ScaleGCPercent(ctx)
 		return daemon.Run(settings, getBuildInfo().Version, settings.NewLogger(command.ErrOrStderr()), signals)
 	}

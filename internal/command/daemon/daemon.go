@@ -60,6 +60,10 @@ func Run(settings Settings, version string, logger *slog.Logger, signals <-chan 
 	if err != nil {
 		return err
 	}
+	// The node has now sized its pollers and workers by the initial GOMAXPROCS.
+	scalingContext, stopScaling := context.WithCancel(context.Background())
+	defer stopScaling()
+	go ScaleProcessors(scalingContext)
 	internal := node.From(started)
 	d := &daemon{
 		settings:       settings,
