@@ -74,6 +74,7 @@ func printStatus(output io.Writer, overview *admin.Overview) error {
 	addSection(rows, status.Absent, "DOWN ZONE SINCE CONTACT", func(absence admin.Absence) []any {
 		return []any{absence.Name, absence.Zone, formatTime(absence.Time), absence.Contact}
 	})
+	addSection(rows, status.Stopped, "STOPPED ZONE SINCE", func(stop admin.Departure) []any { return []any{stop.Name, stop.Zone, formatTime(stop.Time)} })
 	if len(status.Nodes) > maxNodesOnScreen {
 		rows.addRow()
 		addSummary(rows, overview)
@@ -115,6 +116,8 @@ func addSummary(rows table, overview *admin.Overview) {
 
 func describeRedundancy(toleratedFailures int) string {
 	switch toleratedFailures {
+	case admin.UnreportedFailures:
+		return "not reported by this node's release"
 	case 0:
 		return "the loss of one more node can lose acknowledged writes"
 	case 1:

@@ -1,9 +1,9 @@
 # K1608: a drained node that has become ephemeral cannot restart after a roll
 
-State: open
+State: fixed
 
 - **Found by** a model, as a tester of 581ae35d.
 - **Symptom.** It exits with "is the name of a stable node" (M27). `roamkv remove` permits one start. By the code, that lasts until a day after the drain.
 - **Cause.** `historyLog.recordDepartures` and `adoptHistory` delete a name from `removed` when any member has it, even an ephemeral one. The drain's departure then counts as a stable node that may return.
-- **Proposed fix,** untried. Ignore ephemeral members in both functions.
-- **Test.** None. It has not been written.
+- **Fix.** Both functions ignore ephemeral members. It costs nothing.
+- **Test.** `TestEphemeralNamesakeOfDrainedNodeCausesNoAbsence`.

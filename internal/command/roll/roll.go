@@ -42,7 +42,8 @@ type Roll struct {
 
 	// CompletedBatches has the batches that RunBatches has restarted.
 	CompletedBatches []Batch
-	// zoneByName has every stable node of Zones that the latest status lists, as a member or as absent. It lacks a removed node.
+	// zoneByName has every stable node of Zones that the latest status lists, as a member, absent or stopped.
+	// It also has a stopped node whose zone is unknown, and lacks a removed node.
 	zoneByName map[string]string
 }
 
@@ -92,9 +93,12 @@ func (r *Roll) planFurtherBatches(status admin.Status, planned []Batch) (batches
 func (r *Roll) recordNodes(status admin.Status) {
 	r.zoneByName = map[string]string{}
 	recordNode := func(name, zone string) {
-		if len(r.Zones) == 0 || slices.Contains(r.Zones, zone) {
+		if len(r.Zones) == 0 || zone == "" || slices.Contains(r.Zones, zone) {
 			r.zoneByName[name] = zone
 		}
+	}
+	for _, stop := range status.Stopped {
+		recordNode(stop.Name, stop.Zone)
 	}
 	for _, absence := range status.Absent {
 		recordNode(absence.Name, absence.Zone)
@@ -144,9 +148,15 @@ func (r *Roll) describeContinuation(remaining []Batch) string {
 	}
 	var flags []string
 	for _, batch := range remaining {
+		if batch.Zone == "" {
+			continue
+		}
 		if flag := fmt.Sprintf("--zone %q", batch.Zone); !slices.Contains(flags, flag) {
 			flags = append(flags, flag)
 		}
+	}
+	if len(flags) == 0 {
+		return "to continue the roll, repeat it for the zones of those nodes"
 	}
 	return "to continue the roll, repeat it with " + strings.Join(flags, " ")
 }

@@ -94,7 +94,7 @@ func TestRollCoversNodeThatWasAbsentAtItsStart(t *testing.T) {
 	for _, doesReturn := range []bool{true, false} {
 		c := newFakeCluster()
 		allNodes := c.status.Nodes
-		c.status.Nodes, c.status.Absent = allNodes[1:], []admin.Absence{{Departure: admin.Departure{Name: "a1"}, Zone: "a"}}
+		c.status.Nodes, c.status.Absent = allNodes[1:], []admin.Absence{{Departure: admin.Departure{Name: "a1", Zone: "a"}}}
 		roll := Roll{Cluster: c, MaxNodeCount: 1, BatchTimeout: time.Minute, ShowProgress: func(string) {}, RestartNode: func(_ context.Context, member admin.Member) error {
 			c.restarted = append(c.restarted, member.Name)
 			c.status.FindMember(member.Name).Report = newReport(true, time.Now())
@@ -118,7 +118,7 @@ func TestRollCoversNodeThatWasAbsentAtItsStart(t *testing.T) {
 
 func TestRollOmitsNodeThatIsRemovedMeanwhile(t *testing.T) {
 	c := newFakeCluster()
-	c.status.Absent = []admin.Absence{{Departure: admin.Departure{Name: "c1"}, Zone: "c"}}
+	c.status.Absent = []admin.Absence{{Departure: admin.Departure{Name: "c1", Zone: "c"}}}
 	roll := Roll{Cluster: c, BatchTimeout: time.Minute, ShowProgress: func(string) {}, RestartNode: func(_ context.Context, member admin.Member) error {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -169,5 +169,24 @@ func TestRollOmitsPlannedNodeOnlyIfItIsRemoved(t *testing.T) {
 			require.Equal(t, test.expectedNames, c.restarted, name)
 			require.Len(t, roll.CompletedBatches, len(test.expectedNames), name)
 		})
+	}
+}
+
+func TestContinuedRollFailsForStoppedNodeOfItsZones(t *testing.T) {
+	for zone, isOmitted := range map[string]bool{"a": false, "b": true, "": true} {
+		c := newFakeCluster()
+		c.status.Stopped = []admin.Departure{{Name: "stopped", Zone: zone}}
+		roll := Roll{Cluster: c, Zones: []string{"b"}, MaxNodeCount: 1, BatchTimeout: time.Minute, ShowProgress: func(string) {}, RestartNode: func(_ context.Context, member admin.Member) error {
+			c.status.FindMember(member.Name).Report = newReport(true, time.Now())
+			return nil
+		}}
+		batches, err := roll.PlanBatches(t.Context())
+		require.NoError(t, err)
+
+		if err := roll.RunBatches(t.Context(), batches); isOmitted {
+			require.ErrorContains(t, err, "not restarted: stopped")
+		} else {
+			require.NoError(t, err)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 func listAbsences(recorded []Absence, view *monitor.ClusterView, coordinators []clustermap.Coordinator) []Absence {
 	byName := map[string]Absence{}
 	addNode := func(name, zone, address string) {
-		byName[name] = Absence{Departure: Departure{Name: name, Reason: clustermap.ReasonSilent.String()}, Zone: zone, Address: address}
+		byName[name] = Absence{Departure: Departure{Name: name, Reason: clustermap.ReasonSilent.String(), Zone: zone}, Address: address}
 	}
 	addReplica := func(replica clustermap.Replica) {
 		if !replica.DiskLost && !view.Map.IsMember(replica.Incarnation) {
@@ -39,8 +40,8 @@ func listAbsences(recorded []Absence, view *monitor.ClusterView, coordinators []
 	}
 	for _, member := range view.Map.Members {
 		if delete(byName, member.Name); view.IsSilent(member.Incarnation) {
-			departure := Departure{member.Name, clustermap.ReasonSilent.String(), view.SilentSince[member.Incarnation]}
-			byName[member.Name] = Absence{Departure: departure, Zone: member.Zone, Address: member.Address}
+			departure := Departure{member.Name, clustermap.ReasonSilent.String(), member.Zone, view.SilentSince[member.Incarnation]}
+			byName[member.Name] = Absence{Departure: departure, Address: member.Address}
 		}
 	}
 	absences := slices.AppendSeq([]Absence{}, maps.Values(byName))
@@ -74,4 +75,17 @@ func describeAbsences(absences []Absence, health node.Health) monitor.Problem {
 	}
 	problem.Cause = "not running: " + monitor.FormatNames(problem.Nodes)
 	return problem
+}
+
+// listFormatDelays has a problem if only the stopped nodes may lack a newer format (M12).
+func listFormatDelays(stopped []Departure, current *clustermap.Map) []monitor.Problem {
+	if len(stopped) == 0 || slices.ContainsFunc(current.Members, func(member clustermap.Member) bool { return member.MaxFormatVersion <= current.GetFormatVersion() }) {
+		return nil
+	}
+	problem := monitor.Problem{Repair: "start each with this release, or run 'roamkv remove NODE' if it is permanently gone"}
+	for _, stop := range stopped {
+		problem.Nodes = append(problem.Nodes, stop.Name)
+	}
+	problem.Cause = fmt.Sprintf("format %d may stay for a day, because these nodes are stopped: %s", current.GetFormatVersion(), monitor.FormatNames(problem.Nodes))
+	return []monitor.Problem{problem}
 }

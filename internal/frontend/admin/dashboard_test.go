@@ -67,8 +67,36 @@ func TestDashboardQueriesReturnSeriesOfRealMetrics(t *testing.T) {
 		})
 	}
 	for _, query := range listDashboardQueries(t) {
-		checks = append(checks, map[string]any{"expr": query, "eval_time": "1m", "exp_samples": []any{map[string]any{"labels": "{}", "value": 1}}})
+		checks = append(checks, buildCheck(query, 1))
 	}
+	requirePromQLResults(t, promtool, series, checks)
+}
+
+func TestDashboardIgnoresNodeWithoutLease(t *testing.T) {
+	var series, checks []any
+	// Each metric has the value of a member, and that of a node that is cut off or has not joined.
+	for name, values := range map[string][2]int{
+		"lease_valid": {1, 0}, "cluster_healthy": {1, 0}, "tolerated_failures": {2, 0}, "members": {3, 4},
+		"partitions_unavailable": {0, 1}, "partitions_degraded": {0, 1}, "partitions_reconfiguring": {0, 1},
+	} {
+		for index, value := range values {
+			series = append(series, map[string]string{"series": fmt.Sprintf(`roamkv_%s{job="roamkv",instance="%d"}`, name, index), "values": fmt.Sprint(value, " ", value)})
+		}
+		for _, query := range listDashboardQueries(t) {
+			if name != "lease_valid" && strings.Contains(query, "roamkv_"+name+"{") {
+				checks = append(checks, buildCheck(strings.TrimPrefix(query, "group"), values[0]))
+			}
+		}
+	}
+	require.Len(t, checks, 7)
+	requirePromQLResults(t, resptest.FindProgram(t, "promtool"), series, checks)
+}
+
+func buildCheck(query string, expected int) any {
+	return map[string]any{"expr": query, "eval_time": "1m", "exp_samples": []any{map[string]any{"labels": "{}", "value": expected}}}
+}
+
+func requirePromQLResults(t *testing.T, promtool string, series, checks []any) {
 	// JSON is valid YAML.
 	content, err := json.Marshal(map[string]any{"tests": []any{map[string]any{"interval": "1m", "input_series": series, "promql_expr_test": checks}}})
 	require.NoError(t, err)

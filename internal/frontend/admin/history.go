@@ -18,13 +18,17 @@ const (
 	historyPollInterval = 250 * time.Millisecond
 	maxDepartureCount   = 64
 	maxAbsenceCount     = 1000
-	maxAbsenceAge       = 7 * 24 * time.Hour
+	// maxStopAge is for how long an absent node delays the format (M12).
+	maxStopAge    = 24 * time.Hour
+	maxAbsenceAge = 7 * 24 * time.Hour
 )
 
 // Departure is the failure or the orderly exit of a member.
 type Departure struct {
 	Name   string `json:"name"`
 	Reason string `json:"reason"`
+	// Zone is empty in a departure, but not an Absence, that a release up to v0.5.0 has recorded.
+	Zone string `json:"zone"`
 	// Time is when the member fell silent or, if a leader saw that first, was expelled.
 	Time time.Time `json:"time,omitzero"`
 }
@@ -32,7 +36,6 @@ type Departure struct {
 // Absence is a node that has failed, and has neither returned nor been removed.
 type Absence struct {
 	Departure
-	Zone    string `json:"zone"`
 	Address string `json:"address,omitempty"`
 	// Contact is the result of the attempt to reach it for an Overview.
 	Contact string `json:"contact,omitempty"`
@@ -120,7 +123,7 @@ func (l *historyLog) adoptHistory(past history, requestMap *clustermap.Map) (isA
 		l.startedAt, l.departures, l.recoveries.recent = past.StartedAt, past.Departures, past.Recoveries
 		l.recoveries.outageCountedUntil = time.Time{}
 		l.absences = slices.DeleteFunc(past.Absences, func(absence Absence) bool { return requestMap.FindMemberByName(absence.Name) != nil })
-		l.removed = slices.DeleteFunc(past.Removed, func(name string) bool { return requestMap.FindMemberByName(name) != nil })
+		l.removed = slices.DeleteFunc(past.Removed, func(name string) bool { return findStableMember(requestMap, name) != nil })
 	}
 	return true
 }
@@ -138,15 +141,23 @@ func (l *historyLog) getAbsenceTimes() map[string]time.Time {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	absentSince := map[string]time.Time{}
-	for _, departure := range l.departures {
-		if departure.Reason == clustermap.ReasonLeft.String() && l.previous.FindMemberByName(departure.Name) == nil && !slices.Contains(l.removed, departure.Name) {
-			absentSince[departure.Name] = departure.Time
-		}
+	for _, departure := range listOrderlyStops(l.departures, l.removed, l.previous) {
+		absentSince[departure.Name] = departure.Time
 	}
 	for _, absence := range l.absences {
 		absentSince[absence.Name] = absence.Time
 	}
 	return absentSince
+}
+
+// listOrderlyStops returns the latest departure of each node that has left in an orderly way, and has neither returned nor been removed.
+func listOrderlyStops(departures []Departure, removed []string, current *clustermap.Map) (stops []Departure) {
+	for _, departure := range departures {
+		if departure.Reason == clustermap.ReasonLeft.String() && current.FindMemberByName(departure.Name) == nil && !slices.Contains(removed, departure.Name) {
+			stops = append(slices.DeleteFunc(stops, func(earlier Departure) bool { return earlier.Name == departure.Name }), departure)
+		}
+	}
+	return stops
 }
 
 // recordRemoval ignores a member: it has rejoined, or it runs on an empty disk that was declared lost.
@@ -196,18 +207,26 @@ func (l *historyLog) recordDepartures(current *clustermap.Map, expulsions []clus
 		if isDecommissioned && reason == clustermap.ReasonLeft && !slices.Contains(l.removed, member.Name) {
 			l.removed = append(l.removed, member.Name)
 		}
-		departure := Departure{member.Name, reason.String(), cmp.Or(l.silentSince[member.Incarnation], now)}
+		departure := Departure{member.Name, reason.String(), member.Zone, cmp.Or(l.silentSince[member.Incarnation], now)}
 		if l.departures = append(l.departures, departure); reason != clustermap.ReasonLeft {
-			failed, l.absences = append(failed, *member), append(l.absences, Absence{Departure: departure, Zone: member.Zone, Address: member.Address})
+			failed, l.absences = append(failed, *member), append(l.absences, Absence{Departure: departure, Address: member.Address})
 		}
 	}
 	l.absences = slices.DeleteFunc(l.absences, func(absence Absence) bool { return current.FindMemberByName(absence.Name) != nil })
 	l.removed = keepLast(slices.DeleteFunc(l.removed, func(name string) bool {
-		member := current.FindMemberByName(name)
+		member := findStableMember(current, name)
 		return member != nil && !l.previous.IsMember(member.Incarnation)
 	}), maxAbsenceCount)
 	l.departures, l.absences = keepLast(l.departures, maxDepartureCount), keepLast(l.absences, maxAbsenceCount)
 	return failed
+}
+
+// findStableMember ignores an ephemeral member, which may take the name of a removed node without being its return (M27).
+func findStableMember(current *clustermap.Map, name string) *clustermap.Member {
+	if member := current.FindMemberByName(name); member != nil && member.IsStable() {
+		return member
+	}
+	return nil
 }
 
 func findReason(member clustermap.Member, expulsions []clustermap.Expulsion) (reason clustermap.Reason, isDecommissioned bool) {

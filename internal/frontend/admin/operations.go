@@ -107,7 +107,8 @@ func (s *Server) isKnownNode(name string) bool {
 	if current == nil {
 		return true // RemoveNode reports the missing map
 	}
-	return current.FindMemberByName(name) != nil ||
+	_, isExpectedBack := s.history.getAbsenceTimes()[name]
+	return isExpectedBack || current.FindMemberByName(name) != nil ||
 		slices.ContainsFunc(current.Settings.AbsentZones.List(), func(absent clustermap.AbsentZone) bool { return slices.Contains(absent.ListNodes(), name) }) ||
 		slices.ContainsFunc(status.Coordinators, func(c clustermap.Coordinator) bool { return c.Name == name }) ||
 		slices.ContainsFunc(status.Expulsions, func(e clustermap.Expulsion) bool { return e.Name == name }) ||

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"maps"
 	"math"
@@ -30,6 +31,16 @@ const (
 type Overview struct {
 	Status Status `json:"status"`
 	Activity
+}
+
+// UnreportedFailures is the Health.ToleratedFailures in the decoded Overview of a release before v0.5.0, which lacks that field.
+const UnreportedFailures = -1
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (o *Overview) UnmarshalJSON(encoded []byte) error {
+	type fields Overview
+	o.Status.Health.ToleratedFailures = UnreportedFailures
+	return json.Unmarshal(encoded, (*fields)(o))
 }
 
 // Activity is the part of an Overview that a Status lacks.

@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -9,6 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
+	"github.com/roamkv/roamkv/server"
 )
 
 func TestStatusTellsRemovalFromOrderlyStop(t *testing.T) {
@@ -36,4 +38,29 @@ func TestStatusTellsRemovalFromOrderlyStop(t *testing.T) {
 
 	c.StartNodes(4)
 	waitForRemoved(4, "node-3")
+}
+
+func TestNodeThatStoppedBeforeRollCanBeRemoved(t *testing.T) {
+	t.Parallel()
+	c := startServedCluster(t, testcluster.Options{Nodes: 4})
+	require.NoError(t, c.Node(3).Drain(t.Context()))
+	c.Stop(3)
+	waitForDeparture := func() admin.Status {
+		return c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) {
+			require.Equal(t, admin.StateHealthy, overview.Status.State)
+			require.Empty(t, overview.Status.Absent)
+			require.True(t, slices.ContainsFunc(overview.Status.Departures, func(d admin.Departure) bool { return d.Name == "node-3" }))
+		}).Status
+	}
+	waitForDeparture()
+	c.Restart(0)
+	c.serveNode(0, server.Config{NoPassword: true})
+	stopped := waitForDeparture().Stopped
+	require.Len(t, stopped, 1)
+	require.Equal(t, []string{"node-3", c.Config(3).Zone}, []string{stopped[0].Name, stopped[0].Zone})
+
+	_, err := c.getClient(0).RemoveNode(t.Context(), "node-3", clientapi.RemoveOnly)
+
+	require.NoError(t, err)
+	c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) { require.Empty(t, overview.Status.Stopped) })
 }

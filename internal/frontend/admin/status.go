@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -70,6 +71,8 @@ type Status struct {
 	// Problems lists the critical ones first.
 	Problems []monitor.Problem `json:"problems"`
 	Absent   []Absence         `json:"absent"`
+	// Stopped lists the nodes outside Absent that have left in an orderly way within a day, and are expected back.
+	Stopped []Departure `json:"stopped,omitempty"`
 	// Removed names the nodes that an operator has recently removed or drained permanently, and that have not returned.
 	Removed []string `json:"removed,omitempty"`
 	// Departures lists the recent ones, oldest first.
@@ -177,6 +180,7 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 	if len(otherAbsences) > 0 && view.LeaseLostAt.IsZero() {
 		status.addProblems(describeAbsences(otherAbsences, view.Health))
 	}
+	status.addProblems(listFormatDelays(status.Stopped, view.Map)...)
 	return status
 }
 
@@ -184,6 +188,9 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 func (s *Status) describeNodes(past history, view *monitor.ClusterView, coordinators []clustermap.Coordinator) {
 	s.describeMap(view.Map, coordinators)
 	s.Absent = listAbsences(past.Absences, view, coordinators)
+	s.Stopped = slices.DeleteFunc(listOrderlyStops(past.Departures, past.Removed, view.Map), func(stop Departure) bool {
+		return s.isAbsent(stop.Name) || time.Since(stop.Time) > maxStopAge
+	})
 }
 
 func (s *Status) addProblems(problems ...monitor.Problem) {
