@@ -6,4 +6,4 @@ State: open
 - **Symptom.** 500 slow readers of one `ROAM.CHANGES` each take 2.6 to 3.2 GiB, and 300 of one `HSCAN` of 120,000 fields 2.3 to 2.6 GiB. 200 connections with 1,000 `ROAM.EVENTS` each added 1 GiB, of which 128 MiB were counted.
 - **Cause.** `runReadChanges` sets no `ChangeQuery.Reserve`, and its reply keeps the page. `writeHashScan` keeps a slice of all names and values while the reply waits. A waiting command is charged 2 KiB, but has two goroutines.
 - **Proposed fix,** untried. Charge the page and the goroutines, and write the matches in a second pass.
-- **Test.** None. It has not been written.
+- **Test.** `TestUnreadPagesOfFeedStayWithinBudget` is the expected failure. No test shows `HSCAN` or the waiting commands.

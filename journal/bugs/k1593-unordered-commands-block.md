@@ -6,4 +6,4 @@ State: open
 - **Symptom.** After `ROAM.EVENTS 4000` and one of `SCAN`, `ROAM.LOCATE`, `ROAM.CHANGES` and `SLOWLOG`, a `PING` takes 4 s.
 - **Cause.** Those call `WaitUntilIdle` on the connection's reader, which also awaits other keys and waiting commands.
 - **Proposed fix,** untried. Wait in the background, and only for earlier writes.
-- **Test.** None. It has not been written.
+- **Test.** `TestClusterWideCommandDoesNotBlockUnorderedConnection` is the expected failure.

@@ -6,4 +6,4 @@ State: open
 - **Symptom.** Limits of 4 KiB and 3 MiB become 1 KiB and 1 MiB. A `GET` of a key of 2,000 bytes gets `ERR`, under a healthy status. Nothing is lost.
 - **Cause.** v0.1.0 stored no limits, and the settings from which v0.2.0 adopted them are now refused.
 - **Proposed fix,** untried. Let a cluster without stored limits adopt them from those settings.
-- **Test.** None. It has not been written.
+- **Test.** `TestUpgradeFromFirstReleaseKeepsSizeLimits` is the expected failure.

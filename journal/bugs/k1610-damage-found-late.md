@@ -6,4 +6,4 @@ State: open
 - **Symptom.** A restart does not verify [cold data](../design/cold-data.md), and the scrub takes 7 hours for 5.5 GB. The repair is a restart, which the status does not say. No read is wrong.
 - **Cause.** That was traded for the time to restart: one segment is scrubbed every 5 minutes.
 - **Proposed fix,** untried. Scrub at once after a start, and repair without an operator.
-- **Test.** None. It has not been written.
+- **Test.** `TestDamageBeforeCheckpointIsFoundSoonAfterStart` is the expected failure.

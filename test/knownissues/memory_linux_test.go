@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/mutation"
 )
 
@@ -146,4 +147,18 @@ func TestOneRepairPurgesAllDueTombstones(t *testing.T) {
 	c.skipUnlessTriggered(n.readMetric("roamkv_replica_purged_tombstones_total") > 0, "no purge has run")
 	remainingCount := int(n.readMetric("roamkv_storage_keys"))
 	require.Less(t, remainingCount, keyCount/10, "tombstones after two repairs")
+}
+
+func TestUnreadPagesOfFeedStayWithinBudget(t *testing.T) {
+	n := startCluster(t, smallClientBudget).nodes[0]
+	writer := n.connect()
+	cursor, _ := writer.readPage("ROAM.CHANGES", "0", 1000)
+	writer.runForEach("SET", listKeys("large", 6), largeValue)
+
+	growthMiB := n.measureGrowthMiB(func() {
+		for range 200 {
+			n.sendInline(slices.Repeat([]string{fmt.Sprint("ROAM.CHANGES ", cursor, " 1000")}, 4)...)
+		}
+	})
+	knownissue.AllowFailure(t, "K1586", func(t knownissue.T) { require.LessOrEqual(t, growthMiB, maxGrowthMiB) })
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/release"
 )
 
@@ -119,4 +121,19 @@ func requireFormatAwaitsNode(t *testing.T, stopNode func(*node)) {
 
 	isRaised := func() bool { return int(c.nodes[0].getStatus().FormatVersion) > release.FormatVersion }
 	require.False(t, pollUntil(formatRaiseDelay*5/4, isRaised))
+}
+
+func TestUpgradeFromFirstReleaseKeepsSizeLimits(t *testing.T) {
+	c := createClusterOfRelease(t, release.FirstCommit, 1)
+	n, longKey := c.nodes[0], strings.Repeat("k", 2000)
+	c.options.serveFlags = []string{"--max-key-bytes", "4096"}
+	n.start()
+	n.connect().runCommand("SET", longKey, "value")
+	n.kill()
+
+	c.options.serveFlags, n.executablePath = nil, defaultExecutable.getPath(t)
+	n.start()
+
+	reply := n.connect().runUntilAnswered(command{"GET", longKey})[0]
+	knownissue.ExpectFailure(t, "K1609", func(t knownissue.T) { require.Equal(t, "value", reply) })
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/access/accesstest"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -148,4 +150,13 @@ func TestProblemsNameNoKeyOfAnotherUser(t *testing.T) {
 		require.Equal(t, isNamed, strings.Contains(limited.Problems[0].Cause, "a:"))
 		require.Equal(t, isNamed, strings.Contains(limited.Health.Warnings[0], "a:"))
 	}
+}
+
+func TestOverviewHasHotKeyOfScopeBesideHotterOnes(t *testing.T) {
+	hotKeys := []HotKey{{Key: "billing:hot", OperationsPerSecond: 1}}
+	for index := range DefaultHotKeyCount {
+		hotKeys = append(hotKeys, HotKey{Key: Text(fmt.Sprint("other:", index)), OperationsPerSecond: 2})
+	}
+	limited := Overview{Activity: Activity{HotKeys: mergeHotKeys(hotKeys)}}.limitToScope(clientapi.NewKeyScope("billing:"))
+	knownissue.ExpectFailure(t, "K1615", func(t knownissue.T) { require.Len(t, limited.HotKeys, 1) })
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/frontend/resp/codec"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/resptest"
 )
 
@@ -155,4 +156,20 @@ func TestWaitEndsWithBudgetOnlyInPipelineWithWrite(t *testing.T) {
 			require.Equal(t, expectedTime, time.Since(startedAt), pipeline)
 		})
 	}
+}
+
+func TestWholePipelineOfPieceSizeIsNotDelayed(t *testing.T) {
+	delays := map[int]time.Duration{}
+	const pieceCommandCount = minSplitBytes / 32
+	for _, commandCount := range []int{pieceCommandCount - 1, pieceCommandCount} {
+		synctest.Test(t, func(t *testing.T) {
+			client, startedAt := connectInVirtualTime(t, &virtualStore{timeout: defaultNodeTimeout}, "go-redis(,go1.26)"), time.Now()
+			client.SendRaw(encodeProbes(t, commandCount, 32))
+			client.ReceiveElements(int64(commandCount))
+			delays[commandCount] = time.Since(startedAt)
+		})
+	}
+	knownissue.ExpectFailure(t, "K1597", func(t knownissue.T) {
+		require.LessOrEqual(t, delays[pieceCommandCount], 2*delays[pieceCommandCount-1])
+	})
 }
