@@ -49,7 +49,7 @@ func (c *Client) ReadPage(ctx context.Context, terms Terms, cursor bulk.Cursor) 
 		return bulk.Page{}, err
 	}
 	query := url.Values{"cluster_id": {terms.ClusterID}, "cursor": {string(encoded)}}
-	return callEndpoint[bulk.Page](ctx, c.WithSource(terms).withTransferHeaders(terms.CreationID, false), http.MethodGet, "/v1/bulk/records", query, "")
+	return callEndpoint[bulk.Page](ctx, c.WithSource(terms), http.MethodGet, "/v1/bulk/records", query, "")
 }
 
 // Destination says which cluster may take a bulk write.
@@ -130,10 +130,18 @@ func formatCreationID(settings *clustermap.Settings) string {
 // waitForTransferMap is waitForReadyMap, and refuses a request that continues a transfer with another cluster.
 func (s *Server) waitForTransferMap(request *http.Request) (*clustermap.Map, error) {
 	current, err := s.waitForReadyMap(request)
-	if expected := request.Header.Get(creationIDHeader); err == nil && expected != "" && expected != formatCreationID(&current.Settings) {
-		return nil, newError(CodeRefused, "the cluster was created again during the transfer, which is therefore incomplete")
+	if err == nil {
+		err = checkCreationID(request, current)
 	}
 	return current, err
+}
+
+// checkCreationID accepts any request while current is nil.
+func checkCreationID(request *http.Request, current *clustermap.Map) error {
+	if expected := request.Header.Get(creationIDHeader); current != nil && expected != "" && expected != formatCreationID(&current.Settings) {
+		return newError(CodeRefused, "the cluster was created again during the transfer, which is therefore incomplete")
+	}
+	return nil
 }
 
 func (s *Server) getTerms(request *http.Request) (any, error) {

@@ -67,7 +67,7 @@ func parseChangeQuery(request *http.Request) (query node.ChangeQuery, _ error) {
 // readChanges holds memory only while it reads a page, and not while it waits for a change.
 func (s *Server) readChanges(request *http.Request) (any, error) {
 	query, err := parseChangeQuery(request)
-	if err != nil {
+	if err = cmp.Or(err, checkCreationID(request, s.node.Map())); err != nil {
 		return nil, err
 	}
 	response := &largeResponse{server: s, input: &reservation{pool: s.inputMemory}}

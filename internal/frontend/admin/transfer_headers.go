@@ -42,9 +42,9 @@ func (c *Client) withTransferHeaders(creationID string, hasAbsoluteTimes bool) *
 }
 
 // WithSource returns a copy of c whose reads of records and changes fail with CodeGap once
-// the user's prefixes differ from those of terms, or the cluster has lost data since.
+// the user's prefixes differ from those of terms, or the cluster has lost data since. Another cluster refuses them.
 func (c *Client) WithSource(terms Terms) *Client {
-	header := http.Header{scopeHashHeader: formatNumber(hashScope(clientapi.NewKeyScope(terms.Prefixes...)))}
+	header := http.Header{creationIDHeader: {terms.CreationID}, scopeHashHeader: formatNumber(hashScope(clientapi.NewKeyScope(terms.Prefixes...)))}
 	if terms.LossEpoch != nil {
 		header[lossEpochHeader] = formatNumber(*terms.LossEpoch)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/backup"
 	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
+	"github.com/roamkv/roamkv/internal/frontend/bulk"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
@@ -199,4 +200,12 @@ func TestRepairRunsOnceAlthoughItsFirstAttemptArrivesLate(t *testing.T) {
 
 	require.Equal(t, http.StatusOK, (<-delayed)())
 	requireValues(t, served, map[string]string{"key": "later"})
+}
+
+// A standby answers any other read of changes retryably, so a follower would wait for it for ever.
+func TestSourceThatIsCreatedAgainAsStandbyRefusesFollower(t *testing.T) {
+	t.Parallel()
+	client := backuptest.Connect(t, backuptest.StartStandby(t, testcluster.Options{Nodes: 1}).Node(0)).Client
+	_, err := client.WithSource(admin.Terms{CreationID: "earlier"}).ReadChanges(t.Context(), bulk.ChangeRequest{})
+	require.Equal(t, admin.CodeRefused, getCode(t, err))
 }
