@@ -135,7 +135,7 @@ func TestStandbyFollowsAndRefusesClientsUntilItsPromotion(t *testing.T) {
 	require.ErrorContains(t, err, "standby")
 	client := resptest.DialAddress(t, "tcp", standby.listeners.ClientAddress())
 	client.RequireReply("AUTH all all-password", resptest.OKReply)
-	for _, command := range []string{"GET kept", "SET kept new", "ROAM.ACQUIRE device", "SCAN 0", "DBSIZE", "ROAM.CHANGES 0 1"} {
+	for _, command := range []string{"GET kept", "SET kept new", "ROAM.ACQUIRE device", "SCAN 0", "DBSIZE", "ROAM.CHANGES 0 1", "ROAM.NODES"} {
 		client.RequireError(command, "TRYAGAIN")
 	}
 	for _, arguments := range [][]string{{"get", "kept"}, {"set", "kept", "new"}, {"del", "kept"}, {"scan"}} {

@@ -12,6 +12,8 @@ import type { Command } from './writer.js';
 const GENERATIONS_PER_MS = 1_000_000n;
 /** Clients estimate cluster time differently, so for this long a stale default generation is replaced with a later one. */
 const CLOCK_TOLERANCE_MS = 1000;
+/** The default of a node's grace_period. */
+const DEFAULT_GRACE_MS = 45_000;
 const CALLBACK_RETRY_DELAY_MS = 1000;
 
 export interface AcquireOptions {
@@ -237,6 +239,7 @@ export class LeasedSession extends RecordCalls implements Session, TrackedSessio
     // Without an open link there is nothing to do, because the next link moves all sessions.
     const findTarget = () => (this.isEnded || router.current?.isClosed || router.current === this.#link ? undefined : router.current);
     let failureCount = 0;
+    let revocationDeadline = Infinity;
     do {
       try {
         await this.core.runInOrder(this.key, async () => {
@@ -245,6 +248,11 @@ export class LeasedSession extends RecordCalls implements Session, TrackedSessio
         });
       } catch (error) {
         if (!isRetryable(error) && failureCount === 0) settings.onError(error);
+        // A revocation has ended the handle. Unless it is undone, the session ends after its grace period.
+        if (hasCode(error, 'NOPERM')) {
+          revocationDeadline = Math.min(revocationDeadline, performance.now() + (this.options.graceMs ?? DEFAULT_GRACE_MS));
+          if (performance.now() >= revocationDeadline) this.markLost();
+        }
         await waitForBackoff(failureCount++);
       }
     } while (findTarget());

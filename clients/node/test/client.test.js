@@ -1,6 +1,6 @@
 // TestSessionClients in test/clients runs these tests on the installed package. Its faultyStore explains the prefixes of keys.
 import assert from 'node:assert/strict';
-import { readFileSync } from 'node:fs';
+import { readFileSync, writeFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Redis } from 'ioredis';
@@ -185,4 +185,18 @@ test('passwords, TLS and Unix sockets work', async (t) => {
   await assert.rejects(connect(socketPath, { password: 'wrong' }), { code: 'WRONGPASS' });
   await assert.rejects(connect(socketPath), { code: 'NOAUTH' });
   await waitUntil(() => connect(tlsAddress, { tls: {}, password: 'secret', timeoutMs: 1000 }).then(assert.fail, (error) => /certificate/.test(error.message)));
+});
+
+test('a standby is avoided', async (t) => {
+  const client = await openClient(t, [process.env.ROAMKV_STANDBY_ADDRESS, addresses[0]]);
+  assert.deepEqual([client.address, await client.getRecord('beside standby').call('INCR')], [addresses[0], 1]);
+});
+
+test('a revocation ends the session', async (t) => {
+  const [errors, lost, path] = [[], [], process.env.ROAMKV_USERS_FILE];
+  const client = await openClient(t, process.env.ROAMKV_USERS_ADDRESS, { username: 'gateway', password: 'gateway-password', onError: (error) => errors.push(error) });
+  await client.acquire('revoked:1', { graceMs: 1000, onLost: (session) => lost.push(session) });
+  writeFileSync(path, readFileSync(path, 'utf8').replace('revoked:', 'other:'));
+  await waitUntil(() => lost.length === 1);
+  assert.equal(errors[0].code, 'NOPERM');
 });

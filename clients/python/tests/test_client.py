@@ -6,6 +6,7 @@ import os
 import types
 import unittest
 from collections.abc import Awaitable, Callable, Coroutine
+from pathlib import Path
 from typing import Any, TypeVar
 from unittest import mock
 
@@ -275,6 +276,22 @@ class ClientTest(ClientTestCase):
         self.assertEqual(sorted(events), ["abandoned", "closed", "expired"])
         self.assertEqual(events["abandoned"], ("abandoned", abandoned.token, "lost", BINARY))
         self.assertEqual(events["expired"].kind, "expired")
+
+    async def test_standby_is_avoided(self) -> None:
+        client = await self.open_client([os.environ["ROAMKV_STANDBY_ADDRESS"], ADDRESSES[0]])
+        self.assertEqual((client.address, await client.get_record("beside standby").call("INCR")), (ADDRESSES[0], 1))
+
+    async def test_revocation_ends_session(self) -> None:
+        errors: list[Exception] = []
+        client = await self.open_client(
+            os.environ["ROAMKV_USERS_ADDRESS"], username="gateway", password="gateway-password", on_error=errors.append
+        )
+        lost: list[roamkv.Session] = []
+        session = await client.acquire("revoked:1", grace_seconds=1, on_lost=lost.append)
+        users_file = Path(os.environ["ROAMKV_USERS_FILE"])
+        users_file.write_text(users_file.read_text().replace("revoked:", "other:"))
+        await wait_until(lambda: lost == [session])
+        self.assertIn("NOPERM", str(errors[0]))
 
     async def test_passwords_tls_and_unix_sockets_work(self) -> None:
         tls_address, socket_path = os.environ["ROAMKV_TLS_ADDRESS"], os.environ["ROAMKV_SOCKET"]

@@ -5,11 +5,8 @@ import contextlib
 import os
 import unittest
 from collections.abc import AsyncIterator
-from pathlib import Path
 
 from test_client import ADDRESSES, ClientTestCase, wait_until
-
-import roamkv
 
 EXPECTED_TIMEOUT_SECONDS = 4
 
@@ -33,14 +30,6 @@ class KnownIssueTest(ClientTestCase):
         await self.detach_handle(session)
         async with expect_timeout("K1573"):
             await wait_until(lambda: session.address == ADDRESSES[1])
-
-    async def test_client_avoids_standby(self) -> None:
-        client = await self.open_client([os.environ["ROAMKV_STANDBY_ADDRESS"], ADDRESSES[0]], return_delay_seconds=0.1)
-        # On a busy machine, the second address can reply first.
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(wait_until(lambda: client.address != ADDRESSES[0]), 30)
-        async with expect_timeout("K1574"):
-            await client.get_record("beside standby").call("INCR")
 
     async def test_silent_connection_causes_failover(self) -> None:
         async def forward_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -70,16 +59,3 @@ class KnownIssueTest(ClientTestCase):
         await asyncio.sleep(0)
         async with expect_timeout("K1578"):
             await client.get_record("beside waiting writes").call("INCR")
-
-    async def test_revocation_ends_session(self) -> None:
-        errors: list[Exception] = []
-        client = await self.open_client(
-            os.environ["ROAMKV_USERS_ADDRESS"], username="gateway", password="gateway-password", on_error=errors.append
-        )
-        lost: list[roamkv.Session] = []
-        await client.acquire("revoked:1", grace_seconds=1, on_lost=lost.append)
-        users_file = Path(os.environ["ROAMKV_USERS_FILE"])
-        users_file.write_text(users_file.read_text().replace("revoked:", "other:"))
-        await wait_until(lambda: any("NOPERM" in str(error) for error in errors))
-        async with expect_timeout("K1579"):
-            await wait_until(lambda: len(lost) == 1)

@@ -37,9 +37,12 @@ func (n *Node) PublishClientAddress(address string) {
 }
 
 // ListClientEndpoints returns the members to which a client can fail over. Callers share the result.
-// It fails rather than return a list that lacks most stable members (N9).
+// It fails rather than return a list that lacks most stable members (N9), or that of a standby.
 func (n *Node) ListClientEndpoints(ctx context.Context) ([]ClientEndpoint, error) {
 	if err := n.WaitForContact(ctx); err != nil {
+		return nil, err
+	}
+	if err := n.core.RefuseIfStandby(); err != nil {
 		return nil, err
 	}
 	cache := &n.clientEndpoints

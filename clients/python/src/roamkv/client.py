@@ -81,7 +81,7 @@ class Client:
             options += encode_arguments("ONEXPIRY")
         if on_change is not None:
             options += encode_arguments("CHANGES")
-        session = LeasedSession(self._core, key, options, on_change, on_lost)
+        session = LeasedSession(self._core, key, options, grace_seconds, on_change, on_lost)
         await session.acquire(generation, commands)
         return session
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import operator
 from abc import abstractmethod
 from collections.abc import Callable, Sequence
@@ -32,6 +33,8 @@ GENERATIONS_PER_MILLISECOND = 1_000_000
 # Clients estimate cluster time differently, so for this long a stale default generation is replaced with a later one.
 CLOCK_TOLERANCE_SECONDS = 1
 CALLBACK_RETRY_DELAY_SECONDS = 1
+# The default of a node's grace_period.
+DEFAULT_GRACE_SECONDS = 45
 
 
 class Session(RecordCalls):
@@ -70,10 +73,17 @@ def retrieve_exception(task: asyncio.Task[None]) -> bool:
 
 class LeasedSession(Session):
     def __init__(
-        self, core: Core, key: str, options: Command, on_change: SessionCallback | None, on_lost: SessionCallback | None
+        self,
+        core: Core,
+        key: str,
+        options: Command,
+        grace_seconds: float | None,
+        on_change: SessionCallback | None,
+        on_lost: SessionCallback | None,
     ) -> None:
         super().__init__(key)
         self.is_ended, self.initial_replies, self.generation = False, [], 0
+        self._grace_seconds = grace_seconds or DEFAULT_GRACE_SECONDS
         self._core, self._options, self._on_change, self._on_lost = core, options, on_change, on_lost
         self._token = b"0"
         self._fence_prefix: Command = ()
@@ -277,13 +287,18 @@ class LeasedSession(Session):
         return None if self.is_ended or current is None or current.is_closed or current is self._link else current
 
     async def _repeat_move(self) -> None:
-        failure_count = 0
+        failure_count, revocation_deadline = 0, math.inf
         while self._find_move_target():
             try:
                 await self._attempt_move()
             except RoamError as error:
                 if not is_retryable(error) and failure_count == 0:
                     self._core.settings.on_error(error)
+                # A revocation has ended the handle. Unless it is undone, the session ends after its grace period.
+                if has_code(error, "NOPERM"):
+                    revocation_deadline = min(revocation_deadline, monotonic() + self._grace_seconds)
+                    if monotonic() >= revocation_deadline:
+                        self.mark_lost()
                 await wait_for_backoff(failure_count)
                 failure_count += 1
         self._move = None
