@@ -9,5 +9,5 @@ State: fixed
 - **Rejected.** The epoch from 32 maps earlier needs no report. But a member that crashed and is not yet expelled never stores it, so after a power cut all disks of a set could count as old, and need an operator.
   Epochs in the list of members would shorten the 10 minutes for every partition, but each change of that list makes every node rebuild its tables of peers.
 - **Cost.** One integer in each renewal and each replica, and one map for each turn in which a partition cannot be repaired, as the repair would have caused.
-- **Limit.** A repair that itself lasts over 10 minutes drops the epochs at its end, so the marks count from its start until the next one.
+- **Limit,** until K1617: a repair that itself lasted over 10 minutes dropped the epochs at its end.
 - **Test.** `simulator.TestDiskFromDeferredCopyIsDetectedAsOld`.

@@ -41,6 +41,7 @@ func (s *Settings) Code(c *wire.Codec) {
 		wire.Uint(c, &s.RestoreID)
 		wire.Uint(c, &s.LosslessResetEpoch)
 		wire.Uint(c, &s.EarlierLossEpoch)
+		wire.Uint(c, &s.LeaderlessEpoch)
 	}
 }
 
@@ -91,6 +92,7 @@ func (s *Replica) Code(c *wire.Codec) {
 	}
 	if c.Version() >= wire.Format7 {
 		wire.Uint(c, &s.LossRole)
+		wire.Bool(c, &s.IsOverdue)
 	}
 }
 

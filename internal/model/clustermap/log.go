@@ -45,6 +45,9 @@ func (l *Log) Code(c *wire.Codec) {
 		if c.Version() >= 5 {
 			wire.Uint(c, &holder.SyncMark)
 		}
+		if c.Version() >= wire.Format7 {
+			wire.Bool(c, &holder.IsOverdue)
+		}
 	})
 	wire.Bool(c, &l.IsClosed)
 	if c.Version() >= 5 {

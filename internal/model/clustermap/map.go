@@ -74,6 +74,8 @@ type Settings struct {
 	// LosslessResetEpoch is the last FeedResetEpoch that no loss has caused, and
 	// EarlierLossEpoch the result of Map.GetLossEpoch then. Both are 0 before format 7.
 	LosslessResetEpoch, EarlierLossEpoch uint64
+	// LeaderlessEpoch is the highest for which the replicas were marked as overdue, or 0 (R25).
+	LeaderlessEpoch uint64
 	// Standby is the progress of a mirror, and the promotion (M30, M31).
 	Standby Standby
 	// RestoreID is random, and names the last restore or repair that has begun, or is 0. Overwrites must have it (Q5).

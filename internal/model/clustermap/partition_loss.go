@@ -71,15 +71,10 @@ func (m *Map) RecordLoss(p *Partition) (recorded *Partition, needsAcknowledgemen
 	return recorded, needsAcknowledgement
 }
 
-// reliesOnOneDisk reports whether readers of set have only one restarted disk, which may be undetectably old.
+// reliesOnOneDisk reports whether readers of set have only restarted disks that may all be undetectably old.
 func (m *Map) reliesOnOneDisk(set ReplicaSet) bool {
-	currentCount := 0
-	for index := range set.Members {
-		if m.predictState(&set.Members[index], nil) >= SourceCurrent {
-			currentCount++
-		}
-	}
-	return currentCount == 1 && set.isReduced()
+	current := slices.DeleteFunc(slices.Clone(set.Members), func(replica Replica) bool { return m.predictState(&replica, nil) < SourceCurrent })
+	return len(current) > 0 && len(current) < len(set.Members) && set.isReduced() && !m.hasIndependentDisks(current)
 }
 
 // isReduced reports whether one bad disk beside an undetectably old one can lose writes of s.

@@ -31,6 +31,8 @@ type Replica struct {
 	ReportedEpoch uint64
 	// LossRole is zero before format 7, and in a log (R23).
 	LossRole LossRole
+	// IsOverdue means that the marks of the disk were not renewed for long, so that it may be undetectably old at any age (R25).
+	IsOverdue bool
 }
 
 // ReplicaSet lists nodes that have each stored every write that committed while the set was open.
@@ -88,6 +90,9 @@ func (m *Map) hasWorkingProcess(replica *Replica) bool {
 // hasIndependentDisks reports whether one of the restarted disks in current has every write. Any one may be
 // undetectably old, and with memory durability a whole zone may have lost its unsynced writes.
 func (m *Map) hasIndependentDisks(current []Replica) bool {
+	if slices.ContainsFunc(current, func(replica Replica) bool { return replica.IsOverdue }) {
+		return false
+	}
 	return len(current) >= 2 && (!m.Settings.MemoryDurability || CountZones(current) >= 2)
 }
 

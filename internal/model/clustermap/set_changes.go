@@ -84,10 +84,12 @@ func (p *Partition) FinishCopy() *Partition {
 	next.ClosedSets, next.IsNew, next.IsCopying, next.LossNumber = nil, false, false, 0
 	next.Voters = slices.Clone(p.Voters)
 	for index := range next.Voters {
-		next.Voters[index].LossRole = NoLossRole
-		if next.Voters[index].SyncMark = 0; isRepair {
-			next.Voters[index].ReportedEpoch = 0
+		voter := &next.Voters[index]
+		// An epoch that was recorded during a long repair is later than that repair's mark.
+		if isRepair && voter.SyncMark == 0 {
+			voter.ReportedEpoch = 0
 		}
+		voter.SyncMark, voter.LossRole, voter.IsOverdue = 0, NoLossRole, false
 	}
 	next.CopiedConfigNumber, next.ConfigNumber = p.ConfigNumber, p.ConfigNumber+1
 	return &next
@@ -99,6 +101,9 @@ func (m *Map) RecordDiskEpochs(p *Partition, epochs map[Incarnation]uint64) *Par
 	next := p.reviseReplicas(func(replica Replica, _ []Replica) Replica {
 		if member := m.FindNode(&replica); p.HasSets && member != nil && member.GetProcess() == replica.Process {
 			replica.ReportedEpoch = max(replica.ReportedEpoch, epochs[member.Incarnation])
+			if p.IsRepairing() {
+				replica.SyncMark = replica.ReportedEpoch
+			}
 		}
 		return replica
 	})
@@ -106,6 +111,14 @@ func (m *Map) RecordDiskEpochs(p *Partition, epochs map[Incarnation]uint64) *Par
 		next.ConfigNumber = p.ConfigNumber
 	}
 	return next
+}
+
+// MarkOverdue makes readers of p wait for every restarted disk, until its next copy or repair (R25).
+func (p *Partition) MarkOverdue() *Partition {
+	return p.reviseReplicas(func(replica Replica, _ []Replica) Replica {
+		replica.IsOverdue = true
+		return replica
+	})
 }
 
 // MarkEmptyDisk follows a report of incarnation, under p.ConfigNumber, that HasUnreportedEmptyDisk is true.

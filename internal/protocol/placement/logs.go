@@ -59,7 +59,7 @@ func (p *logPlanner) plan(current *clustermap.Map, planned *clustermap.Delta, in
 			delta.Settings.LogEpoch = 0
 		}
 	} else {
-		p.planLogs(draft, delta, input.LostDisks)
+		p.planLogs(draft, delta, input.LostDisks, draft.Settings.LeaderlessEpoch != current.Settings.LeaderlessEpoch)
 		p.planSyncMarks(draft, delta, input.Now)
 	}
 	if planned == nil && delta.Settings == nil && len(delta.Logs)+len(delta.RemovedLogs) == 0 {
@@ -101,7 +101,7 @@ func (p *logPlanner) isAnnounced(draft *clustermap.Map) bool {
 			})
 }
 
-func (p *logPlanner) planLogs(draft *clustermap.Map, delta *clustermap.Delta, lostDisks []string) {
+func (p *logPlanner) planLogs(draft *clustermap.Map, delta *clustermap.Delta, lostDisks []string, areMarksOverdue bool) {
 	var chosen holderChoices
 	if p.needsLogs(draft) && p.isAnnounced(draft) {
 		chosen = chooseHolders(draft, p.listCandidates(draft), p.needsStableLogs(draft))
@@ -117,6 +117,9 @@ func (p *logPlanner) planLogs(draft *clustermap.Map, delta *clustermap.Delta, lo
 	}
 	for _, log := range draft.Logs {
 		revised := p.reviseHolders(draft, log, lostDisks)
+		for index := range revised.Holders {
+			revised.Holders[index].IsOverdue = revised.Holders[index].IsOverdue || areMarksOverdue
+		}
 		if revised.IsClosed = log.IsClosed || !chosen.matches(&log); !revised.IsClosed {
 			delete(chosen, log.ID.Owner)
 		}
@@ -159,7 +162,8 @@ func (p *logPlanner) planSyncMarks(draft *clustermap.Map, delta *clustermap.Delt
 	}
 	for _, log := range delta.Logs {
 		for index := range log.Holders {
-			log.Holders[index].SyncMark = marks[log.Holders[index].Incarnation]
+			holder := &log.Holders[index]
+			holder.SyncMark, holder.IsOverdue = marks[holder.Incarnation], holder.IsOverdue && p.reports[holder.Incarnation] == nil
 		}
 	}
 }

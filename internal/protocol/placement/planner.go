@@ -97,6 +97,8 @@ type Input struct {
 	LostDisks []string
 	// AcceptedLoss has the partitions whose loss an operator has accepted, and the map has yet to record (M22).
 	AcceptedLoss clustermap.PartitionSet
+	// LeaderlessEpoch is the highest that a node has reported (R25).
+	LeaderlessEpoch uint64
 	// AbsentNodes has the last incarnations of the nodes that have left and may return, latest first (R19).
 	// It is needed only with Removed.
 	AbsentNodes []clustermap.Member
@@ -214,7 +216,7 @@ func (p *Planner) observeConditions(input Input) {
 func (p *Planner) planMembersAndPartitions(current *clustermap.Map, input Input) *clustermap.Delta {
 	delta := planMembers(current, input)
 	if delta == nil {
-		if len(input.LostDisks) == 0 && !p.isDue(current.Epoch, input.Now) {
+		if len(input.LostDisks) == 0 && input.LeaderlessEpoch <= current.Settings.LeaderlessEpoch && !p.isDue(current.Epoch, input.Now) {
 			return nil
 		}
 		delta = &clustermap.Delta{BaseEpoch: current.Epoch}
@@ -318,6 +320,12 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	}
 	for id, partition := range draft.Partitions {
 		draft.Partitions[id] = recordFacts(draft, partition, p.reports.find(clustermap.PartitionID(id), partition.ConfigNumber), input.LostDisks)
+	}
+	if input.LeaderlessEpoch > draft.Settings.LeaderlessEpoch {
+		draft.Settings.LeaderlessEpoch = input.LeaderlessEpoch
+		for id, partition := range draft.Partitions {
+			draft.Partitions[id] = partition.MarkOverdue()
+		}
 	}
 	recordLosses(draft, input.AcceptedLoss)
 	p.probations.update(&p.config, draft, now)

@@ -28,6 +28,18 @@ var lossMutations = []mutation{
 		forceTrue("model/clustermap", "len(p.ClosedSets) == 0 || !p.ClosedSets[0].IsMajority"),
 	},
 	{
+		"R25 a long time without a leader goes unnoticed", "simulator.TestOldDisksAfterLongTimeWithoutLeaderAwaitThird",
+		skipStatement("protocol/membership/member#addWitness", "m.recordLeaderlessTime()"),
+	},
+	{
+		"R25 a restart forgets it", "simulator.TestOldDisksAfterLongTimeWithoutLeaderAwaitThird",
+		skipStatement("protocol/membership", "l.RestoreLeaderlessEpoch(stored.LeaderlessEpoch)"),
+	},
+	{
+		"R8 a long repair drops the epochs that it has recorded", "simulator.TestDiskFromLongRepairIsDetectedAsOld",
+		forceTrue("model/clustermap#FinishCopy", "voter.SyncMark == 0"),
+	},
+	{
 		"R24 owners ignore a loss",
 		"simulator.TestLoggedWriteAfterAcceptedLossNeedsNoLostBase simulator.TestLoggedWriteAfterLossOfUnsyncedWritesNeedsNoLostBase simulator.TestRecordIsNotReadUntilItIsStoredAgain",
 		skipStatement("protocol/owner", "shard.rewrites.markUnstoredEntries(previous)"),

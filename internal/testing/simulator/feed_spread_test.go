@@ -122,6 +122,7 @@ func TestFeedReturnsOrphanWhoseVoterIsOnlySource(t *testing.T) {
 		}
 		s.startNodes()
 		s.awaitHealth()
+		s.runFor(60 * s.settings.leaseDuration)
 	}, requireEqualValues)
 }
 

@@ -51,9 +51,11 @@ func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
 	}
 }
 
-// isSameReplica ignores the one field that may change under a configuration number (R8).
+// isSameReplica ignores the recorded epochs, which may change under a configuration number (R8).
 func isSameReplica(a, b clustermap.Replica) bool {
-	a.ReportedEpoch = b.ReportedEpoch
+	if a.ReportedEpoch = b.ReportedEpoch; b.SyncMark == b.ReportedEpoch {
+		a.SyncMark = b.SyncMark
+	}
 	return a == b
 }
 

@@ -68,7 +68,11 @@ func (r *voterRules) checkStep(s *step) {
 }
 
 func (r *voterRules) getStoredVersion(s *step, key string) versioned.Version {
-	header, _ := r.disk.getHeader(s.after.installed, key)
+	id := s.after.installed.HashKey(key)
+	if r.disk.replicas.GetSyncMark(uint32(id))&^erasedFlag < s.after.installed.Partitions[id].GetMinSyncMark(r.node.name) {
+		return versioned.Version{} // The data is stale (R6, R23).
+	}
+	header, _ := r.disk.replicas.GetHeader(uint32(id), key)
 	return header.Version
 }
 

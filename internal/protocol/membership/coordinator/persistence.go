@@ -17,6 +17,8 @@ func newRecordBody(kind member.RecordKind) wire.Codable {
 		return new(messages.Registry)
 	case member.PositionRecord:
 		return new(messages.Position)
+	case member.LeaderlessRecord:
+		return new(member.LeaderlessEpoch)
 	case member.IdentityRecord:
 		return new(Identity)
 	case member.RaftLogRecord, member.RaftUpdateRecord:
@@ -44,10 +46,11 @@ func (i *Identity) Code(c *wire.Codec) {
 
 // StoredState is the result of reading the Log.
 type StoredState struct {
-	Registry messages.Registry
-	Position messages.Position
-	Identity Identity
-	RaftLog  RaftLog
+	Registry        messages.Registry
+	Position        messages.Position
+	LeaderlessEpoch member.LeaderlessEpoch
+	Identity        Identity
+	RaftLog         RaftLog
 }
 
 // LoadRecords decodes and validates the contents of a Log.
@@ -71,6 +74,8 @@ func (s *StoredState) loadRecord(encoded []byte, maxVersion uint32) error {
 		s.Registry = *body
 	case *messages.Position:
 		s.Position = *body
+	case *member.LeaderlessEpoch:
+		s.LeaderlessEpoch = *body
 	case *Identity:
 		s.Identity = *body
 	case *RaftLog:

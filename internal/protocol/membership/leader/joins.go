@@ -48,6 +48,7 @@ func (l *Leader) handleJoinRequest(fromAddress string, request *messages.JoinReq
 		l.member.Host.Send(fromAddress, &messages.JoinReply{Token: request.Token})
 		return
 	}
+	l.recordLeaderlessEpoch(request.LeaderlessEpoch)
 	waiting := l.joiners[request.Name]
 	if waiting == nil && len(l.joiners) >= l.member.Config.MaxMembers {
 		return
@@ -98,7 +99,7 @@ func (l *Leader) acceptJoin(address string, incarnation clustermap.Incarnation) 
 // listJoiners returns the nodes that may join now, sorted by name. A join never
 // evicts the holder of its name or address (M7).
 func (l *Leader) listJoiners() []placement.Joiner {
-	if len(l.joiners) == 0 {
+	if len(l.joiners) == 0 || l.awaitsFirstRenewals() {
 		return nil
 	}
 	current, now := l.getMap(), l.getTableTime()

@@ -35,6 +35,8 @@ type Leader struct {
 	endingTerms []clustermap.HomeTermID
 	// hasPostponedTerms is set if another change has preceded the renewal of endingTerms.
 	hasPostponedTerms bool
+	// leaderlessEpoch is the highest that a node has reported (R25).
+	leaderlessEpoch uint64
 	// coordinatorHeardAt holds, in lease table time, when each coordinator last
 	// took part in Raft.
 	coordinatorHeardAt map[uint64]time.Duration
@@ -152,7 +154,7 @@ func (l *Leader) proposeMapChange() {
 		// The assessment of a declaration must not count on a member that the same change removes (M22).
 		input.LostDisks = l.listLostDisks()
 	}
-	input.AcceptedLoss = l.settings.unrecordedLoss.Partitions
+	input.AcceptedLoss, input.LeaderlessEpoch = l.settings.unrecordedLoss.Partitions, l.leaderlessEpoch
 	input.Joiners, input.IsOverloaded, input.Demotions = l.listJoiners(), l.IsOverloaded(), l.listDemotionChanges()
 	input.Unconfirmed = l.leases.detector.ListUnconfirmed(l.getTableTime(), l.getLeaseDuration())
 	input.RaftQuorumSize = clustermap.WriteQuorumSize(len(l.coordinator.State.Coordinators.Current.ListRaftVoters()))

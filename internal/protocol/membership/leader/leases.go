@@ -153,6 +153,7 @@ func (l *Leader) handleLeaseRequest(fromAddress string, request *messages.LeaseR
 	l.member.InheritAvailability(request)
 	entry.awaitsFirstRenewal = false
 	l.planner.RecordLogReport(request.Incarnation, &request.Logs)
+	l.recordLeaderlessEpoch(request.LeaderlessEpoch)
 	l.planner.RecordDiskEpoch(request.Incarnation, request.DiskEpoch)
 	for _, report := range request.Reports {
 		if int(report.Partition) < len(current.Partitions) {

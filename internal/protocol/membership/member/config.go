@@ -67,6 +67,8 @@ type Config struct {
 	// ContactTimeout is for how long a member takes data messages without a grant or
 	// answers from most members (M20). All nodes must agree on it.
 	ContactTimeout time.Duration
+	// MaxLeaderlessTime is for how long writes can go on without a leader before two restarted disks no longer suffice (R25).
+	MaxLeaderlessTime time.Duration
 	// RemovalTimeout limits RemoveNode, besides a declaration's wait for ContactTimeout.
 	RemovalTimeout time.Duration
 	// ChangeRetention is for how long tombstones stay for the change feed, and so how long its cursors last (F6).
@@ -125,6 +127,7 @@ func DefaultConfig() Config {
 		DemotionDelay:          800 * time.Millisecond,
 		DemotionBackoff:        4 * time.Second,
 		ContactTimeout:         5 * time.Second,
+		MaxLeaderlessTime:      5 * time.Minute,
 		RemovalTimeout:         10 * time.Second,
 		ChangeRetention:        time.Hour,
 		EpochIntervalPerMember: 200 * time.Microsecond,
@@ -159,6 +162,7 @@ func (c *Config) Validate() error {
 		ValidatePositive("RoundInterval", c.RoundInterval),
 		ValidatePositive("DemotionBackoff", c.DemotionBackoff),
 		ValidatePositive("ContactTimeout", c.ContactTimeout),
+		ValidatePositive("MaxLeaderlessTime", c.MaxLeaderlessTime),
 		ValidatePositive("RemovalTimeout", c.RemovalTimeout),
 		ValidatePositive("SuspensionDelay", c.SuspensionDelay),
 		ValidatePositive("CheckpointInterval", c.CheckpointInterval),

@@ -127,6 +127,7 @@ func (m *Member) addWitness(witness clustermap.Incarnation) {
 	}
 	if hasMajority() {
 		m.recordContact(poll.startedAt)
+		m.recordLeaderlessTime()
 		poll.witnesses = nil
 	}
 }

@@ -42,6 +42,7 @@ const (
 	StoredTimeRecord                       // written only in format 5, and ignored
 	BootOriginRecord                       // likewise
 	PositionRecord                         // a position (M29)
+	LeaderlessRecord                       // a LeaderlessEpoch (R25)
 )
 
 // EncodeRecord returns one entry of the Log in the format version.
@@ -66,6 +67,9 @@ func (m *Member) encodeAllRecords() [][]byte {
 	records := [][]byte{m.EncodeRecord(RegistryRecord, &m.discovery.registry)}
 	if m.position.appended.Index != 0 {
 		records = append(records, m.encodePosition())
+	}
+	if m.leaderlessEpoch != 0 {
+		records = append(records, EncodeRecord(wire.Format7, LeaderlessRecord, &m.leaderlessEpoch))
 	}
 	if m.coordinator != nil {
 		records = append(records, m.coordinator.EncodeRecords()...)

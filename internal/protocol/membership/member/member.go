@@ -59,13 +59,14 @@ type Member struct {
 	// needsZoneCheck is set until a node with a default zone and an empty log is admitted.
 	needsZoneCheck bool
 
-	discovery discovery
-	maps      mapCache
-	position  storedPosition
-	state     joinState
-	departure departure
-	removals  []pendingRemoval
-	timeline  atomic.Pointer[presence.Timeline]
+	discovery       discovery
+	maps            mapCache
+	position        storedPosition
+	leaderlessEpoch LeaderlessEpoch
+	state           joinState
+	departure       departure
+	removals        []pendingRemoval
+	timeline        atomic.Pointer[presence.Timeline]
 	// contact is nil until the first join (M20).
 	contact atomic.Pointer[contactDeadline]
 	// coordinator is nil unless this node has a Raft ID.

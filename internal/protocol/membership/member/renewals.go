@@ -125,7 +125,7 @@ func (m *Member) tickMember() {
 		m.Host.Send(m.discovery.leader.Address, &messages.JoinRequest{
 			Token: state.token, Name: m.Config.Name, Zone: m.Config.Zone, Address: m.Config.Address, IsRejoin: m.Counters.Joins > 0,
 			MaxFormatVersion: m.Config.MaxFormatVersion, NeedsZoneCheck: m.needsZoneCheck, Process: state.process,
-			IsWaiting: isWaiting, DiskEpoch: m.getDiskEpoch(), IsEphemeral: m.Config.IsEphemeral,
+			IsWaiting: isWaiting, DiskEpoch: m.getDiskEpoch(), IsEphemeral: m.Config.IsEphemeral, LeaderlessEpoch: uint64(m.leaderlessEpoch),
 		})
 	}
 }
@@ -193,7 +193,7 @@ func (m *Member) sendLeaseRequest() {
 	request := &messages.LeaseRequest{
 		Incarnation: state.incarnation, SentAt: m.Now, Draining: m.departure.draining, Decommissioning: m.departure.decommissioning, Leaving: m.departure.leaving,
 		Reports: state.selectReports(m.Now), Logs: state.logs, Health: m.buildHealthReport(), Time: m.buildTimeReport(), IsReceiving: state.isReceiving,
-		DiskEpoch: m.getDiskEpoch(),
+		DiskEpoch: m.getDiskEpoch(), LeaderlessEpoch: uint64(m.leaderlessEpoch),
 	}
 	if request.Time.IsSynchronized && m.maps.current != nil {
 		request.AvailableSince, request.Epoch = m.ReportAvailability(request.Time.Estimate), m.maps.current.Epoch

@@ -161,6 +161,8 @@ type JoinRequest struct {
 	DiskEpoch uint64
 	// IsEphemeral is lost in format 5, in which such a sender therefore always waits (M27).
 	IsEphemeral bool
+	// LeaderlessEpoch is as in LeaseRequest.
+	LeaderlessEpoch uint64
 }
 
 // Kind implements wire.Message.
@@ -186,6 +188,9 @@ func (m *JoinRequest) Code(c *wire.Codec) {
 	if c.Version() >= 6 {
 		wire.Uint(c, &m.DiskEpoch)
 		wire.Bool(c, &m.IsEphemeral)
+	}
+	if c.Version() >= wire.Format7 {
+		wire.Uint(c, &m.LeaderlessEpoch)
 	}
 }
 
@@ -257,6 +262,8 @@ type LeaseRequest struct {
 	IsReceiving bool
 	// DiskEpoch is one that the member's disk has durably stored, or 0 (R8).
 	DiskEpoch uint64
+	// LeaderlessEpoch is that of the last map under which writes went on for long without a leader, or 0 (R25).
+	LeaderlessEpoch uint64
 }
 
 // Kind implements wire.Message.
@@ -279,6 +286,9 @@ func (m *LeaseRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Epoch)
 	if wire.Bool(c, &m.IsReceiving); c.Version() >= 6 {
 		wire.Uint(c, &m.DiskEpoch)
+	}
+	if c.Version() >= wire.Format7 {
+		wire.Uint(c, &m.LeaderlessEpoch)
 	}
 }
 
