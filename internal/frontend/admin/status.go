@@ -140,6 +140,9 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 	}
 	if view.Map != nil {
 		status.describeNodes(past, view, local.Coordinators)
+		if !local.Format5Loss.IsZero() {
+			status.DataLoss = describeDataLoss(local.Format5Loss)
+		}
 		status.describeStandby(&view.Map.Settings, s.node)
 		status.FailingPartitions = max(view.CountFailingPartitions(), s.monitor.CountBlockedPartitions(view))
 	}

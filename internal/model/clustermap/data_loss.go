@@ -3,6 +3,7 @@ package clustermap
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -85,4 +86,35 @@ func (m *Map) GetLossEpoch() uint64 {
 		return m.Settings.EarlierLossEpoch
 	}
 	return m.Settings.FeedResetEpoch
+}
+
+// TrackFormat5Loss returns the loss that a node has seen declared, but no map has recorded, once it installs m after previous.
+// known is the last result. previous may be nil.
+func (m *Map) TrackFormat5Loss(previous *Map, known DataLoss) DataLoss {
+	switch {
+	case m.GetLossEpoch() != 0:
+		return DataLoss{}
+	case previous == nil || m.RecordsDataLoss():
+		return known
+	}
+	var names []string
+	addDeclared := func(replicas, earlier []Replica) {
+		for _, replica := range replicas {
+			if replica.DiskLost && !slices.Contains(names, replica.Name) && slices.ContainsFunc(earlier, func(other Replica) bool { return other.Name == replica.Name && !other.DiskLost }) {
+				names = append(names, replica.Name)
+			}
+		}
+	}
+	for id, partition := range m.Partitions {
+		addDeclared(partition.Voters, previous.Partitions[id].Voters)
+	}
+	for _, log := range previous.Logs {
+		if revised := m.FindLog(log.ID); revised != nil {
+			addDeclared(revised.Holders, log.Holders)
+		}
+	}
+	if names == nil {
+		return known
+	}
+	return known.Add(previous.AssessDeclaration(names, LossIfDiskIsOld))
 }

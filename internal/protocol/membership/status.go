@@ -47,6 +47,8 @@ type Status struct {
 	LogError error
 	// Expulsions lists recent removals, oldest first.
 	Expulsions []clustermap.Expulsion
+	// Format5Loss is a loss that this node has seen declared, and that no map has recorded (M22).
+	Format5Loss clustermap.DataLoss
 }
 
 // Status returns the node's current view.
@@ -61,6 +63,7 @@ func (l *Layer) Status() Status {
 		FatalError:   l.GetFatalError(),
 		LogError:     l.GetLogError(),
 		Expulsions:   l.ListLatestExpulsions(),
+		Format5Loss:  l.Format5Loss,
 	}
 	if l.HasLeader() {
 		status.Leader, status.LeaderAddress = l.GetLeaderInfo().Name, l.GetLeaderInfo().Address

@@ -59,6 +59,13 @@ func (r *Reporter) ListClusterProblems(view *ClusterView) (problems []Problem) {
 			Repair: "if this lasts, check the hosts' CPU and network, and add capacity",
 		})
 	}
+	if loss := status.Format5Loss; !loss.IsZero() {
+		// Only a roll ends this problem, and a critical one would stop that.
+		problems = append(problems, Problem{
+			Cause:  fmt.Sprint("disks were declared lost during the upgrade, so the cluster may have lost ", loss),
+			Repair: "check the records, or restore a backup into a new cluster; then finish the upgrade, and run 'roamkv acknowledge-loss'",
+		})
+	}
 	if loss := view.Map.Settings.DataLoss; !loss.IsZero() {
 		problems = append(problems, Problem{
 			IsCritical: true, Cause: fmt.Sprint("too few disks remained after others were emptied or declared lost, so the cluster may have lost ", loss),

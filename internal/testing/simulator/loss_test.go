@@ -305,10 +305,10 @@ func TestEmptyAndOldDiskInSetOfTwoAreRecordedAsPossibleLoss(t *testing.T) {
 	})
 }
 
-// K1564. A leader that has not seen the acceptance asks for it again.
+// K1564, K1509. A leader that has not seen the acceptance asks for it again.
 func TestPartitionThatLostItsDisksInFormat5ServesAgain(t *testing.T) {
-	for _, changesLeader := range []bool{false, true} {
-		t.Run(fmt.Sprint("the leader changes: ", changesLeader), func(t *testing.T) {
+	for _, restartsAll := range []bool{false, true} {
+		t.Run(fmt.Sprint("all nodes restart: ", restartsAll), func(t *testing.T) {
 			chosen := newStaticSettings(9)
 			chosen.partitionCount, chosen.nodesPerVoter, chosen.config.Membership.Placement.MinVoterNodeCount = 16, 4, fullCopyCount
 			chosen.counterBits, chosen.config.Membership.MaxFormatVersion, chosen.config.Membership.FormatRaiseDelay = 0, 5, 2*time.Minute
@@ -323,19 +323,23 @@ func TestPartitionThatLostItsDisksInFormat5ServesAgain(t *testing.T) {
 				voters := s.listVoters(key)
 				s.loseDisks(voters...)
 				require.EqualValues(t, 5, s.invariants.newest.GetFormatVersion())
-				if leader := s.findLeader(); changesLeader {
-					s.stopNode(leader, false)
-					s.startNode(leader)
+				require.True(t, s.findNonVoter(key).process.core.Status().Format5Loss.Partitions.Contains(s.invariants.newest.HashKey(key)))
+				for _, p := range s.listProcesses() {
+					if restartsAll {
+						s.stopNode(p.node, false)
+						s.startNode(p.node)
+					}
 				}
 				s.runFor(chosen.config.Membership.FormatRaiseDelay)
 				s.await("the new format", func() bool { return s.getPartition(key).HasSets })
-				if changesLeader {
+				if restartsAll {
 					for _, n := range voters {
 						require.NoError(t, s.declareDiskLost(s.findLeader(), n))
 					}
 				}
 				s.acquireAndIncrement(s.findLeader(), key)
 				s.requireRecordedLoss(key)
+				require.Zero(t, s.findLeader().process.core.Status().Format5Loss)
 			})
 		})
 	}

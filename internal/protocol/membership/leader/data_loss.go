@@ -37,7 +37,7 @@ func (l *Leader) listLostDisks() (names []string) {
 	return names
 }
 
-// updateDataLoss removes an acknowledged loss from next, and adds a new one. In format 5, only this leader remembers that.
+// updateDataLoss removes an acknowledged loss from next, and adds a new one. In format 5, only the running nodes remember that.
 func (l *Leader) updateDataLoss(next *clustermap.Settings) {
 	plan, current := &l.settings, l.getMap()
 	if !current.RecordsDataLoss() {
@@ -49,6 +49,8 @@ func (l *Leader) updateDataLoss(next *clustermap.Settings) {
 	if !current.Settings.DataLoss.HasCoordinatorLog && l.coordinator.HasDeclaredVoter() {
 		plan.unrecordedLoss.HasCoordinatorLog = true
 	}
+	unrecorded, seen := &plan.unrecordedLoss, l.member.Format5Loss
+	unrecorded.Partitions, unrecorded.LogCount = unrecorded.Partitions.Union(seen.Partitions), max(unrecorded.LogCount, seen.LogCount)
 	if !plan.unrecordedLoss.IsZero() {
 		next.DataLoss = next.DataLoss.Add(plan.unrecordedLoss)
 		next.DataLoss.Epoch, plan.unrecordedLoss = current.Epoch+1, clustermap.DataLoss{}

@@ -173,6 +173,7 @@ func (m *Member) installSteps(position messages.Position, steps ...mapStep) {
 	cache := &m.maps
 	for _, step := range steps {
 		m.recordExpulsions(step.next, step.change)
+		m.Format5Loss = step.next.TrackFormat5Loss(cache.current, m.Format5Loss)
 		m.Counters.DeltasInstalled++
 		cache.current, cache.encoded, cache.position = step.next, nil, position
 		cache.history = append(cache.history, step.encoded)
@@ -192,6 +193,7 @@ func (m *Member) InstallFullMap(full *clustermap.Map, position messages.Position
 		return
 	}
 	m.recordExpulsions(full, new(messages.MapChange))
+	m.Format5Loss = full.TrackFormat5Loss(cache.current, m.Format5Loss)
 	m.Counters.FullMapsInstalled++
 	cache.current, cache.encoded, cache.history, cache.historyBytes, cache.position = full, nil, nil, 0, position
 	m.AnnounceMap()

@@ -49,6 +49,8 @@ type Member struct {
 	Logger *slog.Logger
 	// Now is read once per tick or message.
 	Now clock.Instant
+	// Format5Loss is what the declarations that this process has seen may have lost, until a map records that (M22).
+	Format5Loss clustermap.DataLoss
 
 	log        logQueue
 	diskFailed bool
