@@ -16,6 +16,10 @@ var (
 	// if it is retried. It says nothing about earlier calls with its request id.
 	ErrUnavailable = clientapi.ErrUnavailable
 
+	// ErrDiskFull is an ErrUnavailable for a call that would need space on a disk that has
+	// reached its reserve. Reads and deletes still work, and it ends when they or an operator have freed space.
+	ErrDiskFull = clientapi.ErrDiskFull
+
 	// ErrOutcomeUnknown means that the operation may have been applied. The
 	// node resolves such doubts by itself until the timeout, so this is rare.
 	// Retry with the same [WithRequestID]. A read does not settle it, because the

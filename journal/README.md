@@ -112,6 +112,7 @@ The [write path](design/write-path.md) found that syncs and wake-ups dominate th
 
 - [A log with an index in memory, instead of Pebble](design/storage-engine.md)
 - [Checkpoints and archive segments](design/cold-data.md)
+- [Copies and growth stop at a reserve of disk space](design/disk-reserve.md)
 - [The voter and its log on all cores](design/voter-shards.md)
 - [Syncs without a timer, asynchronous in a busy process](design/group-commit.md)
 - [A pool of goroutines reads the disk](design/disk-reads.md)

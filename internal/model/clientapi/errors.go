@@ -9,6 +9,8 @@ import (
 var (
 	// ErrUnavailable means that the request was not applied and may be retried.
 	ErrUnavailable = errors.New("unavailable")
+	// ErrDiskFull is an ErrUnavailable that lasts until a disk has free space again (R27).
+	ErrDiskFull = fmt.Errorf("%w: disk full", ErrUnavailable)
 	// ErrOutcomeUnknown means that the request may have been applied.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 	// ErrRequestIDExpired is an ErrOutcomeUnknown that no retry can resolve (O22).

@@ -66,7 +66,7 @@ func (m *Member) Code(c *wire.Codec) {
 	wire.Uint(c, &m.JoinEpoch)
 	wire.Bool(c, &m.Draining)
 	if c.Version() >= 3 {
-		wire.Uint(c, &m.MaxFormatVersion)
+		m.codeMaxFormatVersion(c)
 		wire.Uint(c, &m.Demotion)
 		wire.Bool(c, &m.Decommissioning)
 	}
@@ -78,6 +78,9 @@ func (m *Member) Code(c *wire.Codec) {
 	}
 	if c.Version() >= 6 {
 		wire.Bool(c, &m.Ephemeral)
+	}
+	if c.Version() >= wire.Format7 {
+		wire.Uint(c, &m.DiskSpace)
 	}
 }
 

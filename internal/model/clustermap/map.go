@@ -101,6 +101,8 @@ type Member struct {
 	// replicas are replaced rather than reserved (M9).
 	Decommissioning bool
 	Demotion        Demotion
+	// DiskSpace is what the member has last reported (R27). It counts only with SharesDiskSpace.
+	DiskSpace DiskSpace
 	// Ephemeral is read with IsStable. It never changes.
 	Ephemeral bool
 }

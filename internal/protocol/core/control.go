@@ -81,7 +81,11 @@ func (c *Core) TickMembership() {
 	if isFailed := control.diskFailed.Swap(nil); isFailed != nil {
 		control.layer.SetDiskFailed(*isFailed)
 	}
-	control.layer.SetHealth(c.monitor.GetReport())
+	report := c.monitor.GetReport()
+	if space, current := c.store.GetDiskSpace(), c.Map(); space != clustermap.SpaceAmple && current != nil && current.SharesDiskSpace() {
+		report.DiskSpace = space
+	}
+	control.layer.SetHealth(report)
 	control.layer.SetReceiving(c.monitor.IsReceiving())
 	if request := control.mapRequest.Swap(nil); request != nil {
 		control.layer.FetchMap(request.address, request.epoch)

@@ -94,7 +94,7 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 		member := &members[index]
 		state := previous[member.Incarnation]
 		if state == nil {
-			state = &memberState{incarnation: member.Incarnation, confirmedAt: now + gracePeriod, report: Report{IsDiskFailed: member.Demotion.Has(clustermap.FailedDisk)}}
+			state = &memberState{incarnation: member.Incarnation, confirmedAt: now + gracePeriod, report: Report{IsDiskFailed: member.Demotion.Has(clustermap.FailedDisk), DiskSpace: member.DiskSpace}}
 			state.isInherited = gracePeriod == 0
 			if member.Demotion.Has(clustermap.Saturated) {
 				state.saturation.begin(d.config.SaturationHold, now) // An earlier leader's hold begins anew.
@@ -353,6 +353,11 @@ func (d *Detector) LacksMostLinks(incarnation clustermap.Incarnation) bool {
 func (d *Detector) HasFailedDisk(incarnation clustermap.Incarnation) bool {
 	state := d.byIncarnation[incarnation]
 	return state != nil && (state.report.IsDiskFailed || state.demotion.Has(clustermap.FailedDisk))
+}
+
+// GetDiskSpace returns what the member has last reported, or else what the map showed.
+func (d *Detector) GetDiskSpace(incarnation clustermap.Incarnation) clustermap.DiskSpace {
+	return d.byIncarnation[incarnation].report.DiskSpace
 }
 
 // GetStoredBytes returns what the member has last reported as the size of its replicas.

@@ -114,6 +114,8 @@ type Report struct {
 	IsSyncOverdue bool
 	// StoredBytes is the size of the member's replicas, which is what its replacement would copy (D8).
 	StoredBytes int64
+	// DiskSpace becomes clustermap.Member.DiskSpace. Each change causes a renewal at once (R27).
+	DiskSpace clustermap.DiskSpace
 }
 
 // Code implements wire.Codable.
@@ -127,7 +129,23 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.Int(c, &r.ReadDelay)
 	if c.Version() >= 6 {
 		wire.Bool(c, &r.IsSyncOverdue)
+		r.codeStoredBytes(c)
+	}
+	if c.Version() >= wire.Format7 {
+		wire.Uint(c, &r.DiskSpace)
+	}
+}
+
+// codeStoredBytes adds DiskSpace in format 6, in which it is 0 unless clustermap.Map.SharesDiskSpace.
+func (r *Report) codeStoredBytes(c *wire.Codec) {
+	const diskSpaceShift = 60
+	if c.Version() >= wire.Format7 {
 		wire.Int(c, &r.StoredBytes)
+		return
+	}
+	combined := r.StoredBytes | int64(r.DiskSpace)<<diskSpaceShift
+	if wire.Int(c, &combined); c.Decoding() {
+		r.StoredBytes, r.DiskSpace = combined&(1<<diskSpaceShift-1), clustermap.DiskSpace(combined>>diskSpaceShift&3)
 	}
 }
 

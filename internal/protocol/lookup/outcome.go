@@ -23,6 +23,8 @@ const (
 	StatusDiscardTooEarly
 	// StatusResultTooLarge has one result, whose Number is the size that exceeds Call.MaxResultBytes.
 	StatusResultTooLarge
+	// StatusDiskFull is taken for StatusMemoryFull by earlier releases, which is of the same class.
+	StatusDiskFull
 )
 
 // Outcome is the result of a call, in the form that is sent and remembered.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/protocol/events"
 	"github.com/roamkv/roamkv/internal/protocol/home"
@@ -25,6 +26,8 @@ type Config struct {
 
 	// MaxMemoryBytes caps the records that the node owns. See memory.go.
 	MaxMemoryBytes int64
+	// GetDiskSpace returns the level of this node's own disk (R27).
+	GetDiskSpace func() clustermap.DiskSpace
 	// IdleTimeout is the least time for which an unused record without a handle
 	// stays in memory. It is released within twice that time.
 	IdleTimeout time.Duration
@@ -143,6 +146,7 @@ func DefaultConfig() Config {
 	return Config{
 		Logger:         slog.New(slog.DiscardHandler),
 		MaxMemoryBytes: 1 << 30,
+		GetDiskSpace:   func() clustermap.DiskSpace { return clustermap.SpaceAmple },
 		IdleTimeout:    time.Minute,
 
 		DeferredTransferTimeout: 5 * time.Second,

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
@@ -28,7 +29,7 @@ func (c *missCache) isFirstMiss(p *pipeline) bool {
 }
 
 func (p *pipeline) hasOnlyPlainReads() bool {
-	return len(p.queued) > 0 && !slices.ContainsFunc(p.queued, needsWriteBack) && p.entry.shard.now.IsSynchronized() && p.transfer == nil
+	return len(p.queued) > 0 && !slices.ContainsFunc(p.queued, p.needsWriteBack) && p.entry.shard.now.IsSynchronized() && p.transfer == nil
 }
 
 // confirmMiss answers the reads of a first miss once the node has shown that it is still the owner (O7). The record counts as loading until then.
@@ -56,7 +57,7 @@ func (shard *Shard) finishMiss(p *pipeline) {
 func (shard *Shard) answerMiss(p *pipeline) {
 	for _, j := range p.queued {
 		request := j.task.request
-		record.Apply("", request.GetOperations(), record.Context{Now: shard.now.UnixMilli()}, request.GetResults())
+		record.Apply("", request.GetOperations(), shard.buildMissContext(), request.GetResults())
 		shard.stats.Operations++
 		shard.stats.LocalOperations++
 		shard.tasks.complete(j.task, nil)
@@ -68,12 +69,21 @@ func (shard *Shard) answerMiss(p *pipeline) {
 	shard.admitWaitingWork()
 }
 
-// needsWriteBack reports whether j is more than a local client's plain read.
-func needsWriteBack(j job) bool {
+func (n *shardState) buildMissContext() record.Context {
+	return record.Context{Now: n.now.UnixMilli(), MaxBytes: n.clusterMap.Settings.GetParameters().MaxRecordBytes}
+}
+
+// needsWriteBack reports whether j is more than a local client's plain read. On a full disk, so is a write that has no effect.
+func (p *pipeline) needsWriteBack(j job) bool {
 	if j.task == nil || j.task.isDone() {
 		return true
 	}
 	request := j.task.request
 	isPlain := request.GetAction() == clientapi.Execute && request.GetToken() == 0 && request.GetRequestID() == "" && request.GetTurn() == clientapi.NoTurn
-	return !isPlain || len(request.GetOperations()) == 0 || !record.AreReadOnly(request.GetOperations()) || readsRevision(request.GetOperations())
+	operations, shard := request.GetOperations(), p.entry.shard
+	if !isPlain || len(operations) == 0 || readsRevision(operations) {
+		return true
+	}
+	_, _, hasStamp := operations[0].GetStamp()
+	return !record.AreReadOnly(operations) && (hasStamp || shard.getDiskSpace(p.entry.partition) < clustermap.SpaceFull || shard.changesAbsentRecord(operations))
 }

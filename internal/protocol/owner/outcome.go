@@ -57,6 +57,8 @@ func convertStatus(result lookup.Status, request *Request, config *Config) error
 		return errTimeAhead
 	case lookup.StatusDiscardTooEarly:
 		return errDiscardTooEarly
+	case lookup.StatusDiskFull:
+		return errDiskFull
 	default:
 		return errMemoryFull
 	}

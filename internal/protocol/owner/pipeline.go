@@ -375,7 +375,11 @@ func (shard *Shard) OnLoaded(key string, sequence uint64, copied versioned.Copy,
 	}
 	shard.tasks.traceStage(p.acquirer, clientapi.StageCommit)
 	shard.sessions.stalls.recordSlowLoad(p)
-	if !found && shard.recentMisses.isFirstMiss(p) {
+	isDiskFull := !found && shard.getDiskSpace(p.entry.partition) >= clustermap.SpaceFull
+	if isDiskFull && shard.refuseNewRecord(p) {
+		return
+	}
+	if isDiskFull && p.hasOnlyPlainReads() || !found && shard.recentMisses.isFirstMiss(p) {
 		shard.confirmMiss(p)
 	} else {
 		shard.writeBackLoad(p, &copied, found)

@@ -149,7 +149,7 @@ func (shard *Shard) connectParts(router *events.Router) {
 		timers: eventTimers{dueAt: map[string]int64{}, isHintQueued: map[string]bool{}}, stalls: stallTable{shardState: node},
 	}
 	shard.steps = stepRunner{shardState: node, memory: shard.memory, work: &shard.work, sessions: &shard.sessions}
-	shard.sweeper = sweeper{shardState: node, entries: &shard.entries, memory: shard.memory, replicator: shard.replicator, reporter: shard.reporter, owner: shard}
+	shard.sweeper = sweeper{shardState: node, steps: &shard.steps, entries: &shard.entries, memory: shard.memory, replicator: shard.replicator, reporter: shard.reporter, owner: shard}
 	shard.rewrites = rewriter{shardState: node, entries: &shard.entries, pipelines: &shard.pipelines, replicator: shard.replicator, owner: shard}
 	shard.tasks = taskTable{shardState: node, locates: map[uint64]*task{}, process: shard.process, stalls: &shard.sessions.stalls}
 	shard.tasks.acquireSum.total, shard.tasks.otherSum.total = &node.shared.pendingAcquireBytes, &node.shared.pendingOtherBytes
@@ -215,6 +215,7 @@ func (shard *Shard) InstallMap(next *clustermap.Map) {
 	if shard.clusterMap = next; next.Settings.FeedResetEpoch != previous.Settings.FeedResetEpoch {
 		shard.closedTime = 0 // Cluster time may step back (F7).
 	}
+	shard.hasFullMember = slices.ContainsFunc(next.Members, hasFullDisk) && next.SharesDiskSpace()
 	if len(previous.Members) > 0 && countDepartures(previous, next) > 0 {
 		shard.handles.sweep.expeditePaced()
 		shard.handles.sweep.expediteAfterDepartures(shard.host.GetTimeline())
@@ -277,5 +278,6 @@ func (shard *Shard) Tick() {
 	shard.tickHandles()
 	shard.sessions.stalls.dropOldStalls()
 	shard.startEventHints()
+	shard.sweeper.startResultHints()
 	shard.admitWaitingWork()
 }

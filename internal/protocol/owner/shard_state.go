@@ -12,8 +12,10 @@ type shardState struct {
 	config     Config
 	self       clustermap.Incarnation
 	clusterMap *clustermap.Map
-	host       Host
-	shared     *Shared
+	// hasFullMember is set if any member of clusterMap has a full disk.
+	hasFullMember bool
+	host          Host
+	shared        *Shared
 	// now is the time at which the current call into the shard began.
 	now clock.Instant
 

@@ -87,6 +87,10 @@ func (r *stepRunner) checkGrowth(p *pipeline, s *step, next record.Record) looku
 	if s.dropOversizedResults() {
 		return lookup.StatusResultTooLarge
 	}
+	if r.lacksDiskSpace(p, s.operations, next) {
+		r.stats.Refusals++
+		return lookup.StatusDiskFull
+	}
 	addedBytes := len(next) - len(p.latest.record)
 	if s.hasRequestID && !record.HasFailedGuard(s.results) {
 		addedLogBytes, hasSpace := p.entry.requests.MakeSpace(new(r.buildWriteContext(p)), s.results, max(len(p.latest.record), len(next)))

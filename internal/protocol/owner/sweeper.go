@@ -13,17 +13,21 @@ type sweeper struct {
 	*shardState
 	entries    *entryTable
 	memory     *memoryAccount
+	steps      *stepRunner
 	replicator Replicator
 	reporter   *home.Reporter
 	owner      sweptOwner
 
-	lastRunAt time.Duration
-	cursor    entryCursor
+	lastRunAt   time.Duration
+	cursor      entryCursor
+	resultHints resultHints
 }
 
 // sweptOwner is what the sweeper needs of its shard.
 type sweptOwner interface {
 	releaseEntry(*entry) lookup.Claim
+	CountFreeHintSlots() int
+	ExpireRecord(key string)
 	dropExpiredResults(*entry)
 	hasEventTimer(key string) bool
 }
@@ -43,9 +47,12 @@ func (s *sweeper) sweepEntries() {
 	s.lastRunAt = s.now.Monotonic
 	var released []lookup.Claim
 	for range min(visitCount, s.entries.count) {
-		if e := s.entries.takeNext(&s.cursor); s.visitEntry(e, minIdleTime) && !s.replicator.Flush(e.key) {
+		e := s.entries.takeNext(&s.cursor)
+		// Large results keep a record here until a write has removed them, unless memory is short.
+		awaitsResults := minIdleTime > 0 && s.hasLargeResults(e)
+		if s.visitEntry(e, minIdleTime) && !awaitsResults && !s.replicator.Flush(e.key) {
 			released = append(released, s.owner.releaseEntry(e))
-		} else if s.memory.staysAbove(forcedEvictionPercent) {
+		} else if awaitsResults || s.memory.staysAbove(forcedEvictionPercent) {
 			s.owner.dropExpiredResults(e)
 		}
 		if minIdleTime == 0 && !s.memory.isAbove(evictionPercent) {
@@ -74,20 +81,6 @@ func (s *sweeper) visitEntry(e *entry, minIdleTime time.Duration) bool {
 	return minIdleTime == 0 || !e.hasEvents && !s.owner.hasEventTimer(e.key)
 }
 
-// dropExpiredResults writes an idle record whose stored results have all expired (O13, O14).
-// A held record would otherwise keep them for as long as its device is silent.
-func (shard *Shard) dropExpiredResults(e *entry) {
-	const minTrimmedMetadataBytes = 1 << 10
-	lastExpiry := e.requests.GetCommittedRetentionEnd(new(shard.steps.buildLogContext(e)))
-	if len(e.metadata) >= minTrimmedMetadataBytes {
-		lastExpiry = max(lastExpiry, decodeMetadata(e.metadata).getLastExpiry())
-	}
-	if e.pipeline == nil && lastExpiry != 0 && lastExpiry <= shard.now.UnixMilli() {
-		shard.startPipeline(e).markChanged()
-		shard.runJob(e, job{})
-	}
-}
-
 // EvictRecords releases those of keys that are owned, idle and without a handle,
 // for a caller that will not use them again (O11).
 func (shard *Shard) EvictRecords(keys []string) {
@@ -114,6 +107,7 @@ func (e *entry) canRelease() bool { return e.pipeline == nil && e.handle == nil 
 // releaseEntry removes an idle entry, and returns the claim to disown.
 func (shard *Shard) releaseEntry(e *entry) lookup.Claim {
 	shard.stats.Releases++
+	shard.sweeper.scheduleResultHint(e)
 	shard.removeEntry(e)
 	return lookup.Claim{Key: e.key, Sequence: e.sequence}
 }

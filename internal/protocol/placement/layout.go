@@ -25,6 +25,7 @@ type node struct {
 	incarnation, process clustermap.Incarnation
 	isDraining           bool
 	demotion             clustermap.Demotion
+	diskSpace            clustermap.DiskSpace
 	// reservedUntil is when the slots of a node that is not healthy go to other nodes.
 	reservedUntil time.Duration
 	// load is the number of partitions assigned to the node, and substituteLoad of those in which it is a substitute.
@@ -108,6 +109,9 @@ type layout struct {
 
 	// hasPostponedSet is set if the last pass opened no set of two because its members may have stopped.
 	hasPostponedSet bool
+
+	// hasNodeWithLowSpace is set if any member has less than clustermap.SpaceAmple.
+	hasNodeWithLowSpace bool
 
 	// zoneRule is that of the map of the last update.
 	zoneRule clustermap.ZoneRule
@@ -227,8 +231,13 @@ func (l *layout) updateNodes(draft *clustermap.Map, input Input) (isChanged bool
 			isChanged = true
 		}
 	}
+	l.hasNodeWithLowSpace = false
+	sharesDiskSpace := draft.SharesDiskSpace()
 	for member := range draft.ListStableMembers() {
 		known := l.registerNode(member.Name, member.Zone)
+		if known.diskSpace = clustermap.SpaceAmple; sharesDiskSpace && member.DiskSpace != clustermap.SpaceAmple {
+			known.diskSpace, l.hasNodeWithLowSpace = member.DiskSpace, true
+		}
 		if known.incarnation != member.Incarnation || known.isDraining != member.Draining {
 			known.incarnation, known.isDraining, known.reservedUntil = member.Incarnation, member.Draining, now+l.config.DrainDelay
 			isChanged = true

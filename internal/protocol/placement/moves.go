@@ -60,17 +60,18 @@ func (l *layout) awaitsPacedCopy(draft *clustermap.Map, id int, now time.Duratio
 	return isCopyDeferred(partition) && hasAllCopies(draft, partition) && !mayDeferCopy(draft, &l.assignments[id], partition, now)
 }
 
-// findMove returns the nodes of a partition's slots if all are healthy, and are not yet its voters.
+// findMove returns the nodes of a partition's slots if all are healthy, and are not yet its voters. Others replace those without room.
 func (l *layout) findMove(draft *clustermap.Map, id int) (members []clustermap.Replica) {
 	partition, slots := draft.Partitions[id], l.assignments[id].slots[:]
 	isReceiver := func(holder *node) bool { return !clustermap.HasReplica(partition.Voters, holder.incarnation) }
-	if l.assignments[id].countHolders((*node).isHealthy) < replicaCount || !slices.ContainsFunc(slots, isReceiver) || !isAtRest(draft, partition) {
+	if l.assignments[id].countHolders((*node).isHealthy) < replicaCount || !l.hasNodeWithLowSpace && !slices.ContainsFunc(slots, isReceiver) || !isAtRest(draft, partition) {
 		return nil
 	}
 	for _, holder := range slots {
 		members = append(members, holder.makeReplica())
 	}
-	if !l.zoneRule.SurvivesZoneLoss(members) {
+	members = l.replaceMembersWithoutRoom(draft, id, members)
+	if !l.zoneRule.SurvivesZoneLoss(members) || len(members) < replicaCount || haveSameMembers(members, partition.Voters) {
 		return nil
 	}
 	return members

@@ -93,6 +93,8 @@ type Input struct {
 	Decommissioning []clustermap.Incarnation
 	// Demotions has the new demotion of each member whose demotion changes (D1).
 	Demotions map[clustermap.Incarnation]clustermap.Demotion
+	// DiskSpaces has the new level of each member whose level changes (R27).
+	DiskSpaces map[clustermap.Incarnation]clustermap.DiskSpace
 	// LostDisks names the nodes whose disks an operator declared lost (R8).
 	LostDisks []string
 	// AcceptedLoss has the partitions whose loss an operator has accepted, and the map has yet to record (M22).
@@ -277,6 +279,9 @@ func planMembers(current *clustermap.Map, input Input) *clustermap.Delta {
 		if demotion, found := input.Demotions[incarnation]; found {
 			changed.Demotion = demotion
 		}
+		if space, found := input.DiskSpaces[incarnation]; found {
+			changed.DiskSpace = space
+		}
 		if changed != *member {
 			members = append(members, changed)
 		}
@@ -302,6 +307,7 @@ func planMembers(current *clustermap.Map, input Input) *clustermap.Delta {
 
 func listChangedMembers(input Input) []clustermap.Incarnation {
 	incarnations := slices.AppendSeq(slices.Clone(input.Draining), maps.Keys(input.Demotions))
+	incarnations = slices.AppendSeq(incarnations, maps.Keys(input.DiskSpaces))
 	slices.Sort(incarnations)
 	return slices.Compact(incarnations)
 }

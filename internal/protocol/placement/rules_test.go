@@ -17,7 +17,7 @@ func findUsableMembers(m *clustermap.Map, input Input) usableMembers {
 	successors, usable := listSuccessors(m), usableMembers{zoneRule: m.GetZoneRule()}
 	usable.canFormSet = len(successors) >= max(minVoterCount, input.RaftQuorumSize) && usable.zoneRule.SurvivesZoneLoss(successors) && len(input.Unconfirmed) == 0
 	for index := range m.Members {
-		usable.healthyCount += countIf(canJoinSet(&m.Members[index]))
+		usable.healthyCount += countIf(canJoinSet(&m.Members[index]) && m.Members[index].DiskSpace == clustermap.SpaceAmple)
 	}
 	return usable
 }

@@ -80,7 +80,7 @@ func (l *layout) reviseSets(draft *clustermap.Map, id int, input *Input) *cluste
 	if assigned.isFrozen {
 		return partition
 	}
-	members := l.chooseMembers(draft, assigned.getMembers(), partition)
+	members := l.replaceMembersWithoutRoom(draft, id, l.chooseMembers(draft, assigned.getMembers(), partition))
 	if members != nil && !haveSameMembers(members, partition.Voters) && l.needsNewSet(draft, partition, members) {
 		if mayHaveStopped(draft, members, input) {
 			l.hasPostponedSet = true
@@ -153,7 +153,8 @@ func mayHaveStopped(draft *clustermap.Map, members []clustermap.Replica, input *
 // needsNewSet reports whether members must replace the open set now. Otherwise that is a move, which is paced.
 func (l *layout) needsNewSet(draft *clustermap.Map, partition *clustermap.Partition, members []clustermap.Replica) bool {
 	replacesFaultyVoter := slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool {
-		return !clustermap.HasReplica(members, voter.Incarnation) && !canJoinSet(draft.FindMember(voter.Incarnation))
+		member := draft.FindMember(voter.Incarnation)
+		return !clustermap.HasReplica(members, voter.Incarnation) && (!canJoinSet(member) || mustLeaveAtOnce(partition, member.Name, l.nodes[member.Name].diskSpace))
 	})
 	if replacesFaultyVoter || len(members) > len(partition.Voters) || !l.zoneRule.SurvivesZoneLoss(partition.Voters) {
 		return true

@@ -305,7 +305,7 @@ func (v *Voter) handleFetchReply(from clustermap.Incarnation, reply *FetchReply)
 	if task == nil {
 		task = v.resumeOverdueFetch(from, reply)
 	}
-	if task == nil || !task.page.isAnsweredBy(reply) {
+	if task == nil || !task.page.isAnsweredBy(reply) || v.lacksRoomFor(reply.countBytes()) {
 		return
 	}
 	task.overdue = overdueExchanges{}

@@ -33,7 +33,7 @@ func (v *Voter) updateCopy(partition clustermap.PartitionID) {
 	isRequested := configuration.IsCopying || v.needsCatchUp(partition)
 	isDue := clustermap.HasReplica(configuration.Next, v.self) || isRequested && clustermap.HasReplica(configuration.Voters, v.self) &&
 		state.copiedNumber != configuration.ConfigNumber && (configuration.IsNew || v.clusterMap.CanRead(configuration))
-	if !isDue {
+	if !isDue || v.lacksRoomForCopy(configuration) {
 		state.copy = nil
 	} else if task := v.newCopyTask(partition); state.copy == nil || !slices.Equal(state.copy.peers, task.peers) {
 		state.copy, v.copies.waiting = task, append(v.copies.waiting, task)
@@ -66,6 +66,7 @@ func (v *Voter) canCommit(configuration *clustermap.Partition) bool {
 // advanceCopies steps tasks until all in the window await a reply, the budget
 // is spent or the disk is backlogged.
 func (v *Voter) advanceCopies() {
+	v.followDiskSpace()
 	copies := &v.copies
 	for len(copies.active)+len(copies.waiting) > 0 && !copies.budget.isExhausted() && !v.store.IsBacklogged() && !v.awaitsSyncOfCopies() {
 		index := slices.IndexFunc(copies.active, func(task *copyTask) bool { return task.exchangeID == 0 })

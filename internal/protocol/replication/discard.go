@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,15 +16,42 @@ type scheduledDiscard struct {
 }
 
 // scheduleDiscard starts or cancels the delay after which the partition's data
-// is removed from this node.
+// is removed from this node. Stale data saves no copy (R6), so it has no delay, which also bounds that after restarts.
 func (v *Voter) scheduleDiscard(partition clustermap.PartitionID, now time.Duration) {
 	state := &v.partitions[partition]
 	switch {
 	case v.mustKeepData(v.clusterMap.Partitions[partition]):
 		state.discardAt = 0
-	case state.discardAt == 0:
-		state.discardAt = now + v.config.DiscardDelay
-		v.discards = append(v.discards, scheduledDiscard{partition: partition, at: state.discardAt})
+	case state.isStale:
+		v.limitDiscardTime(partition, max(now, 1))
+	default:
+		v.limitDiscardTime(partition, now+v.config.DiscardDelay)
+	}
+}
+
+// limitDiscardTime keeps v.discards in the order of their times.
+func (v *Voter) limitDiscardTime(partition clustermap.PartitionID, at time.Duration) {
+	if state := &v.partitions[partition]; state.discardAt == 0 || at < state.discardAt {
+		state.discardAt = at
+		index, _ := slices.BinarySearchFunc(v.discards, at+1, func(d scheduledDiscard, at time.Duration) int { return cmp.Compare(d.at, at) })
+		v.discards = slices.Insert(v.discards, index, scheduledDiscard{partition: partition, at: at})
+	}
+}
+
+// DiscardTimes are the monotonic times at which a Voter would discard its partitions.
+type DiscardTimes []scheduledDiscard
+
+// ListDiscardTimes is for the Voter of the process's next incarnation.
+func (v *Voter) ListDiscardTimes() DiscardTimes {
+	return slices.DeleteFunc(slices.Clone(v.discards), func(d scheduledDiscard) bool { return v.partitions[d.partition].discardAt != d.at })
+}
+
+// InheritDiscardTimes keeps an expulsion from restarting the delays. It schedules no partition that must be kept.
+func (v *Voter) InheritDiscardTimes(times DiscardTimes) {
+	for _, inherited := range times {
+		if v.partitions[inherited.partition].discardAt != 0 {
+			v.limitDiscardTime(inherited.partition, inherited.at)
+		}
 	}
 }
 
@@ -39,8 +67,8 @@ func (v *Voter) mustKeepData(configuration *clustermap.Partition) bool {
 
 func (v *Voter) advanceDiscards(now time.Duration) {
 	budget := workBudget(v.config.WorkPerTick)
-	isDue := func() bool { return len(v.discards) > 0 && v.discards[0].at <= now }
-	ignoresBacklog := isDue() && v.isClearingFailedDisk()
+	isDue := func() bool { return len(v.discards) > 0 && (v.discards[0].at <= now || v.store.IsNearReserve()) }
+	ignoresBacklog := isDue() && (v.isClearingFailedDisk() || v.store.IsNearReserve())
 	for isDue() && !budget.isExhausted() && (ignoresBacklog || !v.store.IsBacklogged()) {
 		due := v.discards[0]
 		if v.partitions[due.partition].discardAt != due.at || v.discardBatch(due.partition, &budget) {
@@ -63,8 +91,15 @@ func (v *Voter) discardBatch(partition clustermap.PartitionID, budget *workBudge
 	if v.store.GetSyncMark(uint32(partition)) != 0 {
 		v.store.SetSyncMark(uint32(partition), 0)
 	}
-	var keys []string
 	budget.spend(partitionCost)
+	// One entry for each key could take more space than tiny records free.
+	if keyCount := v.store.GetSummary(uint32(partition)).KeyCount; keyCount > 0 && v.store.IsNearReserve() && v.clusterMap.HasReplicaSets() {
+		v.store.RemoveAll(uint32(partition))
+		budget.spend(int(keyCount))
+		v.stats.DiscardedCopies += uint64(keyCount)
+		return true
+	}
+	var keys []string
 	isComplete := true
 	v.store.Range(uint32(partition), func(key string, _ versioned.Header) bool {
 		keys = append(keys, key)

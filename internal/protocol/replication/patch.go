@@ -19,6 +19,9 @@ func (c *Client) makePatch(base, copied *versioned.Copy, patch versioned.Patch) 
 		return versioned.Patch{}
 	}
 	allowedCost := drawAllowedCost(copied.Version, c.config.MeanChainCost*versioned.CostScale)
+	if c.hasExhaustedMember {
+		allowedCost = c.config.MeanChainCost * versioned.CostScale // A read would otherwise store some values again (R27).
+	}
 	if keptLogBytes >= versioned.MinLongLogBytes {
 		allowedCost = max(allowedCost, versioned.CostScale)
 	}

@@ -101,4 +101,10 @@ type Store interface {
 	Position() uint64
 	// IsBacklogged reports that too many bytes await a sync.
 	IsBacklogged() bool
+	// GetDiskSpace returns the level of the disk's reserve (R27).
+	GetDiskSpace() clustermap.DiskSpace
+	// IsNearReserve reports that the partitions of a former voter should go at once.
+	IsNearReserve() bool
+	// LacksRoom reports that a large write would take the last free space.
+	LacksRoom() bool
 }

@@ -77,7 +77,7 @@ func (r *Reporter) ListClusterProblems(view *ClusterView) (problems []Problem) {
 	} else if backupID != "" {
 		problems = append(problems, Problem{Cause: "the cluster serves no client until all of backup " + backupID + " is restored", Repair: "run 'roamkv restore FILE'"})
 	}
-	return slices.Concat(problems, listPartitionProblems(view), listDemotions(view.Map), r.listTimeProblems())
+	return slices.Concat(problems, listPartitionProblems(view), listDemotions(view.Map), r.listDiskSpaceProblems(view.Map), r.listTimeProblems())
 }
 
 func (r *Reporter) describeLostLeader(view *ClusterView, coordinators []clustermap.Coordinator) Problem {

@@ -29,10 +29,6 @@ const (
 	// checkpointBatchBytes is small, so that no commit queues behind a long write.
 	checkpointBatchBytes = 512 << 10
 	maxCheckpointPause   = 20 * time.Millisecond
-	// typicalRowBytes is the size of a stored row without its key.
-	typicalRowBytes = 32
-	// replayRatio limits the replayed segments, relative to the checkpoint. It adds a third to the bytes written.
-	replayRatio = 3
 )
 
 func formatCheckpointName(first uint32) string {
@@ -44,22 +40,6 @@ func (l *Log) getCheckpointPath(first uint32) string {
 }
 
 func (m *manifest) computeCheckpointTag(first uint32) uint64 { return ^m.computeTag(first) }
-
-// hasCheckpoint requires l.mutex, as do the next two methods.
-func (l *Log) hasCheckpoint() bool { return l.checkpointBytes > 0 }
-
-// computeCheckpointInterval returns the size of the segments between two checkpoints.
-func (l *Log) computeCheckpointInterval() int64 {
-	checkpointBytes := l.totals.keyBytes + typicalRowBytes*int64(l.totals.keyCount)
-	return max(replayRatio*checkpointBytes, min(l.options.MinCheckpointBytes, l.totals.liveBytes/2), l.options.MinSegmentBytes)
-}
-
-func (l *Log) needsCheckpoint() bool {
-	if !l.hasCheckpoint() && (!l.needsNewestFormat.Load() || l.totals.liveBytes < l.options.MinCheckpointBytes) {
-		return false
-	}
-	return sumSizes(l.listSegmentsBefore(l.appendedEnd.getSegment())) >= l.computeCheckpointInterval()
-}
 
 func (l *Log) writeDueCheckpoint() error {
 	l.mutex.Lock()
@@ -107,6 +87,23 @@ func (l *Log) adoptCheckpoint(first uint32, checkpointBytes int64) error {
 	l.markColdSegments()
 	l.counters.Checkpoints++
 	l.counters.WrittenBytes += uint64(checkpointBytes)
+	l.mutex.Unlock()
+	return l.removeOtherCheckpoints()
+}
+
+// removeUnneededCheckpoint makes a restart replay the segments alone, once they have every live entry.
+func (l *Log) removeUnneededCheckpoint() error {
+	l.mutex.Lock()
+	isDue := l.canRemoveCheckpoint()
+	l.mutex.Unlock()
+	if !isDue {
+		return nil
+	}
+	if err := l.updateManifest(l.manifest.first, l.manifest.last, false); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	l.checkpointBytes = 0
 	l.mutex.Unlock()
 	return l.removeOtherCheckpoints()
 }

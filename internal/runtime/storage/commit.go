@@ -67,7 +67,11 @@ func (l *Log) commitPending() (uint64, error) {
 		l.swapBuffers()
 	}
 	l.mutex.Unlock()
-	return position, l.writeBatch()
+	err := l.writeBatch()
+	if time.Since(l.space.measuredAt) >= busyMeasurementInterval {
+		l.measureCapacity()
+	}
+	return position, err
 }
 
 // swapBuffers ends the pending batch and begins the next one.
@@ -78,9 +82,7 @@ func (l *Log) swapBuffers() {
 	l.active.end += int64(len(l.writing.data))
 	l.active.size = max(l.active.size, l.active.end)
 	l.beginBatch()
-	if l.needsPreallocation() || l.needsCompaction() || l.needsCheckpoint() {
-		l.maintenanceSignal.Raise()
-	}
+	l.updateSpace()
 }
 
 // beginBatch fixes the location of an empty pending batch. If the active

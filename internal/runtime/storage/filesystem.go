@@ -28,6 +28,8 @@ type FileSystem interface {
 	MakeDirectory(path string) error
 	// SyncDirectory makes the names in a directory durable.
 	SyncDirectory(path string) error
+	// MeasureFreeBytes returns the space that is left to the files in a directory, or errors.ErrUnsupported.
+	MeasureFreeBytes(path string) (int64, error)
 	// Lock takes an exclusive lock on a file, or returns ErrLocked.
 	Lock(path string) (io.Closer, error)
 }

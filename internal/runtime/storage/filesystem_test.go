@@ -88,6 +88,8 @@ func (c *crashFileSystem) OpenDirect(path string) (File, error) {
 	return file, err
 }
 
+func (*crashFileSystem) MeasureFreeBytes(string) (int64, error) { return 0, errors.ErrUnsupported }
+
 func (c *crashFileSystem) Rename(oldPath, newPath string) error {
 	moved, err := c.findInode(oldPath)
 	if err != nil {

@@ -23,6 +23,8 @@ func (l *Log) startMaintenance() {
 		defer close(l.stopped)
 		scrubs := time.NewTicker(scrubInterval)
 		defer scrubs.Stop()
+		measurements := time.NewTicker(idleMeasurementInterval)
+		defer measurements.Stop()
 		for retryDelay := time.Duration(0); ; {
 			err := l.runMaintenance()
 			if errors.Is(err, ErrClosed) {
@@ -50,6 +52,8 @@ func (l *Log) startMaintenance() {
 				return
 			case <-signal:
 			case <-retry:
+			case <-measurements.C:
+				l.measureIdleCapacity()
 			case <-scrubs.C:
 				l.isScrubDue = true
 			}
@@ -61,6 +65,8 @@ func (l *Log) startMaintenance() {
 func (l *Log) recordMaintenanceResult(err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.space.hasFailedMaintenance = err != nil
+	l.updateSpace()
 	if isResourceShortage(err) && l.active.end < maxActiveBytes {
 		err = nil
 	}
@@ -78,10 +84,18 @@ func (l *Log) runMaintenance() error {
 	if err := l.resetIfEmpty(); err != nil {
 		return err
 	}
+	if l.isShortOfSpace() {
+		if err := l.removeSurplusFiles(); err != nil {
+			return err
+		}
+	}
 	var scanner batchScanner
 	for {
 		l.preallocationErr = nil
 		if err := l.serveUrgentWork(); err != nil {
+			return err
+		}
+		if err := l.removeUnneededCheckpoint(); err != nil {
 			return err
 		}
 		if err := l.writeDueCheckpoint(); isResourceShortage(err) {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"io/fs"
 	"path/filepath"
@@ -42,6 +43,8 @@ func (m *memoryFileSystem) OpenDirect(path string) (File, error) {
 	}
 	return m.Create(path)
 }
+
+func (*memoryFileSystem) MeasureFreeBytes(string) (int64, error) { return 0, errors.ErrUnsupported }
 
 func (m *memoryFileSystem) Rename(oldPath, newPath string) error {
 	m.mutex.Lock()

@@ -17,9 +17,10 @@ import (
 func openLog(path string, options Options, raiseFormat func() error) (*Log, error) {
 	l := &Log{
 		path: path, options: options, raiseFormat: raiseFormat, maxCompactionWorkers: 1,
-		totals: indexTotals{wholeBytes: map[uint32]int64{}}, scrubCursor: uint(rand.Uint32()),
+		totals: newIndexTotals(), scrubCursor: uint(rand.Uint32()),
 		maintenanceSignal: wakeup.NewSignal(),
 	}
+	l.space.capacityBytes = unlimitedCapacity
 	if err := l.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("replica log: %w", err), l.closeFiles())
 	}
@@ -59,6 +60,7 @@ func (l *Log) recoverState() error {
 		l.active = first
 	}
 	l.beginBatch()
+	l.measureIdleCapacity()
 	return nil
 }
 
@@ -86,6 +88,7 @@ func (l *Log) recoverIndex(names []string) error {
 			return fmt.Errorf("%w: segment %d has live entries, and is not listed", ErrCorrupt, number)
 		}
 	}
+	maps.DeleteFunc(l.totals.chainBytes, func(_ uint32, liveBytes int64) bool { return liveBytes == 0 })
 	return l.verifyAfterDamage(names, &scanner)
 }
 
@@ -197,6 +200,9 @@ func (l *Log) replayEntry(e *entry, stored extent, state *replayState) error {
 		number := e.target.getSegment()
 		state.earlier[number] = &segment{number: number, end: e.target.getOffset(), isCold: true}
 		return nil
+	}
+	if e.kind == moveKind {
+		l.lastMoveSegment = stored.location.getSegment()
 	}
 	if stored.location < state.starts[e.partition] {
 		return nil

@@ -64,6 +64,7 @@ func (l *Log) switchToEmptySegment() error {
 	l.durableEnd.Store(0)
 	l.publishSegments()
 	clear(l.totals.wholeBytes)
+	clear(l.totals.chainBytes)
 	l.pending, l.writing = batchBuffer{}, batchBuffer{}
 	l.beginBatch()
 	return nil

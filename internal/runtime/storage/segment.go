@@ -82,7 +82,11 @@ func (l *Log) computeSegmentSize() int64 {
 	if l.isBulkLoad() {
 		size = max(size, l.averageBatchBytes*minBatchesPerSegment)
 	}
-	return max(l.options.MinSegmentBytes, min(size, maxSegmentBytes))
+	return max(l.options.MinSegmentBytes, min(size, l.computeMaxSegmentSize()))
+}
+
+func (l *Log) computeMaxSegmentSize() int64 {
+	return min(l.space.capacityBytes/segmentsPerCapacity, maxSegmentBytes)
 }
 
 func (l *Log) isBulkLoad() bool { return l.averageBatchBytes >= bulkBatchBytes }
@@ -92,6 +96,9 @@ func (l *Log) isBulkLoad() bool { return l.averageBatchBytes >= bulkBatchBytes }
 func (l *Log) computeSegmentLimit() int64 {
 	targetSize, size := l.computeSegmentSize(), l.active.size
 	limit := min(size-min(size/4, max(size/64, 2*l.averageBatchBytes)), 2*targetSize)
+	if l.isShortOfSpace() {
+		return max(size-size/64, targetSize)
+	}
 	if l.isBulkLoad() {
 		return max(limit, targetSize)
 	}
@@ -105,13 +112,13 @@ func (l *Log) needsPreallocation() bool {
 // preallocateSegment appends an empty segment to the log.
 func (l *Log) preallocateSegment() error {
 	l.mutex.Lock()
-	size, isBulkLoad := l.computeSegmentSize(), l.isBulkLoad()
+	size, growsFile := l.computeSegmentSize(), l.isBulkLoad() || l.isShortOfSpace()
 	l.mutex.Unlock()
 
 	number := l.manifest.last + 1
 	preallocated, err := l.recycleSegment(number, size)
 	if err == nil && preallocated == nil {
-		if isBulkLoad {
+		if growsFile {
 			size = 0
 		}
 		preallocated, err = l.createSegment(number, size)
@@ -126,8 +133,8 @@ func (l *Log) preallocateSegment() error {
 	defer l.mutex.Unlock()
 	if len(l.pending.data) == batchHeaderBytes {
 		l.beginBatch()
-		l.updateBacklog()
 	}
+	l.updateSpace()
 	return nil
 }
 

@@ -65,6 +65,11 @@ func (m monitoredFileSystem) SyncDirectory(path string) error {
 	return m.inner.SyncDirectory(path)
 }
 
+func (m monitoredFileSystem) MeasureFreeBytes(path string) (int64, error) {
+	defer m.detector.EndCall(m.detector.BeginCall())
+	return m.inner.MeasureFreeBytes(path)
+}
+
 func (m monitoredFileSystem) Lock(path string) (io.Closer, error) {
 	defer m.detector.EndCall(m.detector.BeginCall())
 	return m.inner.Lock(path)

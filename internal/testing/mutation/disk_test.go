@@ -64,7 +64,7 @@ var diskMutations = []mutation{
 	},
 	{
 		"M12 a checkpoint prevents a rollback", "storage.TestFormatRisesOnlyWithEntryThatNeedsIt",
-		forceFalse("runtime/storage", "!l.needsNewestFormat.Load() || l.totals.liveBytes < l.options.MinCheckpointBytes"),
+		forceFalse("runtime/storage", "!l.hasCheckpoint() && !l.needsNewestFormat.Load()"),
 	},
 	{
 		"R5 different summaries count as equal", "replication.TestRepairFindsWhatSummariesShowToDiffer",

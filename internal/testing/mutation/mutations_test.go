@@ -39,6 +39,7 @@ var allMutations = slices.Concat(
 	lossMutations,
 	demotionMutations,
 	diskMutations,
+	diskSpaceMutations,
 	ephemeralMutations,
 	exitMutations,
 	feedMutations,

@@ -39,6 +39,8 @@ type node struct {
 
 // cluster is the whole simulated system.
 type cluster struct {
+	// extraFaults are drawn in addition to the usual ones, so that they change no other run.
+	extraFaults []fault
 	// shardRandom is nil if every process has the shards of settings.config.
 	shardRandom *rand.Rand
 	// adjustSettings, if not nil, changes those that configure gets.

@@ -49,6 +49,7 @@ func newInjector(clients *workload) *injector {
 	if slices.ContainsFunc(c.nodes, isEphemeral) {
 		j.faults = append(j.faults, ephemeralFaults...)
 	}
+	j.faults = append(j.faults, c.extraFaults...)
 	for index, kind := range j.faults {
 		j.weights = append(j.weights, drawOne(c.random, 0, 0, 1, 4)*kind.weight)
 		if c.settings.favorsLogFaults && index >= len(generalFaults) {

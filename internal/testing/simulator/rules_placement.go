@@ -13,7 +13,7 @@ import (
 func checkOpenSets(p *process, current *clustermap.Map) {
 	var healthy []clustermap.Replica
 	for _, member := range current.Members {
-		if !member.Ephemeral && !member.Draining && member.Demotion == 0 {
+		if !member.Ephemeral && !member.Draining && member.Demotion == 0 && member.DiskSpace == clustermap.SpaceAmple {
 			healthy = append(healthy, member.MakeReplica())
 		}
 	}

@@ -38,6 +38,23 @@ func (l *Leader) withdrawsResignation(entry *lease, request *messages.LeaseReque
 	return entry.removalReason == clustermap.ReasonUnreachable && !request.Health.IsInMinority && entry.renewedAt > l.getExpiryCutoff()
 }
 
+// listDiskSpaceChanges returns the reported levels that the map does not yet show (R27).
+func (l *Leader) listDiskSpaceChanges() (changes map[clustermap.Incarnation]clustermap.DiskSpace) {
+	current := l.getMap()
+	if !current.SharesDiskSpace() {
+		return nil
+	}
+	for member := range current.ListStableMembers() {
+		if space := l.leases.detector.GetDiskSpace(member.Incarnation); space != member.DiskSpace {
+			if changes == nil {
+				changes = map[clustermap.Incarnation]clustermap.DiskSpace{}
+			}
+			changes[member.Incarnation] = space
+		}
+	}
+	return changes
+}
+
 // IsOverloaded reports whether the cluster is overloaded (D4).
 func (l *Leader) IsOverloaded() bool { return l.leases.detector.IsOverloaded(l.getTableTime()) }
 

@@ -156,6 +156,7 @@ func (l *Leader) proposeMapChange() {
 	}
 	input.AcceptedLoss, input.LeaderlessEpoch = l.settings.unrecordedLoss.Partitions, l.leaderlessEpoch
 	input.Joiners, input.IsOverloaded, input.Demotions = l.listJoiners(), l.IsOverloaded(), l.listDemotionChanges()
+	input.DiskSpaces = l.listDiskSpaceChanges()
 	input.Unconfirmed = l.leases.detector.ListUnconfirmed(l.getTableTime(), l.getLeaseDuration())
 	input.RaftQuorumSize = clustermap.WriteQuorumSize(len(l.coordinator.State.Coordinators.Current.ListRaftVoters()))
 	for _, entry := range l.coordinator.State.Coordinators.Current {

@@ -12,7 +12,7 @@ import (
 // SetHealth replaces the report that renewals carry. While it says that the node is in a
 // minority, the node does not join (M8).
 func (m *Member) SetHealth(report health.Report) {
-	if report.IsSyncOverdue != m.state.health.IsSyncOverdue {
+	if report.IsSyncOverdue != m.state.health.IsSyncOverdue || report.DiskSpace != m.state.health.DiskSpace {
 		m.expediteRenewal()
 	}
 	m.state.health = report

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
@@ -22,6 +23,10 @@ type Store struct {
 	// MaxUnsynced is the number of unsynced mutations at which the store is
 	// backlogged. 0 means no limit.
 	MaxUnsynced int
+	// DiskSpace is the result of GetDiskSpace. IsNearReserve follows it.
+	DiskSpace clustermap.DiskSpace
+	// IsWithoutRoom is the result of LacksRoom.
+	IsWithoutRoom bool
 	// ReadError, if set, is returned by Get.
 	ReadError error
 	// VisitedKeyCount counts the keys that Range has visited.
@@ -49,6 +54,15 @@ type undo struct {
 func NewStore() *Store {
 	return &Store{copies: make(map[uint32]map[string]versioned.Copy), syncMarks: make(map[uint32]uint64)}
 }
+
+// GetDiskSpace implements replication.Store.
+func (s *Store) GetDiskSpace() clustermap.DiskSpace { return s.DiskSpace }
+
+// IsNearReserve implements replication.Store.
+func (s *Store) IsNearReserve() bool { return s.DiskSpace != clustermap.SpaceAmple }
+
+// LacksRoom implements replication.Store.
+func (s *Store) LacksRoom() bool { return s.IsWithoutRoom }
 
 // GetHeader implements replication.Store.
 func (s *Store) GetHeader(partition uint32, key string) (versioned.Header, bool) {
@@ -196,6 +210,7 @@ func (s *Store) Crash(keptCount int) {
 // Call Crash on it to obtain an old disk.
 func (s *Store) Clone() *Store {
 	clone := *s
+	clone.DiskSpace, clone.IsWithoutRoom = clustermap.SpaceAmple, false
 	clone.copies = make(map[uint32]map[string]versioned.Copy, len(s.copies))
 	for partition, copies := range s.copies {
 		clone.copies[partition] = maps.Clone(copies)

@@ -1,0 +1,104 @@
+package owner
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+// setDiskSpace makes nodeC the voter, at the given level.
+func (c *testCluster) setDiskSpace(space clustermap.DiskSpace) {
+	member, partition := *c.clusterMap.FindMember(nodeC), *c.clusterMap.Partitions[0]
+	member.DiskSpace, partition.Voters = space, []clustermap.Replica{member.MakeReplica()}
+	c.changeMap(clustermap.Delta{Members: []clustermap.Member{member}, Partitions: []clustermap.PartitionChange{{Partition: partition}}})
+}
+
+func (c *testCluster) requireDiskFull(id clustermap.Incarnation, request Request) {
+	c.t.Helper()
+	err := c.call(id, request).Err
+	require.ErrorIs(c.t, err, clientapi.ErrDiskFull)
+	require.ErrorIs(c.t, err, clientapi.ErrUnavailable)
+}
+
+// K1549
+func TestFullDiskRefusesOnlyGrowth(t *testing.T) {
+	for name, origin := range map[string]clustermap.Incarnation{"local": nodeA, "forwarded": nodeB} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			c.acquire(nodeA)
+			c.execute(nodeA, record.Set("first", 0))
+
+			c.setDiskSpace(clustermap.SpaceFull)
+			c.requireDiskFull(origin, makeRequest(record.Set("longer", 0)))
+			c.execute(origin, record.Set("equal", 0))
+
+			c.setDiskSpace(clustermap.SpaceExhausted)
+			c.requireDiskFull(origin, makeRequest(record.Set("other", 0)))
+			require.Equal(t, "equal", c.execute(origin, record.Get()).Value)
+			c.acquire(nodeA)
+			c.execute(origin, record.Operation{Kind: record.KindSetExpiry, Number: time.Hour.Milliseconds()})
+			c.execute(origin, record.Set("less", 0))
+			c.requireSuccess(c.call(origin, makeRequestWithID("delete", record.Delete())))
+			require.True(t, c.stored[testKey].Tombstone)
+
+			c.setDiskSpace(clustermap.SpaceLow)
+			c.execute(origin, record.Set("longer", 0))
+		})
+	}
+}
+
+func TestAbsentKeyGetsNoTombstoneOnFullDisk(t *testing.T) {
+	c := newTestCluster(t)
+	c.setDiskSpace(clustermap.SpaceFull)
+	for range 2 {
+		c.requireDiskFull(nodeA, makeRequest(record.Set("value", 0)))
+		c.requireDiskFull(nodeA, makeRequestWithID("set", record.Set("value", 0)))
+		c.requireDiskFull(nodeA, Request{Payload: &Acquire{}})
+		require.False(t, c.execute(nodeA, record.Get()).Found)
+		require.False(t, c.execute(nodeA, record.Delete()).Applied)
+	}
+	require.Empty(t, c.stored)
+
+	c.setDiskSpace(clustermap.SpaceAmple)
+	c.acquire(nodeB)
+}
+
+// K1551
+func TestExpiredResultsLeaveStoredCopy(t *testing.T) {
+	getAndDelete := record.Operation{Kind: record.KindDelete, Flags: record.ReturnPrevious}
+	for name, consume := range map[string]func(c *testCluster){
+		"idle": func(c *testCluster) { c.requireSuccess(c.call(nodeA, makeRequestWithID("take", getAndDelete))) },
+		"held": func(c *testCluster) {
+			c.acquire(nodeA)
+			c.requireSuccess(c.call(nodeA, makeRequestWithID("take", getAndDelete)))
+		},
+		"evicted": func(c *testCluster) {
+			c.requireSuccess(c.call(nodeA, makeRequestWithID("take", getAndDelete)))
+			c.nodes[nodeA].EvictRecords([]string{testKey})
+		},
+		"forwarded": func(c *testCluster) {
+			c.acquire(nodeA)
+			c.execute(nodeB, getAndDelete)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, func(config *Config) { config.IdleTimeout = 5 * time.Second })
+			countStoredBytes := func() int { return new(c.stored[testKey]).CountBytes() }
+			c.execute(nodeA, record.Set(strings.Repeat("v", 10_000), 0))
+			consume(c)
+			c.runFor(9 * time.Second)
+			require.Greater(t, countStoredBytes(), 10_000)
+
+			c.runFor(80 * time.Second)
+
+			require.Less(t, countStoredBytes(), 500)
+			require.Equal(t, name == "held" || name == "forwarded", c.nodes[nodeA].entries.find(testKey) != nil)
+		})
+	}
+}

@@ -1,0 +1,49 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// This file keeps copies and large writes out of the disk's reserve (R27).
+
+// maxSmallWriteBytes covers a delete, and the write-back of a load as a patch.
+const maxSmallWriteBytes = 1 << 10
+
+func hasExhaustedMember(clusterMap *clustermap.Map) bool {
+	return slices.ContainsFunc(clusterMap.Members, func(member clustermap.Member) bool { return member.DiskSpace >= clustermap.SpaceExhausted })
+}
+
+// followDiskSpace ends or resumes the copies of the partitions that this node lacks.
+func (v *Voter) followDiskSpace() {
+	isLow := v.store.GetDiskSpace() >= clustermap.SpaceLow
+	if isLow == v.isSpaceLow {
+		return
+	}
+	v.isSpaceLow = isLow
+	for partition, configuration := range v.listPartitions() {
+		if len(configuration.ClosedSets) > 0 {
+			v.updateCopy(partition)
+		}
+	}
+	v.sortCopies()
+}
+
+// lacksRoomForCopy is false for a member of the last copy, which fetches only the differences.
+func (v *Voter) lacksRoomForCopy(configuration *clustermap.Partition) bool {
+	return v.isSpaceLow && configuration.HasSets && !namesNode(configuration.GetCopiedSet(), v.member.Name)
+}
+
+func (m *FetchReply) countBytes() (byteCount int) {
+	for index := range m.Entries {
+		byteCount += m.Entries[index].countBytes()
+	}
+	return byteCount
+}
+
+// lacksRoomFor reports whether the voter must drop data of byteCount, until the owners and the leader have
+// learnt of the shortage. Those of an earlier release cannot, and only a failed disk leaves its sets.
+func (v *Voter) lacksRoomFor(byteCount int) bool {
+	return byteCount > maxSmallWriteBytes && v.store.LacksRoom() && v.clusterMap.SharesDiskSpace()
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package storage
+
+import "golang.org/x/sys/unix"
+
+// getBlockSize returns the unit of the block counts.
+func getBlockSize(status *unix.Statfs_t) uint64 { return uint64(status.Bsize) }

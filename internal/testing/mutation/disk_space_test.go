@@ -1,0 +1,61 @@
+package mutation
+
+// diskSpaceMutations remove the rules that keep a disk from filling.
+var diskSpaceMutations = []mutation{
+	{
+		"R27 compaction ignores the free space", "storage.TestOverwritesFitOnDiskThatIsMostlyLive",
+		replaceText("runtime/storage", "return l.countSpareBytes()/freeRoomDivisor - l.countRoomBytes()", "return 0"),
+	},
+	{
+		"R27 a segment that does not fit blocks all later ones", "storage.TestLogOfEarlierReleaseRecoversWithLittleRoom",
+		forceFalse("runtime/storage", "l.isCompactionBlocked()"),
+	},
+	{
+		"R27 tiny records keep a checkpoint", "storage.TestTinyRecordsTakeAtMostThreeTimesTheirSize",
+		replaceText("runtime/storage", "return checkpointBytes <= min(", "return 0 <= min("),
+	},
+	{
+		"R27 a checkpoint ends while a restart would replay moves", "storage.TestCrashWhileCheckpointEndsKeepsState",
+		forceTrue("runtime/storage", "l.lastMoveSegment < l.segments[0].number"),
+	},
+	{
+		"R27 a copy takes the reserve", "replication.TestCopyOfFurtherPartitionWaitsForRoom",
+		forceFalse("protocol/replication", "v.lacksRoomForCopy(configuration)"),
+	},
+	{
+		"R27 a large write takes the last free space", "replication.TestVoterWithoutRoomStoresOnlySmallWrites",
+		forceFalse("protocol/replication", "v.store.LacksRoom()"),
+	},
+	{
+		"R27 a substitute without room stays", "placement.TestSubstituteWithLowSpaceLeavesPartitionsThatItLacks",
+		forceTrue("protocol/placement", "hasRoomFor(partition, current.name, current.diskSpace)"),
+	},
+	{
+		"R27 records grow on a full disk", "owner.TestFullDiskRefusesOnlyGrowth",
+		forceFalse("protocol/owner", "r.lacksDiskSpace(p, s.operations, next)"),
+	},
+	{
+		"R27 a refused write leaves a tombstone", "owner.TestAbsentKeyGetsNoTombstoneOnFullDisk",
+		forceFalse("protocol/owner", "shard.refuseNewRecord(p)"),
+	},
+	{
+		"R27 format 6 does not share the disk space", "simulator.TestFullDisksRefuseNewRecordsOnEveryNode",
+		forceFalse("model/clustermap", "!slices.ContainsFunc(m.Members, ignoresLevel)"),
+	},
+	{
+		"R5 an expulsion restarts the delay of a discard", "simulator.TestExpulsionDoesNotPostponeDiscard",
+		replaceText("protocol/core", "InheritDiscardTimes(voter.discardTimes)", "InheritDiscardTimes(nil)"),
+	},
+	{
+		"R5 stale data waits for the delay of a discard", "replication.TestStaleDataOfFormerVoterIsDiscardedAtOnce",
+		forceFalse("protocol/replication#scheduleDiscard", "state.isStale"),
+	},
+	{
+		"O14 a record leaves with its expired results", "owner.TestExpiredResultsLeaveStoredCopy",
+		forceFalse("protocol/owner", "minIdleTime > 0 && s.hasLargeResults(e)"),
+	},
+	{
+		"O14 an evicted record keeps its results", "owner.TestExpiredResultsLeaveStoredCopy",
+		replaceText("protocol/owner", "shard.sweeper.scheduleResultHint(e)", "_ = e"),
+	},
+}
