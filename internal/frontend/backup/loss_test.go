@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/backup"
 	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
@@ -116,4 +117,17 @@ func TestMirrorKeepsLastCopyUntilLossIsAccepted(t *testing.T) {
 	require.Equal(t, lossEpoch, standby.Internal(0).Map().Settings.Standby.SourceLossEpoch)
 	require.NoError(t, standby.Internal(0).Promote(ctx))
 	requireValues(t, standby.Node(0), nil)
+}
+
+func TestRestoreWithMemoryDurabilityOutlastsRestartOfAllNodes(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	cluster := backuptest.StartCluster(t, testcluster.Options{Durability: roamkv.MemoryDurability}, createEmptyBackupID(t))
+	run := &clustermap.RestoreRun{LossEpoch: cluster.Internal(0).Map().GetLossEpoch()}
+	require.Equal(t, 1, bulk.WriteBatch(cluster.Internal(0), buildBatch("key"), bulk.Restore).WrittenCount)
+	cluster.StopAll()
+	cluster.RestartAll()
+	cluster.WaitUntilSettled()
+	require.NoError(t, cluster.Internal(0).EndRestore(ctx, run))
+	requireValues(t, cluster.Node(0), map[string]string{"key": "value"})
 }

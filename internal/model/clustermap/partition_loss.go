@@ -47,6 +47,8 @@ func (m *Map) RecordLoss(p *Partition) (recorded *Partition, needsAcknowledgemen
 			continue
 		case m.reliesOnOneDisk(set) && m.CanRead(p):
 			needsAcknowledgement = true
+		case m.Settings.AwaitedBackup != "":
+			continue // Voters sync the writes of a restore or a mirror (M10).
 		case m.Settings.MemoryDurability && !set.IsMajority && len(set.Members) >= ReplicaCount:
 		default:
 			continue

@@ -102,4 +102,8 @@ var standbyMutations = []mutation{
 		"F3 a part's cursor serves a request without a part", "feed.TestCursorServesOnlyKeysThatItHasCovered",
 		replaceText("protocol/feed#selectRange", "r.PartCount = 1", "if true { return covered, nil }"),
 	},
+	{
+		"M10 a restart with memory durability ends a restore", "backup.TestRestoreWithMemoryDurabilityOutlastsRestartOfAllNodes",
+		forceFalse("model/clustermap#RecordLoss", `m.Settings.AwaitedBackup != ""`),
+	},
 }

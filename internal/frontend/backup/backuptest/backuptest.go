@@ -52,7 +52,7 @@ func recreateCluster(t testing.TB, options testcluster.Options, state roamkv.Clu
 	}
 	require.NoError(t, roamkv.CreateCluster(cluster.Config(0), roamkv.ClusterOptions{
 		Nodes: cluster.Len(), Coordinators: cluster.ListFirstCoordinators(), Partitions: cmp.Or(options.Partitions, defaultPartitionCount),
-		AwaitedBackup: state.AwaitedBackup, Standby: state.Standby, Settings: options.Settings,
+		AwaitedBackup: state.AwaitedBackup, Standby: state.Standby, Settings: options.Settings, Durability: options.Durability,
 	}))
 	cluster.RestartAll()
 	cluster.WaitUntilSettled()

@@ -58,8 +58,9 @@ func maySpreadOrphans(current *clustermap.Map, delta *clustermap.Delta) bool {
 }
 
 // mayLoseUnsyncedWrites reports whether delta removes the last member of a replica set or of a log, with memory durability.
+// Voters sync the writes of a restore or a mirror (M10).
 func mayLoseUnsyncedWrites(current *clustermap.Map, delta *clustermap.Delta) bool {
-	if !current.Settings.MemoryDurability || len(delta.Removed) == 0 {
+	if !current.Settings.MemoryDurability || current.Settings.AwaitedBackup != "" || len(delta.Removed) == 0 {
 		return false
 	}
 	losesLastMember := func(set clustermap.ReplicaSet) (hasRemoval bool) {
