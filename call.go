@@ -2,6 +2,8 @@ package roamkv
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -84,12 +86,19 @@ func (r *recordRef) prepareRead(option Option, turn clientapi.Turn) *stepCall {
 	return r.prepareStep(option, turn, record.Read())
 }
 
+// errDrainedRepeat is not retryable, because a handle cannot change its node.
+var errDrainedRepeat = fmt.Errorf("%w: the node has stopped, and cannot tell whether an earlier call with this request id was applied; "+
+	"continue the session on another node, and repeat the call there with the same id", ErrDrained)
+
 // executeStep returns the first failure of the step.
 func (c *stepCall) executeStep(ctx context.Context) error {
 	if c.request.Err != nil {
 		return c.request.Err
 	}
 	if err := c.node.internal.Execute(ctx, &c.request); err != nil {
+		if errors.Is(err, ErrDrained) && errors.Is(err, ErrUnavailable) {
+			return errDrainedRepeat
+		}
 		return err
 	}
 	return findFailure(c.execute.Results)

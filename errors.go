@@ -36,7 +36,9 @@ var (
 	ErrFenced = clientapi.ErrFenced
 
 	// ErrDrained means that [Node.Drain], and no takeover, has ended the handle. Such an
-	// error also matches ErrFenced. [IfToken] continues the session on another node.
+	// call was not applied, and [IfToken] continues the session on another node. The error also
+	// matches ErrFenced, unless the call has a request id and the node has stopped. An earlier call
+	// with that id may then have been applied, so repeat it with the same id through the new handle.
 	ErrDrained = clientapi.ErrDrained
 
 	// ErrAlreadyApplied means that an earlier AcquireAndApply with the same

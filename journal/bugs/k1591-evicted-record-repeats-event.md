@@ -1,9 +1,11 @@
 # K1591: an event comes twice if its record leaves memory
 
-State: open
+State: fixed
 
 - **Found by** a model, as a tester of 581ae35d.
 - **Symptom.** A subscriber reads each key 0.5 s after its event, and acknowledges after 1 s. Beside a scan, 80 to 94 of 100 events come again. If the owner drains while the handlers run, 200 of 200 do.
 - **Cause.** `Shard.EvictRecords` ignores pending events. The next request loads the record, and `chooseAdoptionDelay` gives no delay after a load.
-- **Proposed fix,** untried. Also delay after a load if the event's owner is still a member, and keep such records in `EvictRecords`.
-- **Test.** `TestEvictedRecordDoesNotRepeatEventEarly` is the expected failure.
+- **Fix** (N11). Before a scan, the sweep or a drain releases a record whose event a subscriber has, the owner stores the time of its repeat. Any later owner waits until then.
+  A delay after every load, as first proposed, would have postponed the events that nobody had yet, and missed an owner that has left.
+- **Cost.** One write for such a release.
+- **Test.** `TestEvictedRecordDoesNotRepeatEventEarly`.

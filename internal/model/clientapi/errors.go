@@ -17,7 +17,7 @@ var (
 	ErrRequestIDExpired = fmt.Errorf("%w: request id expired", ErrOutcomeUnknown)
 	// ErrFenced means that the token is not current. The request was not applied.
 	ErrFenced = errors.New("fenced")
-	// ErrDrained marks an ErrFenced whose handle a drain has ended, so that the token can continue on another node.
+	// ErrDrained marks an ErrFenced, or the refusal of a stopped node, whose handle a drain has ended, so that the token can continue on another node.
 	ErrDrained = errors.New("drained")
 	// ErrStaleGeneration means that the record was acquired with a higher generation.
 	ErrStaleGeneration = errors.New("stale generation")

@@ -31,6 +31,16 @@ func (r *Router) HasEvent(key string, id clientapi.EventID) bool {
 	return r.outbox.find(key, id) != nil
 }
 
+// GetRepeatTime returns the monotonic time until which the acknowledgement of an event is awaited, or 0 if no subscriber has it.
+func (r *Router) GetRepeatTime(key string, id clientapi.EventID) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if d := r.outbox.find(key, id); d != nil && d.recipient != (subscriberID{}) {
+		return d.dueAt
+	}
+	return 0
+}
+
 // MarkCommitted follows the commit of the events of key.
 func (r *Router) MarkCommitted(key string) {
 	r.mutex.Lock()

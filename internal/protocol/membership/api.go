@@ -27,6 +27,7 @@ var (
 	CountFirstCoordinators         = coordinator.CountFirstCoordinators
 	CreateCluster                  = coordinator.CreateCluster
 	DefaultConfig                  = member.DefaultConfig
+	ErrAwaitsName                  = member.ErrAwaitsName
 	ErrEphemeralUnsupported        = member.ErrEphemeralUnsupported
 	ErrNameInUse                   = member.ErrNameInUse
 	ExpectsAnswer                  = messages.ExpectsAnswer

@@ -50,6 +50,8 @@ type Config struct {
 	// MaxAcquireWait is the longest that an unconditional acquire can wait in this node
 	// without yielding to those that have arrived since (H24).
 	MaxAcquireWait time.Duration
+	// MaxAcquireStall replaces that for the time which the acquire of a remote client has certainly waited before its shard got it.
+	MaxAcquireStall time.Duration
 	// HandoverCost is the time that a shard needs to hand one record over, with its share of the node's other work.
 	HandoverCost time.Duration
 	// TurnTimeout is how long one turn can hold back other requests.
@@ -156,6 +158,7 @@ func DefaultConfig() Config {
 		MaxRetryInterval:  time.Second,
 		MaxRetriesPerTick: 256,
 		HandoverTimeout:   2 * time.Second,
+		MaxAcquireStall:   10 * time.Millisecond,
 		MaxAcquireWait:    200 * time.Millisecond,
 		HandoverCost:      25 * time.Microsecond,
 		TurnTimeout:       250 * time.Millisecond,

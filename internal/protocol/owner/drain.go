@@ -46,11 +46,23 @@ func (drainedError) Unwrap() []error { return []error{clientapi.ErrDrained, clie
 
 // MarkIfDrained returns err, the result of request. It adds ErrDrained to an ErrFenced that the drain has caused.
 func (p *Process) MarkIfDrained(request *Request, err error) error {
-	if p.drain != nil && request.GetAction() == clientapi.Execute && errors.Is(err, clientapi.ErrFenced) &&
-		request.GetToken() != 0 && p.drain.endedTokens[request.Key] == request.GetToken() {
+	if p.usesDrainedHandle(request) && errors.Is(err, clientapi.ErrFenced) {
 		return drainedError(request.GetToken())
 	}
 	return err
+}
+
+// MarkRefusalIfDrained adds ErrDrained to err, with which the stopped node refuses request, if the drain has ended its handle.
+// A request with an id is not fenced then, because an earlier attempt may have been applied (O13).
+func (p *Process) MarkRefusalIfDrained(request *Request, err error) error {
+	if p.usesDrainedHandle(request) {
+		return fmt.Errorf("%w (%w)", err, clientapi.ErrDrained)
+	}
+	return err
+}
+
+func (p *Process) usesDrainedHandle(request *Request) bool {
+	return p.drain != nil && request.GetAction() == clientapi.Execute && request.GetToken() != 0 && p.drain.endedTokens[request.Key] == request.GetToken()
 }
 
 func (s *drainSchedule) getRemainingTime(now time.Duration) time.Duration {
@@ -137,7 +149,8 @@ func (d *drain) drainCurrentHandle(e *entry) {
 	d.handles.revokeHandle(e, clientapi.Drained)
 }
 
-func (shard *Shard) isDrainOverdue() bool {
+// IsDrainOverdue reports whether a request timeout has passed since the end of the period. It must follow Drain.
+func (shard *Shard) IsDrainOverdue() bool {
 	return shard.host.Now().Monotonic >= shard.drain.overdueAt
 }
 
@@ -147,7 +160,7 @@ func (shard *Shard) HasEndedDrainPeriod() bool {
 		return false
 	}
 	hasHandles := shard.stats.Handles > 0 || shard.handles.unverified.count() > 0
-	return shard.isDrainOverdue() || !hasHandles && (shard.entries.count == 0 || shard.drain.getRemainingTime(shard.host.Now().Monotonic) == 0)
+	return shard.IsDrainOverdue() || !hasHandles && (shard.entries.count == 0 || shard.drain.getRemainingTime(shard.host.Now().Monotonic) == 0)
 }
 
 // HasClientRequests reports whether a request of a client is in progress.
@@ -166,14 +179,14 @@ func (shard *Shard) IsDrained() bool {
 	if shard.drain == nil {
 		return false
 	}
-	return shard.isDrainOverdue() || shard.entries.count == 0 && len(shard.tasks.all) == 0 && shard.handles.unverified.count() == 0
+	return shard.IsDrainOverdue() || shard.entries.count == 0 && len(shard.tasks.all) == 0 && shard.handles.unverified.count() == 0
 }
 
 func (shard *Shard) tickDrain() {
 	if shard.drain == nil {
 		return
 	}
-	if shard.isDrainOverdue() {
+	if shard.IsDrainOverdue() {
 		shard.drain.queueTokens()
 	}
 	remaining, keptCount := shard.drain.getRemainingTime(shard.now.Monotonic), shard.drain.countKeptHandles(shard.now.Monotonic)
@@ -193,6 +206,9 @@ func (shard *Shard) tickDrain() {
 		}
 		if e.handle != nil {
 			shard.drain.drainCurrentHandle(e)
+		}
+		if shard.drain.isAbrupt || remaining == 0 {
+			shard.sessions.storeRepeatTimes(e)
 		}
 		if shard.drain.isAbrupt && e.pipeline == nil && !shard.replicator.Flush(e.key) {
 			released = append(released, shard.releaseEntry(e))

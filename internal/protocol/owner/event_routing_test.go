@@ -172,6 +172,7 @@ func TestEvictedRecordRepeatsItsEventElsewhere(t *testing.T) {
 			c.tick(0)
 		}
 		c.nodes[nodeA].EvictRecords([]string{testKey})
+		c.runUntilIdle()
 		require.Empty(t, c.nodes[nodeA].ListOwned())
 		c.requireImmediateEvents(event)
 

@@ -72,6 +72,30 @@ func (s *sessionEditor) chooseAdoptionDelay(p *pipeline, event *session.PendingE
 	return min(time.Duration(remaining)*time.Millisecond, s.config.EventRetryInterval)
 }
 
+// storeRepeatTimes precedes the release of e. If a subscriber has yet to acknowledge an event, it starts a write
+// that keeps the next owner from repeating that at once (N11), and reports whether it did. The caller advances a busy e.
+func (s *sessionEditor) storeRepeatTimes(e *entry) (isWriting bool) {
+	if !e.hasEvents || !e.hasCommitted() || !s.now.IsSynchronized() {
+		return false
+	}
+	wasIdle := e.pipeline == nil
+	p := e.shard.startPipeline(e)
+	events := p.latest.getEvents().List
+	for index := range events {
+		event := &events[index]
+		if repeatAt := s.router.GetRepeatTime(e.key, event.ID); repeatAt > s.now.Monotonic && event.DueAt <= s.now.UnixMilli() {
+			event.DueAt, isWriting = s.convertToClusterTime(repeatAt), true
+		}
+	}
+	if isWriting {
+		p.markChanged()
+	}
+	if wasIdle {
+		e.shard.advancePipeline(e)
+	}
+	return isWriting
+}
+
 // acknowledgeEvent removes an event, if the record has it.
 func (s *sessionEditor) acknowledgeEvent(p *pipeline, id clientapi.EventID) {
 	if p.latest.getEvents().Remove(id) {

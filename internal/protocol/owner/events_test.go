@@ -13,7 +13,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/events"
 	"github.com/roamkv/roamkv/internal/protocol/session"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // eventRetryInterval includes the wait for a better subscriber (N12).
@@ -277,14 +276,24 @@ func TestEvictionsOfRecordWithEventAddNoRepeats(t *testing.T) {
 }
 
 func TestEvictedRecordDoesNotRepeatEventEarly(t *testing.T) {
-	c := newEventCluster(t)
-	token := c.abandonSession(nodeA)
-	require.Equal(t, []uint64{token}, c.takeDelivered())
+	for name, release := range map[string]func(*testNode){
+		"scan":   func(n *testNode) { n.EvictRecords([]string{testKey}) },
+		"drain":  func(n *testNode) { n.Drain(0) },
+		"memory": func(n *testNode) { n.memory.maxBytes = 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newEventCluster(t)
+			token := c.abandonSession(nodeA)
+			require.Equal(t, []uint64{token}, c.takeDelivered())
 
-	c.nodes[nodeA].EvictRecords([]string{testKey})
-	c.runUntilIdle()
-	c.execute(nodeA, record.Get())
+			release(c.nodes[nodeA])
+			c.runFor(time.Second)
+			require.Nil(t, c.nodes[nodeA].entries.find(testKey))
+			c.requireSuccess(c.call(nodeB, makeRequest()))
 
-	repeated := c.takeDelivered()
-	knownissue.ExpectFailure(t, "K1591", func(t knownissue.T) { require.Empty(t, repeated) })
+			require.Empty(t, c.takeDelivered())
+			c.runFor(eventRetryInterval)
+			require.Equal(t, []uint64{token}, c.takeDelivered())
+		})
+	}
 }

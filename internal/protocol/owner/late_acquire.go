@@ -15,6 +15,26 @@ var errLateAcquire = fmt.Errorf("%w: the acquire has waited in this node, and th
 // getArrivalCutoff returns the cluster time, in Unix milliseconds, after which an acquire that
 // arrived anywhere may be the retry of t. It is 0 if t need not yield to any.
 func (n *shardState) getArrivalCutoff(t *task) int64 {
+	waitCutoff, stallCutoff := n.getWaitCutoff(t), n.getStallCutoff(t)
+	if waitCutoff == 0 || stallCutoff == 0 {
+		return max(waitCutoff, stallCutoff)
+	}
+	return min(waitCutoff, stallCutoff)
+}
+
+// getStallCutoff is for a short pause, which only a lower bound on the input's age can tell from a fresh input.
+// A Go caller cancels exactly, and so needs none.
+func (n *shardState) getStallCutoff(t *task) int64 {
+	acquire := t.request.AsAcquire()
+	arrivedBy := t.getArrivalTime() - acquire.MinInputAge
+	if !acquire.AwaitsDelivery || acquire.Condition.Token != 0 || t.submittedAt-arrivedBy <= n.config.MaxAcquireStall || !n.now.IsSynchronized() {
+		return 0
+	}
+	return n.convertToClusterTime(arrivedBy + n.config.MaxAcquireStall)
+}
+
+// getWaitCutoff is for a wait of more than Config.MaxAcquireWait.
+func (n *shardState) getWaitCutoff(t *task) int64 {
 	acquire, maxWait := t.request.AsAcquire(), n.config.MaxAcquireWait
 	cutoff := t.getArrivalTime()
 	if acquire.MaxInputAge > maxWait {

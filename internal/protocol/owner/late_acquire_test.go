@@ -10,6 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 func makeRemoteAcquire(inputAge time.Duration) Request {
@@ -105,6 +106,30 @@ func TestAcquireThatHasWaitedSucceedsUnlessItMayPrecedeHolder(t *testing.T) {
 			c.requireSuccess(c.call(nodeB, test.makeNext(c, holder)))
 		})
 	}
+}
+
+func TestAcquireYieldsAfterShortPauseOnlyToLaterOne(t *testing.T) {
+	const pause = 60 * time.Millisecond
+	for holderAge, expected := range map[time.Duration]error{pause / 2: errLateAcquire, pause: nil} {
+		c := newTestCluster(t)
+		c.acquire(nodeA)
+		c.tick(holderAge)
+		request := makeRemoteAcquire(2 * pause)
+		request.AsAcquire().MinInputAge = pause
+
+		require.ErrorIs(t, c.call(nodeB, request).Err, expected)
+	}
+}
+
+// Later input has hidden the time at which the acquire arrived.
+func TestAcquireWithUnknownShortWaitDoesNotFenceItsRetry(t *testing.T) {
+	c := newTestCluster(t)
+	retry := c.acquire(nodeA)
+	c.tick(50 * time.Millisecond)
+
+	c.call(nodeB, makeRemoteAcquire(150*time.Millisecond))
+
+	knownissue.ExpectFailure(t, "K1618", func(t knownissue.T) { require.False(t, isLost(retry)) })
 }
 
 func TestTakeoverThatAwaitsExpulsionOfRecentHolderSucceeds(t *testing.T) {

@@ -58,6 +58,8 @@ type Acquire struct {
 	// MaxInputAge is an upper bound on how long it has waited in this node before
 	// SubmittedAt, as in a socket's buffer, a pipeline or a pause.
 	MaxInputAge time.Duration
+	// MinInputAge is a lower bound on the same time.
+	MinInputAge time.Duration
 	// ConnectionID, if not 0, is shared by the acquires that one client has sent in order. They never refuse each other.
 	ConnectionID uint64
 	// IsCancelled, if not nil, is called like Request.Done just before the acquire runs.

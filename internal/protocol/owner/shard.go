@@ -149,7 +149,7 @@ func (shard *Shard) connectParts(router *events.Router) {
 		timers: eventTimers{dueAt: map[string]int64{}, isHintQueued: map[string]bool{}}, stalls: stallTable{shardState: node},
 	}
 	shard.steps = stepRunner{shardState: node, memory: shard.memory, work: &shard.work, sessions: &shard.sessions}
-	shard.sweeper = sweeper{shardState: node, steps: &shard.steps, entries: &shard.entries, memory: shard.memory, replicator: shard.replicator, reporter: shard.reporter, owner: shard}
+	shard.sweeper = sweeper{shardState: node, steps: &shard.steps, entries: &shard.entries, memory: shard.memory, replicator: shard.replicator, reporter: shard.reporter, sessions: &shard.sessions, owner: shard}
 	shard.rewrites = rewriter{shardState: node, entries: &shard.entries, pipelines: &shard.pipelines, replicator: shard.replicator, owner: shard}
 	shard.tasks = taskTable{shardState: node, locates: map[uint64]*task{}, process: shard.process, stalls: &shard.sessions.stalls}
 	shard.tasks.acquireSum.total, shard.tasks.otherSum.total = &node.shared.pendingAcquireBytes, &node.shared.pendingOtherBytes

@@ -16,6 +16,7 @@ type sweeper struct {
 	steps      *stepRunner
 	replicator Replicator
 	reporter   *home.Reporter
+	sessions   *sessionEditor
 	owner      sweptOwner
 
 	lastRunAt   time.Duration
@@ -50,7 +51,7 @@ func (s *sweeper) sweepEntries() {
 		e := s.entries.takeNext(&s.cursor)
 		// Large results keep a record here until a write has removed them, unless memory is short.
 		awaitsResults := minIdleTime > 0 && s.hasLargeResults(e)
-		if s.visitEntry(e, minIdleTime) && !awaitsResults && !s.replicator.Flush(e.key) {
+		if s.visitEntry(e, minIdleTime) && !awaitsResults && !s.sessions.storeRepeatTimes(e) && !s.replicator.Flush(e.key) {
 			released = append(released, s.owner.releaseEntry(e))
 		} else if awaitsResults || s.memory.staysAbove(forcedEvictionPercent) {
 			s.owner.dropExpiredResults(e)
@@ -91,7 +92,7 @@ func (shard *Shard) EvictRecords(keys []string) {
 	for _, key := range keys {
 		switch e := shard.entries.find(key); {
 		case e == nil || !e.canRelease():
-		case shard.replicator.Flush(key):
+		case shard.sessions.storeRepeatTimes(e), shard.replicator.Flush(key):
 			shard.stopServing(e)
 			shard.advancePipeline(e)
 		default:

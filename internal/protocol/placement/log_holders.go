@@ -72,6 +72,10 @@ func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member, hasSt
 		if owner.IsStable() && !hasStableOwners {
 			continue
 		}
+		if !owner.IsStable() && owner.Draining {
+			delete(chosen, owner.Incarnation) // It empties its log, so that its departure seals none (L16).
+			continue
+		}
 		holders := chosen[owner.Incarnation]
 		if isCandidate[owner] && !slices.Contains(holders, owner) {
 			holders = append([]*clustermap.Member{owner}, holders[:min(len(holders), replicaCount-1)]...)

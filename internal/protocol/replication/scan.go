@@ -11,6 +11,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // The errors of Scan. A scan changes nothing, so all of them allow a retry.
@@ -105,12 +106,41 @@ func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, options
 		done(ScanPage{}, ErrClosed)
 	case int(partition) >= len(c.clusterMap.Partitions):
 		done(ScanPage{}, fmt.Errorf("partition is %d, expected less than %d", partition, len(c.clusterMap.Partitions)))
-	case len(c.scans) >= c.config.MaxScans:
-		done(ScanPage{}, fmt.Errorf("%w: MaxScans is %d", ErrTooManyScans, c.config.MaxScans))
+	case len(c.scans) >= c.config.MaxScans && len(c.queuedScans) >= c.config.MaxQueuedScans:
+		done(ScanPage{}, fmt.Errorf("%w: MaxScans is %d, and MaxQueuedScans is %d", ErrTooManyScans, c.config.MaxScans, c.config.MaxQueuedScans))
 	default:
-		now := c.sender.Now().Monotonic
-		state := &scan{options: options, startedAt: now, deadline: now + timeout, done: done}
-		c.startRequest(request{kind: scanKind, partition: partition, key: afterKey, scan: state})
+		state := &scan{options: options, deadline: c.sender.Now().Monotonic + timeout, done: done}
+		c.queuedScans = append(c.queuedScans, queuedScan{partition, afterKey, state})
+		c.startQueuedScans()
+	}
+}
+
+// queuedScan waits until fewer than Config.MaxScans are outstanding.
+type queuedScan struct {
+	partition clustermap.PartitionID
+	afterKey  string
+	*scan
+}
+
+func (c *Client) startQueuedScans() {
+	for len(c.queuedScans) > 0 && len(c.scans) < c.config.MaxScans {
+		next := collections.TakeFirst(&c.queuedScans)
+		next.startedAt = c.sender.Now().Monotonic
+		c.startRequest(request{kind: scanKind, partition: next.partition, key: next.afterKey, scan: next.scan})
+	}
+}
+
+// failQueuedScans fails those whose deadline is at most until.
+func (c *Client) failQueuedScans(until time.Duration, err error) {
+	var failed []*scan
+	c.queuedScans = slices.DeleteFunc(c.queuedScans, func(queued queuedScan) bool {
+		if queued.deadline <= until {
+			failed = append(failed, queued.scan)
+		}
+		return queued.deadline <= until
+	})
+	for _, state := range failed {
+		state.done(ScanPage{}, err)
 	}
 }
 
@@ -224,6 +254,7 @@ func (c *Client) finishScanWithPage(finished *request) {
 func (c *Client) finishScan(finished *request, page ScanPage, err error) {
 	done := finished.scan.done
 	c.removeRequest(finished)
+	c.startQueuedScans()
 	done(page, err)
 }
 

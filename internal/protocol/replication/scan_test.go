@@ -259,7 +259,7 @@ func TestVoterTracksBoundedNumberOfMisses(t *testing.T) {
 
 func TestScanErrors(t *testing.T) {
 	config := DefaultConfig()
-	config.MaxScans = 1
+	config.MaxScans, config.MaxQueuedScans = 1, 0
 	c := newCluster(t, config)
 	client := c.getNode("p").client
 	var errs []error
@@ -278,6 +278,30 @@ func TestScanErrors(t *testing.T) {
 	client.Scan(0, "", ScanOptions{}, time.Second, done)
 	c.runFor(2*time.Second, allPackets)
 	require.Equal(t, []error{ErrClosed, ErrClosed}, errs[3:])
+}
+
+func TestScansBeyondLimitWaitForTheirTurn(t *testing.T) {
+	config := DefaultConfig()
+	config.MaxScans = 1
+	c := newCluster(t, config)
+	client := c.getNode("p").client
+	var errs []error
+	startScans := func(timeouts ...time.Duration) {
+		errs = nil
+		for _, timeout := range timeouts {
+			client.Scan(0, "", ScanOptions{}, timeout, func(_ ScanPage, err error) { errs = append(errs, err) })
+		}
+		require.Len(t, client.scans, config.MaxScans)
+	}
+
+	startScans(time.Second, time.Second, time.Second)
+	c.runFor(time.Second/2, allPackets)
+	require.Equal(t, []error{nil, nil, nil}, errs)
+
+	startScans(time.Minute, time.Minute, time.Second)
+	c.runFor(time.Second, matchNodes("pa"))
+	client.Close()
+	require.Equal(t, []error{ErrScanTimeout, ErrClosed, ErrClosed}, errs)
 }
 
 func TestRaceLaggingFormerVotersAnswerScan(t *testing.T) {

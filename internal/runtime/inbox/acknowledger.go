@@ -59,6 +59,12 @@ func (a *eventAcknowledger) countWaiting() int {
 	return len(a.waiting)
 }
 
+func (a *eventAcknowledger) isIdle() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return len(a.waiting)+a.runningCount == 0
+}
+
 func (a *eventAcknowledger) recordEnd(latency time.Duration) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,6 +38,8 @@ type Inbox struct {
 	queue        *eventQueue
 	scoped       scopedQueues
 	acknowledger eventAcknowledger
+	// isStopping is set by StopDelivery.
+	isStopping atomic.Bool
 }
 
 // New returns an inbox that drops an event which no subscriber has taken within maxWait.
@@ -60,6 +63,9 @@ func (i *Inbox) ReceiveEvents(ctx context.Context, subscriber *Subscriber, maxCo
 	queue, err := i.openQueue(subscriber.Scope)
 	if err != nil {
 		return nil, err
+	}
+	if i.isStopping.Load() {
+		queue.stopTaking() // It may be new.
 	}
 	var minWait time.Duration
 	if queue.addWaiter(subscriber) {
@@ -112,6 +118,23 @@ func (i *Inbox) StartAcknowledgement(key string, id clientapi.EventID) error {
 	return nil
 }
 
+// StopDelivery begins a planned stop. The subscribers get no more events, and the acknowledgements are no longer paced.
+func (i *Inbox) StopDelivery() {
+	i.isStopping.Store(true)
+	i.visitQueues(func(queue *eventQueue, _ clientapi.KeyScope) { queue.stopTaking() })
+}
+
+// AwaitsSubscribers reports whether a subscriber may still acknowledge an event in time. After StopDelivery, that ends within maxWait.
+func (i *Inbox) AwaitsSubscribers() (isAwaiting bool) {
+	i.visitQueues(func(queue *eventQueue, _ clientapi.KeyScope) {
+		isAwaiting = isAwaiting || queue.awaitsAcknowledgement()
+	})
+	return isAwaiting
+}
+
+// HasAcknowledgements reports whether an acknowledgement waits or is in progress.
+func (i *Inbox) HasAcknowledgements() bool { return !i.acknowledger.isIdle() }
+
 // RunAcknowledgementLoop submits the acknowledgements until the node closes.
 func (i *Inbox) RunAcknowledgementLoop() {
 	pace := rate.NewLimiter(acknowledgementsPerSecond, MaxEventsPerReceive)
@@ -134,7 +157,7 @@ func (i *Inbox) RunAcknowledgementLoop() {
 // would soon hold back the subscribers is not paced.
 func (i *Inbox) submitAcknowledgements(pace *rate.Limiter) (isPaced bool) {
 	for range i.acknowledger.countStartable() {
-		if i.acknowledger.estimateDelay() < i.queue.maxWait*4/5 && !pace.Allow() {
+		if !i.isStopping.Load() && i.acknowledger.estimateDelay() < i.queue.maxWait*4/5 && !pace.Allow() {
 			return true
 		}
 		event, startedAt := i.acknowledger.startFirst(), time.Now()

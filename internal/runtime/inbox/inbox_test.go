@@ -94,3 +94,22 @@ func TestQueueHandsBackEventsOnceItsSubscribersHaveLeft(t *testing.T) {
 		require.Equal(t, events, received)
 	})
 }
+
+func TestStopAwaitsTakenEventsAndReturnsTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inbox, events, subscriber := newTestInbox(time.Second), makeEvents(3), new(Subscriber)
+		inbox.queue.AddEvents(events)
+		_, err := inbox.ReceiveEvents(t.Context(), subscriber, 2)
+		require.NoError(t, err)
+
+		inbox.StopDelivery()
+
+		require.False(t, inbox.queue.HasSubscriber())
+		require.Empty(t, inbox.queue.takeEvents(subscriber, 1))
+		require.Equal(t, events[2:], inbox.queue.TakeUnclaimedEvents())
+		inbox.queue.suppressEvent(eventKey{key: events[0].Key})
+		require.True(t, inbox.AwaitsSubscribers())
+		time.Sleep(time.Second)
+		require.False(t, inbox.AwaitsSubscribers(), "the handler of the second event may have failed")
+	})
+}

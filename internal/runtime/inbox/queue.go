@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,7 +42,7 @@ type Subscriber struct {
 
 type queuedEvent struct {
 	clientapi.Event
-	addedAt time.Time
+	addedAt, takenAt time.Time
 	// taker is nil while the event is queued.
 	taker *Subscriber
 }
@@ -63,6 +64,8 @@ type eventQueue struct {
 	subscribers             map[*Subscriber]struct{}
 	// hasMissedEvents is set from when TakeUnclaimedEvents returned an event until the next addWaiter.
 	hasMissedEvents bool
+	// isStopped is set once the subscribers get no more events.
+	isStopped bool
 }
 
 func newEventQueue(maxWait time.Duration) *eventQueue {
@@ -78,7 +81,24 @@ func (q *eventQueue) HasSubscriber() bool {
 
 func (q *eventQueue) removeInactiveSubscribers() {
 	now := time.Now()
-	maps.DeleteFunc(q.subscribers, func(s *Subscriber, _ struct{}) bool { return s.waiterCount == 0 && !now.Before(s.expectedUntil) })
+	maps.DeleteFunc(q.subscribers, func(s *Subscriber, _ struct{}) bool {
+		return q.isStopped || s.waiterCount == 0 && !now.Before(s.expectedUntil)
+	})
+}
+
+// stopTaking makes the queue count as having no subscriber, so that its events are routed again (N4).
+func (q *eventQueue) stopTaking() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isStopped = true
+}
+
+// awaitsAcknowledgement reports whether an event that was taken within maxWait has not been acknowledged.
+func (q *eventQueue) awaitsAcknowledgement() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := time.Now()
+	return slices.ContainsFunc(q.taken, func(e *queuedEvent) bool { return now.Sub(e.takenAt) < q.maxWait && q.events[e.getKey()] == e })
 }
 
 func (q *eventQueue) CountFreeSlots() int { return max(0, MaxEventsPerReceive-q.countQueued()) }
@@ -173,7 +193,11 @@ func (q *eventQueue) removeWaiter(s *Subscriber, isCancelled bool) {
 func (q *eventQueue) takeEvents(s *Subscriber, maxCount int) (events []clientapi.Event) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.isStopped {
+		return nil
+	}
 	q.dropOldEvents()
+	now := time.Now()
 	lists := []*[]*queuedEvent{&q.repeats, &q.initial}
 	if q.hasBetterSubscriber(s) {
 		lists = lists[1:]
@@ -182,7 +206,7 @@ func (q *eventQueue) takeEvents(s *Subscriber, maxCount int) (events []clientapi
 		for len(*list) > 0 && len(events) < maxCount {
 			if next := q.removeFirst(list); next != nil {
 				events = append(events, next.Event)
-				next.taker, next.Data = s, ""
+				next.taker, next.takenAt, next.Data = s, now, ""
 				q.events[next.getKey()], q.taken = next, append(q.taken, next)
 			}
 		}

@@ -1,8 +1,11 @@
 package monitor
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
+
+	"github.com/roamkv/roamkv/internal/protocol/membership"
 )
 
 // Readiness decides whether clients should use the node.
@@ -69,6 +72,8 @@ func (r *Readiness) DescribeUnreadiness() string {
 		return "its data directory knows no other node, so it waits to find a running cluster; a cluster of one node takes no join addresses"
 	case r.source.Core.Self() == 0 && r.source.Core.GetLinkMonitor().GetStatus().IsInMinority:
 		return "it lacks a direct link to most members, and joins again once they answer; " + brokenLinkRepair
+	case errors.Is(status.JoinError, membership.ErrAwaitsName):
+		return status.JoinError.Error()
 	case current == nil || r.source.Core.Self() == 0:
 		return r.describeFailedJoin()
 	case current.CountStableMembers() < int(current.Settings.InitialNodeCount) && current.Partitions[0].ConfigNumber == 0:

@@ -3,9 +3,11 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/runtime/query"
@@ -46,6 +48,9 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 	var joinErr error
 	err := n.waitUntil(ctx, func() bool {
 		status := n.core.Status()
+		if errors.Is(status.JoinError, membership.ErrAwaitsName) {
+			status.JoinError = nil
+		}
 		joinErr = cmp.Or(status.FatalError, status.JoinError)
 		if status.Self == 0 {
 			joinErr = cmp.Or(joinErr, n.transport.GetAddressConflict(), n.creation.CheckSeeds())

@@ -12,6 +12,9 @@ import (
 // maxFinishTime limits the wait of Close for requests in progress, which need a quorum that may be stopping too.
 const maxFinishTime = 2 * time.Second
 
+// maxDrainAcknowledgementTime is the longest backlog of acknowledgements with which subscribers still get events.
+const maxDrainAcknowledgementTime = 5 * time.Second
+
 // frontEndSet has the functions that stop the node's front ends.
 type frontEndSet struct {
 	drainOnce sync.Once
@@ -43,7 +46,10 @@ func (n *Node) stopFrontEndsBeforeLeaving() {
 		n.core.SetAwaitsFrontEnds(true)
 		go func() {
 			if n.waitUntil(context.Background(), n.core.IsReadyToLeave) == nil {
+				n.StopDelivery()
+				_ = n.waitUntil(context.Background(), func() bool { return !n.AwaitsSubscribers() }) // fails only if closed
 				n.frontEnds.stopAll()
+				waitForAcknowledgements(n, maxDrainAcknowledgementTime)
 				n.core.SetAwaitsFrontEnds(false)
 			}
 		}()
@@ -52,11 +58,20 @@ func (n *Node) stopFrontEndsBeforeLeaving() {
 
 // finishRequests precedes the end of the node's loops. Either step blocks if the data path is stuck.
 func (n *Node) finishRequests() {
+	n.StopDelivery()
 	runWithTimeout(closeTimeout, func(context.Context) { n.frontEnds.stopAll() })
+	waitForAcknowledgements(n, maxFinishTime)
 	runWithTimeout(maxFinishTime, func(ctx context.Context) {
 		n.core.StopAdmitting()
 		_ = n.waitUntil(ctx, func() bool { return lacksMembers(n) || !n.core.HasClientRequests() }) // Close fails the rest.
 	})
+}
+
+// waitForAcknowledgements precedes StopAdmitting, which would refuse those that are queued. Their events would then be repeated (N4).
+func waitForAcknowledgements(n *Node, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	_ = n.waitUntil(ctx, func() bool { return lacksMembers(n) || !n.HasAcknowledgements() }) // The owners repeat the rest.
 }
 
 // runWithTimeout returns when run does, or after timeout.

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -110,4 +113,28 @@ func TestFailingSubscribersDoNotKeepEvents(t *testing.T) {
 			require.Empty(t, failing)
 		})
 	}
+}
+
+func TestCloseCommitsQueuedAcknowledgements(t *testing.T) {
+	cluster, ctx := testcluster.Start(t, testcluster.Options{Nodes: 1}), t.Context()
+	handle, err := cluster.Node(0).Acquire(ctx, "key", roamkv.WithHolderLossEvent("will"))
+	require.NoError(t, err)
+	require.NoError(t, handle.Abandon(ctx))
+	stopped := cluster.Internal(0)
+	events, err := stopped.ReceiveEvents(ctx, new(node.EventSubscriber), 1)
+	require.NoError(t, err)
+	// More than one burst of acknowledgements precedes that of the event.
+	for range 1200 {
+		require.NoError(t, stopped.StartAcknowledgement("key", clientapi.EventID{Kind: clientapi.RecordExpired, Token: 1}))
+	}
+	require.NoError(t, stopped.StartAcknowledgement("key", events[0].ID))
+
+	cluster.Restart(0)
+
+	_, err = cluster.Node(0).Get(ctx, "key") // The load adopts any event.
+	require.NoError(t, err)
+	waitCtx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	events, _ = cluster.Internal(0).ReceiveEvents(waitCtx, new(node.EventSubscriber), 1)
+	require.Empty(t, events)
 }

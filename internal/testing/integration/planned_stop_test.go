@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/rueidis"
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 	"github.com/roamkv/roamkv/server"
 )
@@ -95,6 +97,10 @@ func TestErrorTellsDrainFromTakeover(t *testing.T) {
 	require.ErrorIs(t, drained.Set(ctx, "value"), roamkv.ErrFenced)
 	require.NotErrorIs(t, replaced.Set(ctx, "value"), roamkv.ErrDrained)
 	require.ErrorIs(t, replaced.Set(ctx, "value"), roamkv.ErrFenced)
+	err = drained.Set(ctx, "value", testcluster.WithRequestID(t, "write"))
+	require.ErrorIs(t, err, roamkv.ErrDrained)
+	require.NotErrorIs(t, err, roamkv.ErrUnavailable)
+	require.NotErrorIs(t, err, roamkv.ErrFenced, "an earlier attempt could have been applied")
 	_, err = other.Acquire(ctx, "drained", roamkv.IfToken(drained.Token()))
 	require.NoError(t, err)
 
@@ -111,4 +117,25 @@ func TestErrorTellsDrainFromTakeover(t *testing.T) {
 		err := client.Do(ctx, client.B().Arbitrary("ROAM.FENCED", fmt.Sprint(handle.Token()), "INCR", handle.Key()).Build()).Error()
 		require.True(t, strings.HasPrefix(err.Error(), prefix), err)
 	}
+}
+
+func TestEphemeralNodeAwaitsItsName(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
+	first := cluster.Node(cluster.AddEphemeral())
+	config := cluster.Config(cluster.Len() - 1)
+	config.Name, config.ListenAddress = node.From(first).Name(), testcluster.PickAddress(t)
+	second, err := roamkv.Start(config)
+	require.NoError(t, err)
+	defer second.Close()
+	ready := make(chan error, 1)
+	go func() { ready <- second.WaitUntilReady(ctx) }()
+	require.Eventually(t, func() bool { return node.From(second).Status().JoinError != nil }, testcluster.Timeout, testcluster.PollInterval)
+	waitCtx, cancel := context.WithTimeout(ctx, time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, second.WaitUntilReady(waitCtx), context.DeadlineExceeded)
+
+	require.NoError(t, first.Drain(ctx))
+
+	require.NoError(t, receiveValue(t, ready))
 }

@@ -46,4 +46,16 @@ var sessionMutations = []mutation{
 		"H25 format 5 keeps no chain", "owner.TestFormat5PassesOnEventOfHolderPastTwoFailedAcquires",
 		forceFalse("protocol/session", "hidden.LossToken != 0"),
 	},
+	{
+		"H24 an acquire yields to none after a short pause", "owner.TestAcquireYieldsAfterShortPauseOnlyToLaterOne",
+		forceTrue("protocol/owner", "t.submittedAt-arrivedBy <= n.config.MaxAcquireStall"),
+	},
+	{
+		"N11 a record leaves without the repeat times of its events", "owner.TestEvictedRecordDoesNotRepeatEventEarly",
+		forceFalse("protocol/owner", "repeatAt > s.now.Monotonic"),
+	},
+	{
+		"L16 an ephemeral node leaves with its log", "simulator.TestDrainOfEphemeralNodeSealsNoLog",
+		forceTrue("protocol/core", "!p.hasEphemeralLog()"),
+	},
 }

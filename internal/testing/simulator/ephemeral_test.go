@@ -405,3 +405,15 @@ func TestEphemeralNodesDoNotCountAsInitialNodes(t *testing.T) {
 		s.awaitHealth()
 	})
 }
+
+// L16
+func TestDrainOfEphemeralNodeSealsNoLog(t *testing.T) {
+	runWithEphemeralNodes(t, newStaticSettings(3), 1, func(s *script, _, ephemeral []*node) {
+		s.acquireAndIncrement(ephemeral[0], "key")
+		ephemeral[0].process.beginDrain(0)
+		s.awaitExpulsion(ephemeral[0])
+
+		// The status is degraded while any log is sealed.
+		require.Empty(t, s.invariants.newest.ListSealedLogs())
+	})
+}

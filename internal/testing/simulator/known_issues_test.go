@@ -89,17 +89,6 @@ func TestSlowEphemeralMembersDoNotProlongDemotionOfStableOne(t *testing.T) {
 	})
 }
 
-func TestDrainOfEphemeralNodeSealsNoLog(t *testing.T) {
-	runWithEphemeralNodes(t, newStaticSettings(3), 1, func(s *script, _, ephemeral []*node) {
-		s.acquireAndIncrement(ephemeral[0], "key")
-		ephemeral[0].process.beginDrain(0)
-		s.awaitExpulsion(ephemeral[0])
-
-		// The status is degraded while any log is sealed.
-		knownissue.ExpectFailure(t, "K1611", func(t knownissue.T) { require.Empty(t, s.invariants.newest.ListSealedLogs()) })
-	})
-}
-
 // L16
 func TestEphemeralNodeLeavesStableMembersNoLogs(t *testing.T) {
 	chosen := newStaticSettings(6)

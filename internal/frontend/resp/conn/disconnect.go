@@ -110,6 +110,9 @@ func (c *Conn) protectRetries(acquire *node.Acquire) {
 	acquire.IsCancelled = c.socket.IsDisconnected
 	acquire.ConnectionID, acquire.SubmittedAt = c.id, c.server.node.ReadMonotonicTime()
 	acquire.MaxInputAge = c.socket.arrival.getAcquireAge()
+	if time.Since(c.socket.arrival.sentAfter) > maxKernelTick {
+		acquire.MinInputAge = measureInputSilence(c.socket.age.descriptor)
+	}
 }
 
 // CheckConnected precedes an acquire, which must not start once its client has gone.

@@ -26,6 +26,8 @@ const (
 	// maxKernelInputBytes exceeds the largest default send buffer of Linux, which is 4 MiB. The receive buffer
 	// has no such bound (32 MiB since Linux 6.16), so each checkpoint measures its contents.
 	maxKernelInputBytes = 12 << 20
+	// maxKernelTick is the largest error of the kernel's times for a socket.
+	maxKernelTick = 10 * time.Millisecond
 	// maxPromptReadDelay is the wait that an acquire's owner ignores (H24).
 	maxPromptReadDelay = 200 * time.Millisecond
 )

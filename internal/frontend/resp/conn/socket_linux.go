@@ -19,3 +19,12 @@ func describeLink(descriptor uintptr) goredis.Link {
 	}
 	return goredis.Link{SegmentBytes: int(info.Snd_mss), RoundTrip: time.Duration(info.Min_rtt) * time.Microsecond}
 }
+
+// measureInputSilence returns a lower bound on the age of all input of a TCP socket, and otherwise 0.
+func measureInputSilence(descriptor int32) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return max(0, time.Duration(info.Last_data_recv)*time.Millisecond-maxKernelTick)
+}

@@ -4,6 +4,7 @@ package member
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -186,3 +187,6 @@ type Stats struct {
 	Compactions       uint64
 	RaftLogEntries    int
 }
+
+// ErrAwaitsName is the ErrNameInUse of an ephemeral node, which joins once the other has left (M27).
+var ErrAwaitsName = fmt.Errorf("%w, so this ephemeral node waits for its predecessor to leave", ErrNameInUse)

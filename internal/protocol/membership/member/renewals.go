@@ -156,6 +156,8 @@ func (m *Member) HandleJoinReply(fromAddress string, reply *messages.JoinReply) 
 	case reply.IsStableName:
 		state.joinError = fmt.Errorf("%w: %q is the name of a stable node; omit the name, so that the ephemeral node takes a new one, or start that node on its data directory",
 			ErrNameInUse, m.Config.Name)
+	case reply.HolderAddress != "" && m.Config.IsEphemeral:
+		state.joinError = fmt.Errorf("%w: the node at %s has the name %q", ErrAwaitsName, reply.HolderAddress, m.Config.Name)
 	case reply.HolderAddress != "":
 		state.joinError = fmt.Errorf("%w: the node at %s keeps renewing the name %q", ErrNameInUse, reply.HolderAddress, m.Config.Name)
 	case m.discovery.registry.ExcludesNode(m.Config.Name):
