@@ -31,14 +31,19 @@ func (r *Router) HasEvent(key string, id clientapi.EventID) bool {
 	return r.outbox.find(key, id) != nil
 }
 
-// GetRepeatTime returns the monotonic time until which the acknowledgement of an event is awaited, or 0 if no subscriber has it.
-func (r *Router) GetRepeatTime(key string, id clientapi.EventID) time.Duration {
+// GetRepeatTime returns the monotonic time until which the acknowledgement of an event is awaited if its
+// record leaves at now, or 0 if no subscriber gets the event. One that is due is still sent then.
+func (r *Router) GetRepeatTime(key string, id clientapi.EventID, now time.Duration) time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if d := r.outbox.find(key, id); d != nil && d.recipient != (subscriberID{}) {
+	switch d := r.outbox.find(key, id); {
+	case d == nil || d.group == nil:
+		return 0
+	case d.dueAt <= now:
+		return now + r.config.RepeatInterval
+	default:
 		return d.dueAt
 	}
-	return 0
 }
 
 // MarkCommitted follows the commit of the events of key.

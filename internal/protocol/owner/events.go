@@ -83,7 +83,7 @@ func (s *sessionEditor) storeRepeatTimes(e *entry) (isWriting bool) {
 	events := p.latest.getEvents().List
 	for index := range events {
 		event := &events[index]
-		if repeatAt := s.router.GetRepeatTime(e.key, event.ID); repeatAt > s.now.Monotonic && event.DueAt <= s.now.UnixMilli() {
+		if repeatAt := s.router.GetRepeatTime(e.key, event.ID, s.now.Monotonic); repeatAt > s.now.Monotonic && event.DueAt <= s.now.UnixMilli() {
 			event.DueAt, isWriting = s.convertToClusterTime(repeatAt), true
 		}
 	}

@@ -272,6 +272,7 @@ func TestEvictionsOfRecordWithEventAddNoRepeats(t *testing.T) {
 
 	c.runFor(eventRetryInterval)
 	c.nodes[nodeA].EvictRecords([]string{testKey})
+	c.runUntilIdle()
 	require.Len(t, c.nodes[nodeA].sessions.timers.hints, 1, "the hint has run, and the record has left again")
 }
 
@@ -296,4 +297,16 @@ func TestEvictedRecordDoesNotRepeatEventEarly(t *testing.T) {
 			require.Equal(t, []uint64{token}, c.takeDelivered())
 		})
 	}
+}
+
+func TestEventThatIsSentAsItsRecordLeavesIsNotRepeatedEarly(t *testing.T) {
+	c := newEventCluster(t)
+	event := c.abandonKey("other")
+	c.nodes[nodeA].EvictRecords([]string{event.Key})
+	c.runUntilIdle()
+	c.requireImmediateEvents(event)
+
+	c.requireSuccess(c.call(nodeB, Request{Key: event.Key, Payload: &Execute{}}))
+
+	require.Empty(t, c.takeDelivered())
 }

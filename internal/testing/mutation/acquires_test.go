@@ -104,7 +104,7 @@ var acquireMutations = []mutation{
 	},
 	{
 		"H24 a repeated lookup is no stall", "owner.TestAcquireWhoseLookupIsDelayedDoesNotFenceItsRetry",
-		forceFalse("protocol/owner#getArrivalCutoff", "t.request.AttemptCount > 1"),
+		forceFalse("protocol/owner#getWaitCutoff", "t.request.AttemptCount > 1"),
 	},
 	{
 		"H24 contenders refuse each other", "owner.TestContendedAcquiresSucceedAfterLongWaits",

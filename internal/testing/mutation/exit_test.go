@@ -8,7 +8,7 @@ var exitMutations = []mutation{
 	},
 	{
 		"H9 an abrupt drain leaves its tokens attached", "owner.TestAbruptDrainThatCannotLeaveStillDetachesTokens",
-		replaceText("protocol/owner", "if shard.isDrainOverdue() {", "if false {"),
+		replaceText("protocol/owner", "if shard.IsDrainOverdue() {", "if false {"),
 	},
 	{
 		"M13 a lease check ignores the revocation", "simulator.TestFalseExitNoticeGivesNoStaleRead",
