@@ -80,6 +80,23 @@ func testFailedAcquireOfNewKey(t *testing.T, c *eventCluster) {
 	require.Zero(t, c.stored[testKey].Holder)
 }
 
+// The node crashes after the handover, so its detach queue never reaches the record.
+func TestFailedAcquireIsDiscardedBeforeItsRecordLeaves(t *testing.T) {
+	c := newEventCluster(t)
+	c.requireSuccess(c.call(nodeA, makeRelease(c.handle)))
+	c.failAcquire(nodeB, makeAcquire(0))
+	c.nodes[nodeB].process.detachQueue = nil
+	next := c.submit(nodeC, Request{Payload: &Acquire{AwaitsDelivery: true}})
+	c.runUntilIdle()
+	c.nodes[nodeB].unblockQuorum()
+	c.expel(nodeB)
+	c.nodes[nodeC].DiscardHandle(testKey, c.requireSuccess(next).GetHandle().Token())
+
+	c.runWithHints(2 * gracePeriod)
+
+	require.Empty(t, c.takeDelivered())
+}
+
 func TestFailedAcquireWhoseChangesCommittedFencesAndCanBeRetried(t *testing.T) {
 	c := newEventCluster(t)
 	first := makeAttempt(c.handle, "client", 1)

@@ -7,7 +7,7 @@ var acquireMutations = []mutation{
 		skipStatement("protocol/session", "next.discard()"),
 	},
 	{
-		"H21 a record is handed over before the discard", "owner.TestFailedAcquireOfNewKeyCausesNoEvent",
+		"H21 a record is handed over before the discard", "owner.TestFailedAcquireIsDiscardedBeforeItsRecordLeaves",
 		skipStatement("protocol/owner", "e.pipeline.discard = &discard"),
 	},
 	{
