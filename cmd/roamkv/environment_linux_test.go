@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -160,6 +161,11 @@ func TestProcessorsAreNotScaledDuringSlowStart(t *testing.T) {
 	node.requireService(t, startProcess(t, node.serveArguments...))
 	const processorCount = 8
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
+	t.Cleanup(func() { // The command ignores these signals, which later tests' processes would inherit.
+		signals := make(chan os.Signal, 1)
+		signal.Notify(signals, syscall.SIGPIPE, syscall.SIGTTOU)
+		signal.Stop(signals)
+	})
 	var exitCode atomic.Int32
 	go func() {
 		exitCode.Store(int32(runCommand(t.Context(), node.serveArguments, nil, io.Discard, io.Discard)))

@@ -7,4 +7,4 @@ State: open
 **Cause.** That seed was not traced, and no fix was tried. Seed 95016528 at 4be26323 misses the same bound, after a crash and a broken link between two zones. Four nodes wrote one key over relayed paths of 25 ms.
 One asked for the record to move to it, and gave up shortly before the handover arrived, which had waited for the owner's flush. It disowned the record, another node loaded it, and the second move ended after 530 ms.
 
-**Test.** `TestWriteMeetsBoundAfterTwoBrokenLinks`, an expected failure. It replays the seed, so a change of the protocol can make it pass without a fix.
+**Test.** `TestWriteMeetsBoundAfterTwoBrokenLinks` replays the first seed, which no longer reaches the bug. So no test shows it at present.

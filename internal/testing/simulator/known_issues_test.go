@@ -14,6 +14,7 @@ import (
 
 // The window of hints is narrow, so that a few records stand for a million.
 func TestMassExpiryDoesNotDelayWill(t *testing.T) {
+	skipLongSchedule(t)
 	const keyCount, timeToLive = 1200, 8 * time.Second
 	chosen := newStaticSettings(4)
 	chosen.skipsRules, chosen.partitionCount, chosen.config.Ownership.MaxHints = true, 16, 1
@@ -40,6 +41,7 @@ func TestMassExpiryDoesNotDelayWill(t *testing.T) {
 }
 
 func TestSlowOwnerIsNotExpelledInLoop(t *testing.T) {
+	skipLongSchedule(t)
 	runOnOrderedNetwork(t, newOrderedSettings(6, time.Millisecond), func(s *script) {
 		slow, epoch := s.nodes[4], s.invariants.newest.Epoch
 		s.takeOver(slow.process, "device")
@@ -73,6 +75,7 @@ func TestScanDoesNotAwaitNodeThatJoinedLaterAndCrashed(t *testing.T) {
 
 // M26, with D3
 func TestSlowEphemeralMembersDoNotProlongDemotionOfStableOne(t *testing.T) {
+	skipLongSchedule(t)
 	runWithEphemeralNodes(t, newProductionSettingsWithThreeZones(), 7, func(s *script, stable, ephemeral []*node) {
 		s.startTraffic()
 		recovered := stable[5:]
@@ -127,5 +130,28 @@ func TestPartitionRecoversFromPowerLossBeforeFirstSyncOfNewVoter(t *testing.T) {
 
 		err := s.awaitResult(s.startOperation(voters[0], &operation{key: key}))
 		knownissue.ExpectFailure(t, "K1444", func(t knownissue.T) { require.NoError(t, err) })
+	})
+}
+
+// The leader expels itself while the two other voters are dead, but still members.
+func TestLeaderKeepsOnlyIntactVoterBesideDeadMembers(t *testing.T) {
+	chosen := newStaticSettings(3)
+	chosen.partitionCount = 1
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		s.runFor(5 * chosen.leaseDuration)
+		intact, emptied := s.findLeader(), s.listOthers()
+		s.acquireAndIncrement(intact, "key")
+		s.cutPower(emptied...)
+		clear(s.invariants.commits) // The check of the voters' disks assumes at most one bad one.
+		controlLog := emptied[1].disk.controlLog
+		emptied[0].disk, emptied[1].disk = newEmptyDisk(), newEmptyDisk()
+		emptied[1].disk.controlLog = controlLog // Three coordinators survive only one bad log (M6).
+		intact.process.reportExit()
+		s.runFor(tickInterval)
+		s.startNodes()
+		s.runFor(30 * chosen.leaseDuration)
+
+		err := s.awaitResult(s.startOperation(intact, &operation{key: "key"}))
+		knownissue.ExpectFailure(t, "K1559", func(t knownissue.T) { require.NoError(t, err) })
 	})
 }

@@ -8,12 +8,16 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
-// runKnownSeed returns the failure of seed, which must contain expectedMessage. A seed repeats
-// its schedule only while the protocol is unchanged, so it may also pass.
-func runKnownSeed(t *testing.T, seed uint64, expectedMessage string) error {
+func skipLongSchedule(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the schedule takes several seconds")
 	}
+}
+
+// runKnownSeed returns the failure of seed, which must contain expectedMessage. A seed repeats
+// its schedule only while the protocol is unchanged, so it may also pass.
+func runKnownSeed(t *testing.T, seed uint64, expectedMessage string) error {
+	skipLongSchedule(t)
 	t.Parallel()
 	err := Run(seed, nil).Err
 	if err != nil {
@@ -44,10 +48,4 @@ func TestOnlyMeasuredMemberOfDistantZonesIsNotDemoted(t *testing.T) {
 	err := runKnownSeed(t, 4100227262, "D2: n3 is still demoted")
 
 	knownissue.AllowFailure(t, "K1445", func(t knownissue.T) { require.NoError(t, err) })
-}
-
-func TestLeaderKeepsOnlyIntactVoterBesideDeadMembers(t *testing.T) {
-	err := runKnownSeed(t, 4100208156, "a node is not ready")
-
-	knownissue.AllowFailure(t, "K1559", func(t knownissue.T) { require.NoError(t, err) })
 }
