@@ -7,5 +7,5 @@ State: fixed
 - **Cause.** Neither a mirror nor a backup copies request logs, and the new cluster ran every id that it did not know.
 - **Fix.** An id whose time precedes `Settings.RestoredAt` gets `request id expired` (O22). The owner enforces that, so it covers every client, and restores too.
 - **Cost.** A request that began before the promotion has an unknown outcome, even if it never ran. So has one whose client's clock is behind, for as long as that error.
-- **Limit.** The id's time comes from the client. If its clock leads the new cluster's by more than the time from its first attempt to the promotion, the retry looks new. An id may lead by 10 s at most, so a promotion 10 s after the source's end is safe if the clusters' times agree. Refusing every id for 10 s after a promotion would close that, and give all new writes an unknown outcome meanwhile.
+- **Limit.** The id's time comes from the client, which leaves [K1730](k1730-fast-clock-repeats-after-promotion.md).
 - **Test.** `TestPromotedStandbyRefusesRequestIDsOfItsSource`.

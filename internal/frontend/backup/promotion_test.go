@@ -13,8 +13,10 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/backup"
 	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -175,4 +177,16 @@ func TestSecondMirrorWaitsForCopyInProgress(t *testing.T) {
 	waitUntilMirrored(t, standby.Node(0))
 	require.EqualValues(t, 1, getState().CopyEpoch)
 	require.Zero(t, len(firstDone)+len(secondDone))
+}
+
+// The id leads by nearly the 10 s that the source allows. If the promotion takes longer than that, the check passes.
+func TestPromotedStandbyRefusesRequestIDOfFastClock(t *testing.T) {
+	t.Parallel()
+	ctx, source := t.Context(), testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
+	now := must(node.From(source).WaitForClusterTime(ctx))(t)
+	requestID := roamkv.WithRequestID(must(roamkv.ParseRequestID(clientapi.FormatTimedRequestID(now.Add(9900*time.Millisecond), "fast")))(t))
+	must(source.Increment(ctx, "device", "count", 1, requestID))(t)
+
+	_, err := promoteNewStandby(t, source).Increment(ctx, "device", "count", 1, requestID)
+	knownissue.AllowFailure(t, "K1730", func(t knownissue.T) { require.ErrorIs(t, err, roamkv.ErrRequestIDExpired) })
 }
