@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/sharding"
@@ -11,9 +12,13 @@ import (
 // This file makes copies yield to the takeovers that follow a failure, because devices wait for those (B12).
 
 const (
-	// A voter is busy for busyTickCount ticks from minBusyLoadCount takeovers within that time.
+	// A voter is busy for busyTickCount ticks from minBusyLoadCount takeovers within that time, whose reads took minLateReadTime.
 	minBusyLoadCount = 32
 	busyTickCount    = 50
+	minLateReadTime  = 10 * time.Millisecond
+	// Prompt loads wait for nothing here, so only a storm of them, which needs the processors of their owners too, has that effect.
+	// It has one load for each workPerStormLoad of Config.WorkPerTick, which is 2,000 a second.
+	workPerStormLoad, minStormLoadCount = 32, 64
 	// Copies get their budget divided by yieldBudgetDivisor, for at most maxYieldTickCount ticks.
 	yieldBudgetDivisor = 32
 	maxYieldTickCount  = 6000
@@ -21,18 +26,33 @@ const (
 
 // copyPace says whether this voter or a source of its copies serves takeovers. Its times are tick counts.
 type copyPace struct {
-	tickCount, loadCount       int
-	busyUntil, sourceBusyUntil int
+	tickCount, loadCount, lateLoadCount int
+	busyUntil, sourceBusyUntil          int
 	// yieldTickCount is reset when no copy is left.
 	yieldTickCount int
 }
 
-// recordLoad counts the load of a record whose token is attached, so that its owner has failed or left.
-func (p *copyPace) recordLoad(held versioned.Header, shard sharding.Assignment) {
-	if process, _ := versioned.DecodeHolder(held.Holder); process == 0 {
+// isTakeover reports whether the token of a loaded record is attached, so that its owner has failed or left.
+func isTakeover(held versioned.Header) bool {
+	process, _ := versioned.DecodeHolder(held.Holder)
+	return process != 0
+}
+
+func (p *copyPace) recordLoad(held versioned.Header, config *Config) {
+	if !isTakeover(held) {
 		return
 	}
-	if p.loadCount++; p.loadCount >= shard.DivideLimit(minBusyLoadCount) {
+	if p.loadCount++; p.loadCount >= max(minStormLoadCount, config.WorkPerTick/workPerStormLoad) {
+		p.busyUntil = p.tickCount + busyTickCount
+	}
+}
+
+// recordLoadRead takes the time from the arrival of a load until its value was read.
+func (p *copyPace) recordLoadRead(held versioned.Header, readTime time.Duration, shard sharding.Assignment) {
+	if readTime < minLateReadTime || !isTakeover(held) {
+		return
+	}
+	if p.lateLoadCount++; p.lateLoadCount >= shard.DivideLimit(minBusyLoadCount) {
 		p.busyUntil = p.tickCount + busyTickCount
 	}
 }
@@ -58,7 +78,7 @@ func (v *Voter) refillCopyBudget() {
 		work = max(work/yieldBudgetDivisor, 1)
 	}
 	if pace.tickCount++; pace.tickCount%busyTickCount == 0 {
-		pace.loadCount = 0
+		pace.loadCount, pace.lateLoadCount = 0, 0
 	}
 	copies.budget.refill(work)
 }

@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/replication/replicationtest"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // pacedCopy is a cluster in which d copies the set abc, after a crash of the named nodes.
@@ -137,6 +137,22 @@ func TestCopyDoesNotYieldToFewTakeovers(t *testing.T) {
 	c := startPacedCopy(t, "c", "abd", attachedHolder)
 	c.countCopiesDuring(1)
 
-	copiedCount := c.countCopiesDuring(1)
-	knownissue.ExpectFailure(t, "K1553", func(t knownissue.T) { require.Greater(t, copiedCount, fullCount/2) })
+	require.Greater(t, c.countCopiesDuring(1), fullCount/2)
+}
+
+func TestVoterIsBusyOnlyWhileTakeoversWaitForItsReads(t *testing.T) {
+	for readTime, isBusy := range map[time.Duration]bool{0: false, minLateReadTime: true} {
+		c := newSetCluster(t)
+		source, copied := c.getNode("a"), makeCopy(1, 1, "value")
+		copied.Holder = attachedHolder
+		for index := range 8 * minBusyLoadCount {
+			key := fmt.Sprint("device:", index)
+			source.store.Put(0, key, copied)
+			source.voter.Receive(c.getNode("p").member.Incarnation, &LoadRequest{Claim: Claim{ConfigNumber: c.getMap().Partitions[0].ConfigNumber, Key: key, Sequence: 2}})
+		}
+		c.now += readTime
+		source.finishReads()
+
+		require.Equal(t, isBusy, source.voter.copies.pace.isBusy())
+	}
 }

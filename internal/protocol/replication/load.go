@@ -138,7 +138,7 @@ func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, re
 		v.trackLoad(partition, message.Claim, found)
 	}
 	if readCopy == nil {
-		v.copies.pace.recordLoad(held, v.config.voterShard)
+		v.copies.pace.recordLoad(held, &v.config)
 	}
 	switch {
 	case !v.checkSequence(from, message.Claim, held):
@@ -147,10 +147,14 @@ func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, re
 	case readCopy != nil && readCopy.Version == held.Version:
 		v.host.Send(from, wire.DataLane, &LoadReply{LoadRequest: *message, Found: true, Copy: *readCopy, Marks: v.getMarks(partition)})
 	default:
+		queuedAt := v.host.Now().Monotonic
 		v.queueRead(&Read{
 			Partition: uint32(partition), Key: message.Key,
 			request: requestID{from: from, kind: KindLoadRequest, claim: message.Claim},
-			resume:  func(copied *versioned.Copy) { v.handleLoad(from, message, copied) },
+			resume: func(copied *versioned.Copy) {
+				v.copies.pace.recordLoadRead(held, v.host.Now().Monotonic-queuedAt, v.config.voterShard)
+				v.handleLoad(from, message, copied)
+			},
 		})
 	}
 }

@@ -40,7 +40,15 @@ var takeoverMutations = []mutation{
 	},
 	{
 		"B12 copies ignore takeovers", "replication.TestCopyYieldsForAsLongAsItsSourcesServeTakeovers",
-		skipStatement("protocol/replication", "v.copies.pace.recordLoad(held, v.config.voterShard)"),
+		skipStatement("protocol/replication", "v.copies.pace.recordLoad(held, &v.config)"),
+	},
+	{
+		"B12 copies ignore takeovers that wait for a read", "replication.TestVoterIsBusyOnlyWhileTakeoversWaitForItsReads",
+		forceTrue("protocol/replication", "readTime < minLateReadTime"),
+	},
+	{
+		"B12 copies yield to a few prompt takeovers", "replication.TestVoterIsBusyOnlyWhileTakeoversWaitForItsReads",
+		forceFalse("protocol/replication", "readTime < minLateReadTime"),
 	},
 	{
 		"B12 a new voter ignores the takeovers of its sources", "replication.TestCopyYieldsForAsLongAsItsSourcesServeTakeovers",
