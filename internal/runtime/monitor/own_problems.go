@@ -6,10 +6,12 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/runtime/storage"
 )
 
 const (
 	failedDiskRepair    = "free space on the disk, or repair it. Restart the node on an empty one only while no partition is unavailable"
+	damagedLogRepair    = "restart the node, which then sets its damaged log aside and copies its partitions again"
 	brokenLinkRepair    = "check the firewall and the routes between the nodes' peer ports"
 	stuckDataPathRepair = "end the process with 'kill -QUIT', which logs its goroutines, and start it again"
 )
@@ -26,7 +28,8 @@ func (r *Reporter) ListOwnProblems() (problems []Problem) {
 	addError(status.JoinError, true, chooseMembershipRepair(status.JoinError))
 	addError(r.source.GetCreationError(), true, "")
 	addError(r.source.GetDataPathError(), true, stuckDataPathRepair)
-	addError(r.source.GetDiskError(), false, failedDiskRepair)
+	diskErr := r.source.GetDiskError()
+	addError(diskErr, false, chooseDiskRepair(diskErr))
 	addError(status.LogError, false, failedDiskRepair)
 	addError(r.source.GetAddressError(), false, "")
 	if !HasCritical(problems) && !r.readiness.IsReadyForClients() && !r.readiness.IsReadyForRestore() {
@@ -41,6 +44,13 @@ func (r *Reporter) ListOwnProblems() (problems []Problem) {
 // HasCritical reports whether one of problems makes requests fail.
 func HasCritical(problems []Problem) bool {
 	return slices.ContainsFunc(problems, func(problem Problem) bool { return problem.IsCritical })
+}
+
+func chooseDiskRepair(err error) string {
+	if errors.Is(err, storage.ErrCorrupt) {
+		return damagedLogRepair
+	}
+	return failedDiskRepair
 }
 
 func chooseMembershipRepair(err error) string {

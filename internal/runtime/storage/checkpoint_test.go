@@ -252,3 +252,14 @@ func TestOutdatedEntryAtLocationOfCurrentOneIsNotServed(t *testing.T) {
 	mustOpen(t, fileSystem)
 	require.True(t, isQuarantined(t, fileSystem))
 }
+
+// K1610
+func TestDamageBeforeCheckpointIsFoundSoonAfterStart(t *testing.T) {
+	t.Parallel()
+	m := newMixedLog(t, 0)
+	m.replicas.checkpointed[len(m.replicas.checkpointed)/2].file.(*inode).data[100] ^= 1
+	require.NoError(t, m.Close())
+	require.NoError(t, m.open())
+
+	require.ErrorIs(t, m.replicas.runMaintenance(), ErrCorrupt)
+}

@@ -109,6 +109,9 @@ func (l *Log) runMaintenance() error {
 			}
 			l.isScrubDue = false
 		}
+		if err := l.scrubUnverifiedSegment(); err != nil {
+			return err
+		}
 		l.mutex.Lock()
 		victim, excessBytes := l.chooseVictim()
 		pace, needsCheckpoint := newThrottle(excessBytes, l.computeSegmentSize()), l.needsCheckpoint()
@@ -121,7 +124,7 @@ func (l *Log) runMaintenance() error {
 			if err := l.compactSegments(victims, &scanner, pace); err != nil {
 				return err
 			}
-		} else if !needsCheckpoint || l.preallocationErr != nil {
+		} else if !needsCheckpoint && len(l.unverified) == 0 || l.preallocationErr != nil {
 			return l.preallocationErr
 		}
 		// Under load there may always be another segment to compact.
