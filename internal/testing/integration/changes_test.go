@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 	"github.com/roamkv/roamkv/roamkvtest"
 )
@@ -74,4 +75,22 @@ func TestChangesEndAtInvalidCursorAndAtClose(t *testing.T) {
 	}
 	require.ErrorIs(t, readUntilEnd("1"), roamkv.ErrInvalidCursor)
 	require.ErrorIs(t, readUntilEnd(takeChangeCursor(t, node)), roamkv.ErrUnavailable)
+}
+
+func TestFeedDoesNotRepeatWriteFromBeforeStepBackOfTime(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Options{Nodes: 1}), t.Context()
+	cluster.RestartWithClusterTimeAhead(55 * time.Second)
+	served := cluster.Node(0)
+	require.NoError(t, served.Set(ctx, "earlier", "value"))
+	step, err := cluster.Internal(0).PlanTimeStep()
+	require.NoError(t, err)
+	require.NoError(t, cluster.Internal(0).StepClusterTime(ctx, step))
+
+	pageCount, changeCount := 0, 0
+	followChanges(t, served, takeChangeCursor(t, served), func(page roamkv.ChangePage) bool {
+		pageCount, changeCount = pageCount+1, changeCount+len(page.Changes)
+		return pageCount == 5
+	})
+	knownissue.AllowFailure(t, "K1594", func(t knownissue.T) { require.LessOrEqual(t, changeCount, 2) })
 }
