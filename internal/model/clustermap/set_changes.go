@@ -38,7 +38,7 @@ func (m *Map) OpenSet(p *Partition, replicas []Replica) *Partition {
 	return opened
 }
 
-// findDiskEpoch returns an epoch that the disk of a member has stored, even if it loses power now.
+// findDiskEpoch returns an epoch that the disk of a member has stored unless it lags. The planner checks that.
 func (m *Map) findDiskEpoch(incarnation Incarnation) uint64 {
 	switch member := m.FindMember(incarnation); {
 	case member == nil:

@@ -67,7 +67,7 @@ func (l *layout) reviseMajorityConfiguration(draft *clustermap.Map, assigned *as
 	if isValid && l.hasValidSources(draft, partition, sources) {
 		return partition
 	}
-	next := l.chooseMembers(draft, preferred, partition)
+	next := l.chooseMembers(draft, preferred, partition, nil)
 	for _, slow := range preferred {
 		// A third voter delays no majority.
 		if next != nil && len(next) < replicaCount && slow.canHoldReplicas() && !clustermap.HasReplica(next, slow.incarnation) {

@@ -103,11 +103,12 @@ type layout struct {
 	config      Config
 	assignments []assignment
 	nodes       map[string]*node
+	disks       *diskReports
 
 	// retireAt is when the surplus nodes lose their slots.
 	retireAt time.Duration
 
-	// hasPostponedSet is set if the last pass opened no set of two because its members may have stopped.
+	// hasPostponedSet is set if the last pass opened no set because its members may have stopped.
 	hasPostponedSet bool
 
 	// hasNodeWithLowSpace is set if any member has less than clustermap.SpaceAmple.

@@ -48,7 +48,7 @@ func (l *layout) startMoves(draft *clustermap.Map, current conditions, now time.
 			draft.Partitions[id] = partition.StartCopy()
 			countMove(draft.Partitions[id])
 		} else if members != nil && !slices.ContainsFunc(listReceivers(partition.Voters, members), isBusy) {
-			draft.Partitions[id] = beginCopy(draft, partition, members)
+			draft.Partitions[id] = beginCopy(draft, partition, members, l.disks)
 			countMove(draft.Partitions[id])
 		}
 	}
@@ -79,26 +79,26 @@ func (l *layout) findMove(draft *clustermap.Map, id int) (members []clustermap.R
 
 // startRepairs begins the periodic repair (R9) of one batch of partitions. The
 // stride spreads a batch over all groups, and so over all nodes.
-// A partition that cannot be repaired records diskEpochs instead, which show the age of its disks too (R8).
-func startRepairs(draft *clustermap.Map, step int, diskEpochs map[clustermap.Incarnation]uint64) {
+// A partition that cannot be repaired records the reported epochs instead, which show the age of its disks too (R8).
+func startRepairs(draft *clustermap.Map, step int, disks *diskReports) {
 	for id := step; id < len(draft.Partitions); id += repairStepCount {
 		if partition := draft.Partitions[id]; isAtRest(draft, partition) {
-			draft.Partitions[id] = beginCopy(draft, partition, partition.Voters)
+			draft.Partitions[id] = beginCopy(draft, partition, partition.Voters, disks)
 		} else {
-			draft.Partitions[id] = draft.RecordDiskEpochs(partition, diskEpochs)
+			draft.Partitions[id] = draft.RecordDiskEpochs(partition, disks.epochs)
 		}
 	}
 }
 
 // beginCopy makes members copy a partition that is at rest.
-func beginCopy(draft *clustermap.Map, partition *clustermap.Partition, members []clustermap.Replica) *clustermap.Partition {
+func beginCopy(draft *clustermap.Map, partition *clustermap.Partition, members []clustermap.Replica, disks *diskReports) *clustermap.Partition {
 	switch {
 	case !partition.HasSets:
 		return setNextVoters(partition, members, nil)
 	case haveSameMembers(members, partition.Voters):
 		return partition.StartCopy()
 	default:
-		return draft.OpenSet(partition, members).StartCopy()
+		return disks.openSet(draft, partition, members).StartCopy()
 	}
 }
 

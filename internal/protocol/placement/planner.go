@@ -9,6 +9,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -127,8 +128,7 @@ type Planner struct {
 	budget     mapBudget
 	overload   overloadTimer
 	probations probations
-	// diskEpochs has the latest epoch that each member has reported as durable (R8).
-	diskEpochs map[clustermap.Incarnation]uint64
+	disks      diskReports
 
 	rebalanceAt, repairAt time.Duration
 	repairStep            int
@@ -153,7 +153,7 @@ type conditions struct {
 func NewPlanner(config Config) *Planner {
 	return &Planner{
 		budget: mapBudget{-never}, overload: overloadTimer{-never, -never}, config: config, reports: syncReports{}, logs: newLogPlanner(config),
-		probations: probations{}, diskEpochs: map[clustermap.Incarnation]uint64{}, rebalanceAt: never, repairAt: never,
+		probations: probations{}, disks: diskReports{epochs: map[clustermap.Incarnation]uint64{}}, rebalanceAt: never, repairAt: never,
 	}
 }
 
@@ -181,7 +181,10 @@ func (p *Planner) RecordLogReport(from clustermap.Incarnation, report *clusterma
 
 // RecordDiskEpoch takes the durable epoch in a member's renewal.
 func (p *Planner) RecordDiskEpoch(from clustermap.Incarnation, epoch uint64) {
-	p.diskEpochs[from] = epoch
+	if epoch != 0 && p.disks.epochs[from] == 0 {
+		p.wakeAt = 0 // Its sets may have been postponed.
+	}
+	p.disks.epochs[from] = epoch
 }
 
 // SetMinLogMemberCount replaces that field of the planner's Config.
@@ -195,6 +198,7 @@ func (p *Planner) SetMinLogMemberCount(count int) {
 // delta does not commit, a later call computes an equivalent one.
 func (p *Planner) Plan(current *clustermap.Map, input Input) *clustermap.Delta {
 	p.observeConditions(input)
+	p.disks.firstEpoch = cmp.Or(p.disks.firstEpoch, current.Epoch)
 	if !p.budget.hasToken(input.Now) && !p.conditions.hasPostponedSet && !isUrgent(current, input) {
 		return nil
 	}
@@ -322,6 +326,7 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	// A first placement that did not commit may have chosen nodes that have since become coordinators (R12).
 	if p.layout == nil || !isPlaced(draft) {
 		p.layout = newLayout(p.config, draft, input)
+		p.layout.disks = &p.disks
 		p.resumeRepairs(draft, now)
 	}
 	for id, partition := range draft.Partitions {
@@ -358,8 +363,8 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	}
 	p.layout.startMoves(draft, p.conditions, now)
 	if now >= p.repairAt {
-		maps.DeleteFunc(p.diskEpochs, func(from clustermap.Incarnation, _ uint64) bool { return !draft.IsMember(from) })
-		startRepairs(draft, p.repairStep, p.diskEpochs)
+		maps.DeleteFunc(p.disks.epochs, func(from clustermap.Incarnation, _ uint64) bool { return !draft.IsMember(from) })
+		startRepairs(draft, p.repairStep, &p.disks)
 		if p.repairStep < len(draft.Partitions) {
 			draft.Settings.RepairStep = uint32((p.repairStep + 1) % min(repairStepCount, len(draft.Partitions)))
 		}

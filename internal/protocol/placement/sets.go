@@ -80,13 +80,13 @@ func (l *layout) reviseSets(draft *clustermap.Map, id int, input *Input) *cluste
 	if assigned.isFrozen {
 		return partition
 	}
-	members := l.replaceMembersWithoutRoom(draft, id, l.chooseMembers(draft, assigned.getMembers(), partition))
+	members := l.replaceMembersWithoutRoom(draft, id, l.chooseMarkedMembers(draft, assigned.getMembers(), partition))
 	if members != nil && !haveSameMembers(members, partition.Voters) && l.needsNewSet(draft, partition, members) {
-		if mayHaveStopped(draft, members, input) {
+		if mayHaveStopped(draft, members, input) || replacesLastRunningVoter(draft, partition, members, input) {
 			l.hasPostponedSet = true
 			return partition
 		}
-		partition = draft.OpenSet(partition, members)
+		partition = l.disks.openSet(draft, partition, members)
 	}
 	if isCopyDeferred(partition) && !awaitsConversion(draft, partition) && !hasAllCopies(draft, partition) && !mayDeferCopy(draft, assigned, partition, now) {
 		partition = partition.StartCopy()
@@ -96,10 +96,12 @@ func (l *layout) reviseSets(draft *clustermap.Map, id int, input *Input) *cluste
 
 // chooseMembers returns the tolerable nodes of preferred, completed from the other members. It takes a slow
 // or draining one only if the others are too few or in one zone, and returns nil if they all are (R19).
-func (l *layout) chooseMembers(draft *clustermap.Map, preferred [replicaCount]*node, partition *clustermap.Partition) []clustermap.Replica {
+// isExcluded may be nil.
+func (l *layout) chooseMembers(draft *clustermap.Map, preferred [replicaCount]*node, partition *clustermap.Partition, isExcluded func(clustermap.Incarnation) bool) []clustermap.Replica {
+	isAllowed := func(candidate *node) bool { return isExcluded == nil || !isExcluded(candidate.incarnation) }
 	members := make([]clustermap.Replica, 0, replicaCount)
 	for _, candidate := range preferred {
-		if candidate.isTolerable() {
+		if candidate.isTolerable() && isAllowed(candidate) {
 			members = append(members, candidate.makeReplica())
 		}
 	}
@@ -118,7 +120,7 @@ func (l *layout) chooseMembers(draft *clustermap.Map, preferred [replicaCount]*n
 	}
 	for rank, isEligible := range []func(*node) bool{(*node).isHealthy, (*node).isTolerable, (*node).canHoldReplicas, (*node).isWritable} {
 		for _, candidate := range candidates {
-			if !isEligible(candidate) || clustermap.HasReplica(members, candidate.incarnation) {
+			if !isEligible(candidate) || !isAllowed(candidate) || clustermap.HasReplica(members, candidate.incarnation) {
 				continue
 			}
 			if len(members) < replicaCount {
@@ -148,6 +150,18 @@ func computeMinVoterCount(m *clustermap.Map, partition *clustermap.Partition) in
 func mayHaveStopped(draft *clustermap.Map, members []clustermap.Replica, input *Input) bool {
 	isUnconfirmed := func(replica clustermap.Replica) bool { return slices.Contains(input.Unconfirmed, replica.Incarnation) }
 	return len(members) < replicaCount && (draft.CountStableMembers() < input.RaftQuorumSize || slices.ContainsFunc(members, isUnconfirmed))
+}
+
+// replacesLastRunningVoter reports whether none of members is known to run, and they would replace a voter that
+// is only late. Such a set might never take a write, and yet every reader would need its disks.
+func replacesLastRunningVoter(draft *clustermap.Map, partition *clustermap.Partition, members []clustermap.Replica, input *Input) bool {
+	isConfirmed := func(replica clustermap.Replica) bool { return !slices.Contains(input.Unconfirmed, replica.Incarnation) }
+	isUnfit := func(voter clustermap.Replica) bool {
+		member := draft.FindMember(voter.Incarnation)
+		return member == nil || member.Draining || isSlow(member.Demotion) || member.Demotion.Has(clustermap.FailedDisk)
+	}
+	return !slices.ContainsFunc(members, isConfirmed) && len(partition.Voters) == replicaCount &&
+		slices.ContainsFunc(partition.Voters, isConfirmed) && !slices.ContainsFunc(partition.Voters, isUnfit)
 }
 
 // needsNewSet reports whether members must replace the open set now. Otherwise that is a move, which is paced.

@@ -24,8 +24,11 @@ type diskEpoch struct {
 	stored, position, synced uint64
 }
 
-// GetDiskEpoch returns an epoch that the disk has durably stored, or 0 (R8).
-func (v *Voter) GetDiskEpoch() uint64 { return v.diskEpoch.synced }
+// GetDiskEpoch returns an epoch that the disk has durably stored, or 0 if it has no marks (R8).
+// isKnown is false until the first sync of marks that exist.
+func (v *Voter) GetDiskEpoch() (epoch uint64, isKnown bool) {
+	return v.diskEpoch.synced, v.diskEpoch.synced != 0 || v.diskEpoch.stored == 0
+}
 
 // loadDiskMarks takes a disk for a new one if a set expects a later epoch of it. Only a reported
 // epoch is certain to have been durable, so only that also overrides the partition's mark.

@@ -40,6 +40,18 @@ var lossMutations = []mutation{
 		forceTrue("model/clustermap#FinishCopy", "voter.SyncMark == 0"),
 	},
 	{
+		"R8 an unmarked disk is as good a substitute as any", "simulator.TestPartitionRecoversFromPowerLossBeforeFirstSyncOfNewVoter",
+		forceFalse("protocol/placement", "l.disks.isUnmarked(draft.FindMember(incarnation), partition)"),
+	},
+	{
+		"R8 a set expects an epoch that its member has not reported", "placement.TestSetNamesNoEpochAboveReportOfItsMember",
+		replaceText("protocol/placement", "min(voter.SyncMark, r.getDurableEpoch(", "max(voter.SyncMark, r.getDurableEpoch("),
+	},
+	{
+		"R20 silent members replace a late voter", "placement.TestLateVoterStaysUntilMemberOfNextSetHasRenewed",
+		forceFalse("protocol/placement", "replacesLastRunningVoter(draft, partition, members, input)"),
+	},
+	{
 		"R24 owners ignore a loss",
 		"simulator.TestLoggedWriteAfterAcceptedLossNeedsNoLostBase simulator.TestLoggedWriteAfterLossOfUnsyncedWritesNeedsNoLostBase simulator.TestRecordIsNotReadUntilItIsStoredAgain",
 		skipStatement("protocol/owner", "shard.rewrites.markUnstoredEntries(previous)"),

@@ -48,7 +48,7 @@ var replicaSetMutations = []mutation{
 	},
 	{
 		"R8 a partition without repairs records no epochs", "simulator.TestDiskFromDeferredCopyIsDetectedAsOld",
-		skipStatement("protocol/placement", "draft.Partitions[id] = draft.RecordDiskEpochs(partition, diskEpochs)"),
+		skipStatement("protocol/placement", "draft.Partitions[id] = draft.RecordDiskEpochs(partition, disks.epochs)"),
 	},
 	{
 		"R8 a sync mark outweighs a missing reported epoch", "simulator.TestDiskFromDeferredCopyIsDetectedAsOld",

@@ -41,7 +41,7 @@ func TestNodeWhoseOnlyLinkIsSlowRejoinsAtMostOnce(t *testing.T) {
 func TestPartitionsRecoverFromPowerLossAtRiseOfFormat(t *testing.T) {
 	err := runKnownSeed(t, 4100220922, "a node is not ready")
 
-	knownissue.AllowFailure(t, "K1444", func(t knownissue.T) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 func TestOnlyMeasuredMemberOfDistantZonesIsNotDemoted(t *testing.T) {

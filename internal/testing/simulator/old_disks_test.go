@@ -95,3 +95,53 @@ func TestThreeCoordinatorsKeepWritesThatOnlyOldAndEmptyDiskHad(t *testing.T) {
 		knownissue.ExpectFailure(t, "K1617", func(t knownissue.T) { require.Equal(t, isReverted, isReported) })
 	})
 }
+
+// K1444
+func TestPartitionRecoversFromPowerLossBeforeFirstSyncOfNewVoter(t *testing.T) {
+	chosen := newStaticSettings(9)
+	chosen.immediateNoticeRate = 1
+	runWithPlainVoters(t, chosen, func(s *script, key string, voters []*node) {
+		s.acquireAndIncrement(voters[0], key)
+		s.runFor(5 * s.settings.leaseDuration)
+		added := s.addNode()
+		added.zone = voters[2].zone
+		s.startNode(added)
+		added.process.beginStall(&added.process.syncStall)
+		s.await("the join", added.process.core.HasLease)
+		s.stopNode(voters[2], false)
+		s.await("a substitute", func() bool { return len(s.getPartition(key).ClosedSets) > 0 })
+		syncedDisk := added.disk.clone(0)
+		s.cutPower(s.nodes...)
+		added.disk = syncedDisk
+		for _, n := range s.nodes {
+			if n != voters[1] {
+				s.startNode(n)
+			}
+		}
+		s.runFor(20 * s.settings.leaseDuration)
+
+		require.NoError(t, s.awaitResult(s.startOperation(voters[0], &operation{key: key})))
+	})
+}
+
+// K1559: the leader expels itself while the two other voters are dead, but still members.
+func TestLeaderKeepsOnlyIntactVoterBesideDeadMembers(t *testing.T) {
+	chosen := newStaticSettings(3)
+	chosen.partitionCount = 1
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		s.runFor(5 * chosen.leaseDuration)
+		intact, emptied := s.findLeader(), s.listOthers()
+		s.acquireAndIncrement(intact, "key")
+		s.cutPower(emptied...)
+		clear(s.invariants.commits) // The check of the voters' disks assumes at most one bad one.
+		controlLog := emptied[1].disk.controlLog
+		emptied[0].disk, emptied[1].disk = newEmptyDisk(), newEmptyDisk()
+		emptied[1].disk.controlLog = controlLog // Three coordinators survive only one bad log (M6).
+		intact.process.reportExit()
+		s.runFor(tickInterval)
+		s.startNodes()
+		s.runFor(30 * chosen.leaseDuration)
+
+		require.NoError(t, s.awaitResult(s.startOperation(intact, &operation{key: "key"})))
+	})
+}
