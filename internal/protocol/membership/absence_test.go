@@ -447,3 +447,17 @@ func TestJoinerSucceedsDemotedCoordinatorOfItsZone(t *testing.T) {
 	c.run(2 * time.Second)
 	require.ElementsMatch(t, []*testNode{c.nodes[0], c.nodes[2], joiner}, c.listCoordinators())
 }
+
+// K1558
+func TestClusterRecoversFromStaggeredPowerLossWithoutOneNode(t *testing.T) {
+	c := startZonedCluster(t, "abcabcabc")
+	for _, node := range c.nodes {
+		node.crash()
+		c.run(1500 * time.Millisecond)
+	}
+	for _, node := range c.nodes[:len(c.nodes)-1] {
+		node.start()
+	}
+	c.run(10 * time.Second)
+	require.True(t, c.hasLeaderAndLeases())
+}

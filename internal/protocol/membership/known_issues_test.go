@@ -9,19 +9,6 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
-func TestClusterRecoversFromStaggeredPowerLossWithoutOneNode(t *testing.T) {
-	c := startZonedCluster(t, "abcabcabc")
-	for _, node := range c.nodes {
-		node.crash()
-		c.run(1500 * time.Millisecond)
-	}
-	for _, node := range c.nodes[:len(c.nodes)-1] {
-		node.start()
-	}
-	c.run(10 * time.Second)
-	knownissue.ExpectFailure(t, "K1558", func(t knownissue.T) { require.True(t, c.hasLeaderAndLeases()) })
-}
-
 func TestEightNodesWithSmallZonesSurviveLossOfTwoCoordinators(t *testing.T) {
 	c := startZonedCluster(t, "abcaaaaa")
 	for _, node := range c.listFollowers()[:2] {

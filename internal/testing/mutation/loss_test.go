@@ -52,6 +52,10 @@ var lossMutations = []mutation{
 		forceFalse("protocol/placement", "replacesLastRunningVoter(draft, partition, members, input)"),
 	},
 	{
+		"M17 the fourth coordinator goes amid failures", "membership.TestClusterRecoversFromStaggeredPowerLossWithoutOneNode",
+		forceFalse("protocol/membership/leader#keepsFourth", "!l.isBeingRemoved(entry)"),
+	},
+	{
 		"R24 owners ignore a loss",
 		"simulator.TestLoggedWriteAfterAcceptedLossNeedsNoLostBase simulator.TestLoggedWriteAfterLossOfUnsyncedWritesNeedsNoLostBase simulator.TestRecordIsNotReadUntilItIsStoredAgain",
 		skipStatement("protocol/owner", "shard.rewrites.markUnstoredEntries(previous)"),

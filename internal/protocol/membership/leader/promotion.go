@@ -106,11 +106,11 @@ func (l *Leader) planCoordinatorChange() *coordinator.Change {
 	set := &l.coordinator.State.Coordinators
 	raftVoters := set.Current.ListRaftVoters()
 	dead := find.First(raftVoters, l.isDead)
-	if dead != nil && (len(raftVoters) > messages.DefaultRaftVoterCount || len(raftVoters) > messages.MinRaftVoterCount && l.mustRemoveThird(*dead)) {
+	if dead != nil && !l.keepsFourth(*dead) && (len(raftVoters) > messages.DefaultRaftVoterCount || len(raftVoters) > messages.MinRaftVoterCount && l.mustRemoveThird(*dead)) {
 		return &coordinator.Change{Coordinator: *dead, Remove: true}
 	}
 	// Among an even number, the quorum shrinks too, so this costs nothing even if the node returns.
-	if absent := find.First(raftVoters, l.isAbsent); absent != nil && len(raftVoters) > messages.DefaultRaftVoterCount && len(raftVoters)%2 == 0 {
+	if absent := find.First(raftVoters, l.isAbsent); absent != nil && !l.keepsFourth(*absent) && len(raftVoters) > messages.DefaultRaftVoterCount && len(raftVoters)%2 == 0 {
 		return &coordinator.Change{Coordinator: *absent, Remove: true}
 	}
 	if learner := find.First(set.Current, func(entry clustermap.Coordinator) bool { return !entry.IsRaftVoter }); learner != nil {
@@ -156,7 +156,7 @@ func (l *Leader) planCoordinatorChange() *coordinator.Change {
 			return isOther(entry) && (isReplaced || isInLargestZone)
 		})
 	}
-	if surplus != nil && len(raftVoters) > l.getMinRaftVoterCount(*surplus) && dead == nil && !slices.ContainsFunc(staying, l.isSuspect) {
+	if surplus != nil && !l.keepsFourth(*surplus) && len(raftVoters) > l.getMinRaftVoterCount(*surplus) && dead == nil && !slices.ContainsFunc(staying, l.isSuspect) {
 		return &coordinator.Change{Coordinator: *surplus, Remove: true}
 	}
 	return cmp.Or(l.planSuspension(raftVoters), l.planRelocation(raftVoters))
@@ -212,12 +212,25 @@ func (l *Leader) listStaying(raftVoters messages.CoordinatorList) (staying messa
 	return staying
 }
 
+// keepsFourth reports whether entry stays as one of four Raft voters, because several members have
+// just failed. All others may follow, and three coordinators restart only together (M17).
+func (l *Leader) keepsFourth(entry clustermap.Coordinator) bool {
+	const minFailureCount = 2
+	current := l.getMap()
+	return len(l.coordinator.State.Coordinators.Current.ListRaftVoters()) == messages.DefaultRaftVoterCount+1 &&
+		int(current.Settings.PeakMemberCount) >= current.CountStableMembers()+minFailureCount && !l.isBeingRemoved(entry)
+}
+
+func (l *Leader) isBeingRemoved(entry clustermap.Coordinator) bool {
+	l.expireRemovals()
+	return slices.ContainsFunc(l.removals, func(removal operatorRemoval) bool { return removal.request.Name == entry.Name })
+}
+
 // mustRemoveThird reports whether a dead Raft voter goes although only two remain. Otherwise it
 // stays until it has a successor, because after its removal the crash of another would leave
 // no quorum even when it has returned (M18).
 func (l *Leader) mustRemoveThird(dead clustermap.Coordinator) bool {
-	l.expireRemovals()
-	if slices.ContainsFunc(l.removals, func(removal operatorRemoval) bool { return removal.request.Name == dead.Name }) {
+	if l.isBeingRemoved(dead) {
 		return true
 	}
 	if len(l.coordinator.State.Coordinators.Current) > messages.DefaultRaftVoterCount || len(l.listCandidates(nil, true)) > 0 {
