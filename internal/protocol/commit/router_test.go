@@ -167,3 +167,22 @@ func TestLogHasBoundedReserveWithoutVoters(t *testing.T) {
 	require.InDelta(t, config.MaxLogBytes+largeBytes/2, fillLog(largeBytes), largeBytes/2)
 	require.InDelta(t, 2*config.MaxLogBytes+smallBytes, fillLog(smallBytes), smallBytes)
 }
+
+// R24: the loss may have taken the log that has the record's earlier entries.
+func TestFirstEntryOfDirtyRecordAfterLossIsWhole(t *testing.T) {
+	n, base := newRouterNode(), versioned.Copy{}
+	commitWrite := func() (entryBytes int) {
+		copied := base
+		copied.Version = versioned.Version{Sequence: 1, Counter: base.Version.Counter + 1}
+		copied.Value = fmt.Sprint(strings.Repeat("x", 1000), copied.Version.Counter)
+		entryBytes, base = n.router.Commit("key", base, copied, versioned.Committed), copied
+		return entryBytes
+	}
+	commitWrite()
+	require.Less(t, commitWrite(), 1000)
+	next := *n.router.clusterMap
+	next.Epoch, next.Settings.FeedResetEpoch = 1, 1
+	n.router.InstallMap(&next)
+	require.Greater(t, commitWrite(), 1000)
+	require.Less(t, commitWrite(), 1000)
+}

@@ -140,3 +140,18 @@ func TestRaceExitNoticeFromEarlierCreation(t *testing.T) {
 	c.run(time.Second)
 	require.True(t, c.latestMap.IsMember(incarnation))
 }
+
+// R25: the silent members may know that the restarted node's disk cannot be trusted.
+func TestNewLeaderAdmitsNoNodeUntilMostMembersHaveRenewed(t *testing.T) {
+	c := newCluster(t, 1, 12, func(*Config) {})
+	c.startAll()
+	c.waitUntilPlacedAndStable()
+	restarted := c.findLeader()
+	c.shouldDrop = func(sent *packet) bool { return sent.kind == messages.LeaseRequestKind }
+	c.measureExits(restarted)
+	restarted.start()
+	c.run(DefaultConfig().LeaseDuration / 2)
+	require.Nil(t, c.latestMap.FindMemberByName(restarted.name))
+	c.heal()
+	c.waitUntilStable()
+}

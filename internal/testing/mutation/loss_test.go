@@ -32,6 +32,18 @@ var lossMutations = []mutation{
 		skipStatement("protocol/membership/member#addWitness", "m.recordLeaderlessTime()"),
 	},
 	{
+		"R25 holders are never overdue", "simulator.TestOldHolderDisksAfterLongTimeWithoutLeaderAreNoTail",
+		replaceText("protocol/placement", "IsOverdue || areMarksOverdue", "IsOverdue && areMarksOverdue"),
+	},
+	{
+		"R25 a node joins before the first renewals", "membership.TestNewLeaderAdmitsNoNodeUntilMostMembersHaveRenewed",
+		forceFalse("protocol/membership/leader#listJoiners", "l.awaitsFirstRenewals()"),
+	},
+	{
+		"R24 an entry follows those of a lost log as a patch", "commit.TestFirstEntryOfDirtyRecordAfterLossIsWhole",
+		forceTrue("protocol/commit", "!record.mayLackBase"),
+	},
+	{
 		"R25 a restart forgets it", "simulator.TestOldDisksAfterLongTimeWithoutLeaderAwaitThird",
 		skipStatement("protocol/membership", "l.RestoreLeaderlessEpoch(stored.LeaderlessEpoch)"),
 	},

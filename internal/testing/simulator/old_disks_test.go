@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
@@ -143,5 +145,28 @@ func TestLeaderKeepsOnlyIntactVoterBesideDeadMembers(t *testing.T) {
 		s.runFor(30 * chosen.leaseDuration)
 
 		require.NoError(t, s.awaitResult(s.startOperation(intact, &operation{key: "key"})))
+	})
+}
+
+// K1510 in an owner log.
+func TestOldHolderDisksAfterLongTimeWithoutLeaderAreNoTail(t *testing.T) {
+	chosen := newLogSettings()
+	chosen.config.Membership.MaxLeaderlessTime = 2 * chosen.config.Membership.ContactTimeout
+	chosen.config.OwnerLog.FlushInterval = time.Hour
+	runLogScript(t, chosen, func(s *logScript) {
+		s.acquirePadded(s.owner)
+		oldDisks := []*disk{s.partners[0].disk.clone(0), s.partners[1].disk.clone(0)}
+		healLeaders := s.network.addCut(&cut{sources: s.voters, targets: s.voters, kind: messages.CoordinatorKind})
+		s.runFor(2 * chosen.config.Membership.MaxLeaderlessTime)
+		s.incrementValue(s.owner)
+		s.cutPower(s.holders...)
+		healLeaders()
+		for index, n := range s.partners {
+			n.disk = oldDisks[index]
+			s.startNode(n)
+		}
+		finishRead := s.startBlockedRead()
+		s.startNode(s.owner)
+		finishRead()
 	})
 }
