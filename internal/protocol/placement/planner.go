@@ -111,6 +111,8 @@ type Input struct {
 	RaftQuorumSize int
 	// Unconfirmed lists the members that have not renewed their leases with this leader, or not recently.
 	Unconfirmed []clustermap.Incarnation
+	// RemovesLeader says that Removed has the leader's own node, which runs and will join again.
+	RemovesLeader bool
 	// IsOverloaded postpones the optional copies that add no zone (D4).
 	IsOverloaded bool
 	// ElapsedReplacementDelay comes from a ReplacementTimer. It shortens the

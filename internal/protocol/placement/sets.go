@@ -149,7 +149,7 @@ func computeMinVoterCount(m *clustermap.Map, partition *clustermap.Partition) in
 // or dead since one. Afterwards it would need every one of its disks, although it never took a write.
 func mayHaveStopped(draft *clustermap.Map, members []clustermap.Replica, input *Input) bool {
 	isUnconfirmed := func(replica clustermap.Replica) bool { return slices.Contains(input.Unconfirmed, replica.Incarnation) }
-	return len(members) < replicaCount && (draft.CountStableMembers() < input.RaftQuorumSize || slices.ContainsFunc(members, isUnconfirmed))
+	return len(members) < replicaCount && (draft.CountStableMembers() < input.RaftQuorumSize || input.RemovesLeader || slices.ContainsFunc(members, isUnconfirmed))
 }
 
 // replacesLastRunningVoter reports whether none of members is known to run, and they would replace a voter that

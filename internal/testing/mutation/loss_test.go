@@ -64,6 +64,10 @@ var lossMutations = []mutation{
 		forceFalse("protocol/placement", "replacesLastRunningVoter(draft, partition, members, input)"),
 	},
 	{
+		"R20 a leader that expels itself opens a set of two", "simulator.TestLeaderKeepsOnlyIntactVoterBesideDeadMembers",
+		forceFalse("protocol/placement#mayHaveStopped", "input.RemovesLeader"),
+	},
+	{
 		"M17 the fourth coordinator goes amid failures", "membership.TestClusterRecoversFromStaggeredPowerLossWithoutOneNode",
 		forceFalse("protocol/membership/leader#keepsFourth", "!l.isBeingRemoved(entry)"),
 	},

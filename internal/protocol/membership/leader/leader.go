@@ -3,6 +3,7 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -157,7 +158,7 @@ func (l *Leader) proposeMapChange() {
 	input.AcceptedLoss, input.LeaderlessEpoch = l.settings.unrecordedLoss.Partitions, l.leaderlessEpoch
 	input.Joiners, input.IsOverloaded, input.Demotions = l.listJoiners(), l.IsOverloaded(), l.listDemotionChanges()
 	input.DiskSpaces = l.listDiskSpaceChanges()
-	input.Unconfirmed = l.leases.detector.ListUnconfirmed(l.getTableTime(), l.getLeaseDuration())
+	input.Unconfirmed, input.RemovesLeader = l.leases.detector.ListUnconfirmed(l.getTableTime(), l.getLeaseDuration()), slices.Contains(input.Removed, m.GetSelf()) && !m.IsDraining()
 	input.RaftQuorumSize = clustermap.WriteQuorumSize(len(l.coordinator.State.Coordinators.Current.ListRaftVoters()))
 	for _, entry := range l.coordinator.State.Coordinators.Current {
 		input.Coordinators = append(input.Coordinators, entry.Name)

@@ -215,10 +215,17 @@ func (l *Leader) listStaying(raftVoters messages.CoordinatorList) (staying messa
 // keepsFourth reports whether entry stays as one of four Raft voters, because several members have
 // just failed. All others may follow, and three coordinators restart only together (M17).
 func (l *Leader) keepsFourth(entry clustermap.Coordinator) bool {
-	const minFailureCount = 2
-	current := l.getMap()
-	return len(l.coordinator.State.Coordinators.Current.ListRaftVoters()) == messages.DefaultRaftVoterCount+1 &&
-		int(current.Settings.PeakMemberCount) >= current.CountStableMembers()+minFailureCount && !l.isBeingRemoved(entry)
+	const minFailureCount, failureWindow = 2, 10 * time.Second
+	if len(l.coordinator.State.Coordinators.Current.ListRaftVoters()) != messages.DefaultRaftVoterCount+1 {
+		return false
+	}
+	isAbsent, now := map[string]bool{}, time.Unix(0, int64(l.member.Now.Wall))
+	for _, removal := range l.member.GetStableExpulsions() {
+		if now.Sub(removal.Time).Abs() < failureWindow && !removal.Decommissioning && l.getMap().FindMemberByName(removal.Name) == nil {
+			isAbsent[removal.Name] = true
+		}
+	}
+	return len(isAbsent) >= minFailureCount && !l.isBeingRemoved(entry)
 }
 
 func (l *Leader) isBeingRemoved(entry clustermap.Coordinator) bool {
