@@ -14,11 +14,11 @@ var placementMutations = []mutation{
 	},
 	{
 		"R20 a new set replaces an unfinished one", "placement.TestNewSetReplacesNoOther",
-		replaceText("protocol/placement", "partition = draft.OpenSet(partition, members)", "partition = draft.OpenSet(partition, members); partition.ClosedSets = partition.ClosedSets[:min(1, len(partition.ClosedSets))]"),
+		replaceText("protocol/placement", "partition = l.disks.openSet(draft, partition, members)", "partition = l.disks.openSet(draft, partition, members); partition.ClosedSets = partition.ClosedSets[:min(1, len(partition.ClosedSets))]"),
 	},
 	{
 		"R20 a new set with a continuous member replaces the others", "placement.TestNewSetReplacesNoOther",
-		replaceText("protocol/placement", "partition = draft.OpenSet(partition, members)", "isShared := len(listReceivers(partition.Voters, members)) < len(members); partition = draft.OpenSet(partition, members); if isShared { partition.ClosedSets = nil }"),
+		replaceText("protocol/placement", "partition = l.disks.openSet(draft, partition, members)", "isShared := len(listReceivers(partition.Voters, members)) < len(members); partition = l.disks.openSet(draft, partition, members); if isShared { partition.ClosedSets = nil }"),
 	},
 	{
 		"R20 an expelled voter stays in the open set", "placement.TestExpulsionOpensFullSetAndDefersItsCopy",
