@@ -26,8 +26,8 @@ const (
 func (r *Replica) keepsData() bool { return r.LossRole == PredatesLoss || r.LossRole == MayLackWrites }
 
 // RecordLoss returns p itself unless one of its sets may lack acknowledged writes, and p does not say so yet.
-// needsAcknowledgement is false if only memory durability is the cause.
-func (m *Map) RecordLoss(p *Partition) (recorded *Partition, needsAcknowledgement bool) {
+// needsAcknowledgement is false if only memory durability is the cause. emptyStarts has the members that began on an empty disk.
+func (m *Map) RecordLoss(p *Partition, emptyStarts map[Incarnation]bool) (recorded *Partition, needsAcknowledgement bool) {
 	if m.GetFormatVersion() < wire.Format7 || !p.IsPlaced() {
 		return p, false
 	}
@@ -45,7 +45,7 @@ func (m *Map) RecordLoss(p *Partition) (recorded *Partition, needsAcknowledgemen
 			needsAcknowledgement, hasAbandonedSet = true, true
 		case isRecorded(MayLackWrites):
 			continue
-		case m.reliesOnOneDisk(set) && m.CanRead(p):
+		case m.reliesOnOneDisk(set, emptyStarts) && m.CanRead(p):
 			needsAcknowledgement = true
 		case m.Settings.AwaitedBackup != "":
 			continue // Voters sync the writes of a restore or a mirror (M10).
@@ -74,9 +74,13 @@ func (m *Map) RecordLoss(p *Partition) (recorded *Partition, needsAcknowledgemen
 }
 
 // reliesOnOneDisk reports whether readers of set have only restarted disks that may all be undetectably old.
-func (m *Map) reliesOnOneDisk(set ReplicaSet) bool {
+// One that is known to be old, beside an empty one, is the one old disk that a set may have.
+func (m *Map) reliesOnOneDisk(set ReplicaSet, emptyStarts map[Incarnation]bool) bool {
+	hasOnlyEmptyOthers := !slices.ContainsFunc(set.Members, func(replica Replica) bool {
+		return m.predictState(&replica, nil) < SourceCurrent && !emptyStarts[replica.EmptyIncarnation]
+	})
 	current := slices.DeleteFunc(slices.Clone(set.Members), func(replica Replica) bool { return m.predictState(&replica, nil) < SourceCurrent })
-	return len(current) > 0 && len(current) < len(set.Members) && set.isReduced() && !m.hasIndependentDisks(current)
+	return len(current) > 0 && len(current) < len(set.Members) && (set.isReduced() || hasOnlyEmptyOthers && len(current) == 1) && !m.hasIndependentDisks(current)
 }
 
 // isReduced reports whether one bad disk beside an undetectably old one can lose writes of s.
@@ -84,9 +88,9 @@ func (s ReplicaSet) isReduced() bool {
 	return len(s.Members) == ReplicaCount-1 || len(s.Members) > 1 && slices.ContainsFunc(s.Members, func(replica Replica) bool { return replica.DiskLost })
 }
 
-// awaitsLossRecord reports whether readers must wait until the map shows that source, the node of replica in set, is outdated.
-func (m *Map) awaitsLossRecord(set ReplicaSet, replica *Replica, source *Member) bool {
-	return m.GetFormatVersion() >= wire.Format7 && set.isReduced() && replica.LossRole != Void &&
+// awaitsLossRecord reports whether readers must wait until the map shows that source, the node of replica, is outdated.
+func (m *Map) awaitsLossRecord(replica *Replica, source *Member) bool {
+	return m.GetFormatVersion() >= wire.Format7 && replica.LossRole != Void &&
 		replica.EmptyIncarnation != source.Incarnation && source.GetProcess() >= replica.Process
 }
 

@@ -50,15 +50,15 @@ func (p *Partition) ClassifySource(replica *Replica, source Source) SourceState 
 
 // CanReadFrom reports whether sources have every committed write of p between them (R4).
 func (m *Map) CanReadFrom(p *Partition, sources []Source) bool {
-	for _, set := range p.ListSets() {
-		getState := func(replica *Replica) SourceState {
-			if index := slices.IndexFunc(sources, func(source Source) bool { return source.Member.Name == replica.Name }); index >= 0 {
-				if state := p.ClassifySource(replica, sources[index]); state != SourceOutdated || !m.awaitsLossRecord(set, replica, sources[index].Member) {
-					return state
-				}
+	getState := func(replica *Replica) SourceState {
+		if index := slices.IndexFunc(sources, func(source Source) bool { return source.Member.Name == replica.Name }); index >= 0 {
+			if state := p.ClassifySource(replica, sources[index]); state != SourceOutdated || !m.awaitsLossRecord(replica, sources[index].Member) {
+				return state
 			}
-			return min(m.predictState(replica, nil), SourcePending)
 		}
+		return min(m.predictState(replica, nil), SourcePending)
+	}
+	for _, set := range p.ListSets() {
 		if !m.CanReadSet(set, getState) && !m.isAbandoned(set) {
 			return false
 		}

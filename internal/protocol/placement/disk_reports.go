@@ -13,6 +13,8 @@ import (
 type diskReports struct {
 	// epochs has the latest that each member has reported as durable. It is 0 while its disk has no mark.
 	epochs map[clustermap.Incarnation]uint64
+	// emptyStarts has the members whose processes have started on an empty disk.
+	emptyStarts map[clustermap.Incarnation]bool
 	// firstEpoch is that of the leader's first map, or 0 before that.
 	firstEpoch uint64
 }

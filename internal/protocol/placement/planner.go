@@ -155,7 +155,7 @@ type conditions struct {
 func NewPlanner(config Config) *Planner {
 	return &Planner{
 		budget: mapBudget{-never}, overload: overloadTimer{-never, -never}, config: config, reports: syncReports{}, logs: newLogPlanner(config),
-		probations: probations{}, disks: diskReports{epochs: map[clustermap.Incarnation]uint64{}}, rebalanceAt: never, repairAt: never,
+		probations: probations{}, disks: diskReports{epochs: map[clustermap.Incarnation]uint64{}, emptyStarts: map[clustermap.Incarnation]bool{}}, rebalanceAt: never, repairAt: never,
 	}
 }
 
@@ -180,6 +180,9 @@ func (p *Planner) RecordSync(current *clustermap.Map, from clustermap.Incarnatio
 func (p *Planner) RecordLogReport(from clustermap.Incarnation, report *clustermap.LogReport) {
 	p.logs.recordReport(from, report)
 }
+
+// RecordEmptyStart takes the report of a member whose process has started on an empty disk.
+func (p *Planner) RecordEmptyStart(from clustermap.Incarnation) { p.disks.emptyStarts[from] = true }
 
 // RecordDiskEpoch takes the durable epoch in a member's renewal.
 func (p *Planner) RecordDiskEpoch(from clustermap.Incarnation, epoch uint64) {
@@ -340,7 +343,7 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 			draft.Partitions[id] = partition.MarkOverdue()
 		}
 	}
-	recordLosses(draft, input.AcceptedLoss)
+	recordLosses(draft, input.AcceptedLoss, p.disks.emptyStarts)
 	p.probations.update(&p.config, draft, now)
 	assignOrphanedHomes(draft, p.probations)
 	if p.layout.update(draft, input) {
@@ -365,6 +368,7 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	}
 	p.layout.startMoves(draft, p.conditions, now)
 	if now >= p.repairAt {
+		maps.DeleteFunc(p.disks.emptyStarts, func(from clustermap.Incarnation, _ bool) bool { return !draft.IsMember(from) })
 		maps.DeleteFunc(p.disks.epochs, func(from clustermap.Incarnation, _ uint64) bool { return !draft.IsMember(from) })
 		startRepairs(draft, p.repairStep, &p.disks)
 		if p.repairStep < len(draft.Partitions) {

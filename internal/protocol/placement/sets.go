@@ -55,13 +55,13 @@ func recordFacts(draft *clustermap.Map, partition *clustermap.Partition, report 
 }
 
 // recordLosses follows recordFacts, so the map that lets readers do without some writes also says so (R23).
-func recordLosses(draft *clustermap.Map, accepted clustermap.PartitionSet) {
+func recordLosses(draft *clustermap.Map, accepted clustermap.PartitionSet, emptyStarts map[clustermap.Incarnation]bool) {
 	loss := &draft.Settings.DataLoss
 	accepted = accepted.Union(loss.Partitions)
 	var lost []clustermap.PartitionID
 	for index, partition := range draft.Partitions {
 		id, needsAcknowledgement := clustermap.PartitionID(index), false
-		if draft.Partitions[id], needsAcknowledgement = draft.RecordLoss(draft.ResolveLostMajority(partition, accepted.Contains(id))); needsAcknowledgement {
+		if draft.Partitions[id], needsAcknowledgement = draft.RecordLoss(draft.ResolveLostMajority(partition, accepted.Contains(id)), emptyStarts); needsAcknowledgement {
 			lost = append(lost, id)
 		}
 	}

@@ -13,7 +13,7 @@ func TestLoadAfterLossAwaitsEveryDiskThatKeepsItsData(t *testing.T) {
 	c.getNode("d").store.Put(0, "key", makeCopy(1, 1, "value"))
 	c.crash("abc")
 	c.changeSets(func(p *clustermap.Partition) *clustermap.Partition {
-		recorded, _ := c.getMap().RecordLoss(c.getMap().MarkLostDisks(p, []string{"a", "b", "c"}))
+		recorded, _ := c.getMap().RecordLoss(c.getMap().MarkLostDisks(p, []string{"a", "b", "c"}), nil)
 		return recorded
 	})
 	c.installEverywhere()

@@ -61,7 +61,7 @@ func (c *testCluster) markEmptyDisks() {
 		for index := range c.getMap().Partitions {
 			id, p := clustermap.PartitionID(index), c.getMap().Partitions[index]
 			if marked := c.getMap().MarkEmptyDisk(p, node.member.Incarnation); p.HasSets && marked != p && node.reports[id] == (syncReport{p.ConfigNumber, true}) {
-				marked, _ = c.getMap().RecordLoss(marked)
+				marked, _ = c.getMap().RecordLoss(marked, nil)
 				c.applyDelta(clustermap.Delta{Partitions: []clustermap.PartitionChange{{ID: id, Partition: *marked}}})
 				c.installEverywhere()
 			}

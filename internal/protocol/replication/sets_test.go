@@ -120,6 +120,7 @@ func TestEmptyDiskOfMemberThatHasNotCopiedIsNotCurrent(t *testing.T) {
 	c.runUntilIdle(allPackets)
 	c.restart("def")
 	c.switchSet("abc")
+	c.markEmptyDisks()
 	c.requireLoadWaits("abcde")
 	c.requireLoaded("adef", "value")
 }
@@ -144,6 +145,7 @@ func TestDiskFromBeforeLastCopyIsNotCurrent(t *testing.T) {
 	c.restartOn("b", oldDisks[1])
 	c.restart("c")
 	c.switchSet("abc")
+	c.markEmptyDisks()
 	c.requireLoadWaits("ab")
 	c.requireLoaded("abc", "value")
 }

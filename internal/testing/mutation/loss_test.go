@@ -5,11 +5,19 @@ var lossMutations = []mutation{
 	{
 		"R23 one restarted disk is no possible loss",
 		"simulator.TestDeclarationBesideOneRestartedDiskIsRecordedAsPossibleLoss simulator.TestEmptyAndOldDiskInSetOfTwoAreRecordedAsPossibleLoss",
-		forceFalse("model/clustermap", "m.reliesOnOneDisk(set)"),
+		forceFalse("model/clustermap", "m.reliesOnOneDisk(set, emptyStarts)"),
+	},
+	{
+		"R23 one restarted disk beside two empty ones is no possible loss", "simulator.TestOneRestartedDiskBesideTwoEmptyOnesIsRecordedAsPossibleLoss",
+		forceFalse("model/clustermap", "hasOnlyEmptyOthers && len(current) == 1"),
+	},
+	{
+		"M22 only the leader's own view of a loss in format 5 counts", "simulator.TestPartitionThatLostItsDisksInFormat5ServesAgain",
+		skipStatement("protocol/membership/leader", "l.recordFormat5Loss(request.Format5Loss)"),
 	},
 	{
 		"R23 readers do not wait for the record", "replication.TestLastCurrentDiskSufficesOnceOthersHaveAnsweredOrAreLost",
-		forceFalse("model/clustermap", "m.awaitsLossRecord(set, replica, sources[index].Member)"),
+		forceFalse("model/clustermap", "m.awaitsLossRecord(replica, sources[index].Member)"),
 	},
 	{
 		"R23 a declared disk that returns before the copy keeps its data", "simulator.TestDeclaredDiskThatReturnsRevivesNoRecord",

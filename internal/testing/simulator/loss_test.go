@@ -261,6 +261,18 @@ func TestDeclarationBesideOneRestartedDiskIsRecordedAsPossibleLoss(t *testing.T)
 	})
 }
 
+// K1700
+func TestOneRestartedDiskBesideTwoEmptyOnesIsRecordedAsPossibleLoss(t *testing.T) {
+	runWithPlainVoters(t, newStaticSettings(9), func(s *script, key string, voters []*node) {
+		s.acquireAndIncrement(voters[0], key)
+		s.cutPower(voters...)
+		voters[0].disk, voters[1].disk = newEmptyDisk(), newEmptyDisk()
+		s.startNodes()
+		require.EqualValues(t, 1, s.readValue(s.findLeader(), key))
+		s.requireRecordedLoss(key)
+	})
+}
+
 func (s *script) requireRecordedLoss(key string) {
 	newest := s.invariants.newest
 	require.True(s.t, newest.Settings.DataLoss.Partitions.Contains(newest.HashKey(key)))
@@ -307,8 +319,8 @@ func TestEmptyAndOldDiskInSetOfTwoAreRecordedAsPossibleLoss(t *testing.T) {
 
 // K1564, K1509. A leader that has not seen the acceptance asks for it again.
 func TestPartitionThatLostItsDisksInFormat5ServesAgain(t *testing.T) {
-	for _, restartsAll := range []bool{false, true} {
-		t.Run(fmt.Sprint("all nodes restart: ", restartsAll), func(t *testing.T) {
+	for _, restarted := range []string{"no nodes", "the coordinators", "all nodes"} {
+		t.Run(restarted+" restart", func(t *testing.T) {
 			chosen := newStaticSettings(9)
 			chosen.partitionCount, chosen.nodesPerVoter, chosen.config.Membership.Placement.MinVoterNodeCount = 16, 4, fullCopyCount
 			chosen.counterBits, chosen.config.Membership.MaxFormatVersion, chosen.config.Membership.FormatRaiseDelay = 0, 5, 2*time.Minute
@@ -325,14 +337,17 @@ func TestPartitionThatLostItsDisksInFormat5ServesAgain(t *testing.T) {
 				require.EqualValues(t, 5, s.invariants.newest.GetFormatVersion())
 				require.True(t, s.findNonVoter(key).process.core.Status().Format5Loss.Partitions.Contains(s.invariants.newest.HashKey(key)))
 				for _, p := range s.listProcesses() {
-					if restartsAll {
+					if restarted == "all nodes" || restarted == "the coordinators" && s.isCoordinator(p.node) {
 						s.stopNode(p.node, false)
 						s.startNode(p.node)
 					}
 				}
 				s.runFor(chosen.config.Membership.FormatRaiseDelay)
 				s.await("the new format", func() bool { return s.getPartition(key).HasSets })
-				if restartsAll {
+				if restarted == "the coordinators" {
+					s.await("the record of the loss", func() bool { return s.invariants.newest.GetLossEpoch() > 0 })
+				}
+				if restarted != "no nodes" {
 					for _, n := range voters {
 						require.NoError(t, s.declareDiskLost(s.findLeader(), n))
 					}

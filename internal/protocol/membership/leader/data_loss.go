@@ -49,13 +49,19 @@ func (l *Leader) updateDataLoss(next *clustermap.Settings) {
 	if !current.Settings.DataLoss.HasCoordinatorLog && l.coordinator.HasDeclaredVoter() {
 		plan.unrecordedLoss.HasCoordinatorLog = true
 	}
-	unrecorded, seen := &plan.unrecordedLoss, l.member.Format5Loss
-	unrecorded.Partitions, unrecorded.LogCount = unrecorded.Partitions.Union(seen.Partitions), max(unrecorded.LogCount, seen.LogCount)
+	l.recordFormat5Loss(l.member.Format5Loss)
 	if !plan.unrecordedLoss.IsZero() {
 		next.DataLoss = next.DataLoss.Add(plan.unrecordedLoss)
 		next.DataLoss.Epoch, plan.unrecordedLoss = current.Epoch+1, clustermap.DataLoss{}
 	}
 	if !next.DataLoss.IsZero() && (next.DataLoss.Time == 0 || next.DataLoss.Epoch > current.Epoch) && l.time.GetCurrent().IsSynchronized() {
 		next.DataLoss.Time = l.time.GetCurrent().UnixMilli()
+	}
+}
+
+// recordFormat5Loss takes that field of a renewal. All members describe the same declarations.
+func (l *Leader) recordFormat5Loss(seen clustermap.DataLoss) {
+	if unrecorded := &l.settings.unrecordedLoss; !seen.IsZero() && l.getMap().GetLossEpoch() == 0 {
+		unrecorded.Partitions, unrecorded.LogCount = unrecorded.Partitions.Union(seen.Partitions), max(unrecorded.LogCount, seen.LogCount)
 	}
 }

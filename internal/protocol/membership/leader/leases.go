@@ -154,6 +154,10 @@ func (l *Leader) handleLeaseRequest(fromAddress string, request *messages.LeaseR
 	entry.awaitsFirstRenewal = false
 	l.planner.RecordLogReport(request.Incarnation, &request.Logs)
 	l.recordLeaderlessEpoch(request.LeaderlessEpoch)
+	l.recordFormat5Loss(request.Format5Loss)
+	if request.HadEmptyDisk {
+		l.planner.RecordEmptyStart(request.Incarnation)
+	}
 	l.planner.RecordDiskEpoch(request.Incarnation, request.DiskEpoch)
 	for _, report := range request.Reports {
 		if int(report.Partition) < len(current.Partitions) {

@@ -38,6 +38,8 @@ type Config struct {
 	Health    health.Config
 	// GetDiskEpoch, if not nil, returns an epoch that the replica store has durably stored (R8).
 	GetDiskEpoch func() uint64
+	// HadEmptyDisk says that the replica store had no such epoch at the start (R23).
+	HadEmptyDisk bool
 	// MaxFormatVersion is the newest format that the node supports. Tests vary it to
 	// run several releases together.
 	MaxFormatVersion uint32

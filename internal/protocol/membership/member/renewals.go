@@ -195,7 +195,7 @@ func (m *Member) sendLeaseRequest() {
 	request := &messages.LeaseRequest{
 		Incarnation: state.incarnation, SentAt: m.Now, Draining: m.departure.draining, Decommissioning: m.departure.decommissioning, Leaving: m.departure.leaving,
 		Reports: state.selectReports(m.Now), Logs: state.logs, Health: m.buildHealthReport(), Time: m.buildTimeReport(), IsReceiving: state.isReceiving,
-		DiskEpoch: m.getDiskEpoch(), LeaderlessEpoch: uint64(m.leaderlessEpoch),
+		DiskEpoch: m.getDiskEpoch(), LeaderlessEpoch: uint64(m.leaderlessEpoch), HadEmptyDisk: m.Config.HadEmptyDisk, Format5Loss: m.Format5Loss,
 	}
 	if request.Time.IsSynchronized && m.maps.current != nil {
 		request.AvailableSince, request.Epoch = m.ReportAvailability(request.Time.Estimate), m.maps.current.Epoch

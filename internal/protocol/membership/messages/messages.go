@@ -264,6 +264,10 @@ type LeaseRequest struct {
 	DiskEpoch uint64
 	// LeaderlessEpoch is that of the last map under which writes went on for long without a leader, or 0 (R25).
 	LeaderlessEpoch uint64
+	// HadEmptyDisk says that the process has started on a replica store without marks (R23).
+	HadEmptyDisk bool
+	// Format5Loss is what the member has seen declared in format 5, until a map records a loss (M22).
+	Format5Loss clustermap.DataLoss
 }
 
 // Kind implements wire.Message.
@@ -289,6 +293,8 @@ func (m *LeaseRequest) Code(c *wire.Codec) {
 	}
 	if c.Version() >= wire.Format7 {
 		wire.Uint(c, &m.LeaderlessEpoch)
+		wire.Bool(c, &m.HadEmptyDisk)
+		m.Format5Loss.Code(c)
 	}
 }
 
