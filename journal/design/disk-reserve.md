@@ -17,6 +17,7 @@
 
 - The level first travelled only in format 7. In a cluster that v0.5.0 had filled, one node had more room, accepted overwrites, and filled the others again within a second. An absent node can hold the format for a day, so format 6 now carries it.
 - With 4 MiB of room, reads then timed out: some write-backs are sent whole, and the voter dropped those. They are now patches while a disk is exhausted.
+- A node of a full cluster that stayed away beyond its reservation came back as a newcomer, and a tenth of its partitions kept two copies. It may now have as many as an equally full node.
 
 **Measured** on real processes, with a tmpfs for each node, overwrites throughout, and a check of every acknowledged write:
 
@@ -30,5 +31,5 @@
 | v0.5.0 fills three disks of 128 MiB, which get 4 MiB more | All keys could be read. Deleting 40% took 2.7 s, and made it healthy |
 | v0.5.0 fills six disks after a crash, which get 8 MiB more | Healthy within 10 s, without a delete |
 
-**Limits.** Near the reserve, compaction rewrites several bytes for each one written. A node at over 75% that stays away beyond its reservation gets back only what fits in 75%, and the other partitions keep two copies until there is room.
+**Limits.** Near the reserve, compaction rewrites several bytes for each one written.
 Deleting tiny records frees little before the purge. Holder logs and other files count only by the space that they leave.

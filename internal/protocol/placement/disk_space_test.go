@@ -85,3 +85,18 @@ func TestExhaustedVoterLeavesOnlyIfOthersHaveRoom(t *testing.T) {
 
 	require.Zero(t, c.countPartitionsOfVoter("n0"))
 }
+
+func TestNodeThatReturnsToFullClusterGetsAllItsPartitions(t *testing.T) {
+	for _, space := range []clustermap.DiskSpace{clustermap.SpaceLow, clustermap.SpaceFull} {
+		c := newSettledCluster(t, 3, 1, 16)
+		c.reportDiskSpace(space, "n0", "n1", "n2")
+		c.expel("n0")
+		c.runUntilStable()
+		c.join("n0")
+
+		c.reportDiskSpace(space, "n0")
+
+		c.runUntilStable()
+		c.requireThreeCopies()
+	}
+}

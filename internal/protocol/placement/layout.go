@@ -26,6 +26,8 @@ type node struct {
 	isDraining           bool
 	demotion             clustermap.Demotion
 	diskSpace            clustermap.DiskSpace
+	// isReturning is set by markReturningNodes.
+	isReturning bool
 	// reservedUntil is when the slots of a node that is not healthy go to other nodes.
 	reservedUntil time.Duration
 	// load is the number of partitions assigned to the node, and substituteLoad of those in which it is a substitute.
@@ -172,6 +174,7 @@ func (l *layout) registerNode(name, zone string) *node {
 func (l *layout) update(draft *clustermap.Map, input Input) bool {
 	l.zoneRule = draft.GetZoneRule()
 	isChanged := l.updateNodes(draft, input)
+	l.markReturningNodes(draft)
 	isChanged = l.freezeAssignments(draft, input.Now) || isChanged
 	isChanged = l.reviewSubstitutes(input.Now) || isChanged
 	isChanged = l.restoreRestartedNodes(draft) || isChanged
@@ -229,6 +232,7 @@ func (l *layout) updateNodes(draft *clustermap.Map, input Input) (isChanged bool
 		// A delta that did not commit may have given the incarnation to another name.
 		if member := draft.FindMember(known.incarnation); known.incarnation != 0 && (member == nil || member.Name != known.name || !member.IsStable()) {
 			known.incarnation, known.isDraining, known.reservedUntil = 0, false, now+l.config.ReplacementDelay
+			known.diskSpace = clustermap.SpaceAmple
 			isChanged = true
 		}
 	}

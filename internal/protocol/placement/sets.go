@@ -168,7 +168,7 @@ func replacesLastRunningVoter(draft *clustermap.Map, partition *clustermap.Parti
 func (l *layout) needsNewSet(draft *clustermap.Map, partition *clustermap.Partition, members []clustermap.Replica) bool {
 	replacesFaultyVoter := slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool {
 		member := draft.FindMember(voter.Incarnation)
-		return !clustermap.HasReplica(members, voter.Incarnation) && (!canJoinSet(member) || mustLeaveAtOnce(partition, member.Name, l.nodes[member.Name].diskSpace))
+		return !clustermap.HasReplica(members, voter.Incarnation) && (!canJoinSet(member) || l.nodes[member.Name].mustLeaveAtOnce(partition))
 	})
 	if replacesFaultyVoter || len(members) > len(partition.Voters) || !l.zoneRule.SurvivesZoneLoss(partition.Voters) {
 		return true

@@ -15,13 +15,15 @@ func hasExhaustedMember(clusterMap *clustermap.Map) bool {
 	return slices.ContainsFunc(clusterMap.Members, func(member clustermap.Member) bool { return member.DiskSpace >= clustermap.SpaceExhausted })
 }
 
-// followDiskSpace ends or resumes the copies of the partitions that this node lacks.
+// followDiskSpace ends or resumes the copies of the partitions that this node lacks. They wait until the map
+// has its level, because the same change takes it out of the sets for which it has no room.
 func (v *Voter) followDiskSpace() {
-	isLow := v.store.GetDiskSpace() >= clustermap.SpaceLow
-	if isLow == v.isSpaceLow {
+	space := v.store.GetDiskSpace()
+	pausesCopies := space >= clustermap.SpaceExhausted || space > v.member.DiskSpace
+	if pausesCopies == v.pausesCopies {
 		return
 	}
-	v.isSpaceLow = isLow
+	v.pausesCopies = pausesCopies
 	for partition, configuration := range v.listPartitions() {
 		if len(configuration.ClosedSets) > 0 {
 			v.updateCopy(partition)
@@ -32,7 +34,7 @@ func (v *Voter) followDiskSpace() {
 
 // lacksRoomForCopy is false for a member of the last copy, which fetches only the differences.
 func (v *Voter) lacksRoomForCopy(configuration *clustermap.Partition) bool {
-	return v.isSpaceLow && configuration.HasSets && !namesNode(configuration.GetCopiedSet(), v.member.Name)
+	return v.pausesCopies && configuration.HasSets && !namesNode(configuration.GetCopiedSet(), v.member.Name)
 }
 
 func (m *FetchReply) countBytes() (byteCount int) {

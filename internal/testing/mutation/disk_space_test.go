@@ -28,7 +28,11 @@ var diskSpaceMutations = []mutation{
 	},
 	{
 		"R27 a substitute without room stays", "placement.TestSubstituteWithLowSpaceLeavesPartitionsThatItLacks",
-		forceTrue("protocol/placement", "hasRoomFor(partition, current.name, current.diskSpace)"),
+		forceTrue("protocol/placement", "current.hasRoomFor(partition)"),
+	},
+	{
+		"R27 a node that returns to a full cluster gets less than it had", "placement.TestNodeThatReturnsToFullClusterGetsAllItsPartitions",
+		skipStatement("protocol/placement", "l.markReturningNodes(draft)"),
 	},
 	{
 		"R27 records grow on a full disk", "owner.TestFullDiskRefusesOnlyGrowth",
