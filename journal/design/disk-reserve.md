@@ -18,6 +18,7 @@
 - The level first travelled only in format 7. In a cluster that v0.5.0 had filled, one node had more room, accepted overwrites, and filled the others again within a second. An absent node can hold the format for a day, so format 6 now carries it.
 - With 4 MiB of room, reads then timed out: some write-backs are sent whole, and the voter dropped those. They are now patches while a disk is exhausted.
 - A node of a full cluster that stayed away beyond its reservation came back as a newcomer, and a tenth of its partitions kept two copies. It may now have as many as an equally full node.
+- A burst of 240 MB at disks of 64 MiB left each full of writes that another had dropped, and their deletes waited behind them. A delete now replaces the write in flight.
 
 **Measured** on real processes, with a tmpfs for each node, overwrites throughout, and a check of every acknowledged write:
 

@@ -52,7 +52,7 @@ func (e *entry) isOfferedTo(node clustermap.Incarnation) bool {
 // take the record instead.
 func (e *entry) shouldOffer(message *lookup.ForwardedBatch, node *shardState) bool {
 	origin, now, config := message.Attempt.Origin, node.now.Monotonic, &node.config.Damping
-	if origin == node.self || e.isHeld() {
+	if origin == node.self || e.mayHaveDroppedWrite(node) || e.isHeld() {
 		return false
 	}
 	c := e.startContention(now)

@@ -45,6 +45,29 @@ func changesContents(operation record.Operation) bool {
 	return !operation.IsReadOnly() && operation.Kind != record.KindSetExpiry && operation.Kind != record.KindSetIdleTimeout
 }
 
+// mayHaveDroppedWrite reports whether a voter without room may be dropping the write in flight. A move would wait for it.
+func (e *entry) mayHaveDroppedWrite(n *shardState) bool {
+	p := e.pipeline
+	return p != nil && p.sent != nil && !p.sent.Tombstone && n.getDiskSpace(e.partition) >= clustermap.SpaceExhausted
+}
+
+// canReplaceSent reports whether a delete must not wait for the write in flight. If each disk is full of
+// writes that another has dropped, only their deletes can free any space.
+func (p *pipeline) canReplaceSent(n *shardState, replicator Replicator) bool {
+	if !p.isDirty || p.latest.record.Exists() || p.awaitsTime || p.acquirer != nil || p.isLeaving {
+		return false
+	}
+	// A record that needs no flush has no write in an owner log.
+	return p.entry.mayHaveDroppedWrite(n) && !replicator.Flush(p.entry.key)
+}
+
+// withdrawSent makes the jobs of the write in flight wait for the next one, as if they had shared it from the start.
+func (p *pipeline) withdrawSent() {
+	p.committing, p.uncommitted = nil, append(p.committing, p.uncommitted...)
+	p.outsideChanges.markUnsent()
+	p.sent = nil
+}
+
 // refuseNewRecord follows a load that has found nothing, while a voter's disk is full. Its write-back would store a tombstone for over an hour,
 // even for a request that is then refused. So it fails those requests first, and reports whether the record is released.
 func (shard *Shard) refuseNewRecord(p *pipeline) (isReleased bool) {

@@ -53,6 +53,24 @@ func TestFullDiskRefusesOnlyGrowth(t *testing.T) {
 	}
 }
 
+func TestDeleteReplacesWriteThatExhaustedDiskDrops(t *testing.T) {
+	for _, origin := range []clustermap.Incarnation{nodeA, nodeB} {
+		c := newTestCluster(t)
+		c.execute(nodeA, record.Set("first", 0))
+		owner := c.nodes[nodeA]
+		owner.isQuorumBlocked = true
+		write := c.submit(nodeA, makeRequest(record.Set("dropped", 0)))
+		c.runUntilIdle()
+		owner.quorumCalls, owner.isQuorumBlocked = nil, false
+		c.setDiskSpace(clustermap.SpaceExhausted)
+
+		require.True(t, c.execute(origin, record.Delete()).Applied)
+
+		c.requireSuccess(write)
+		require.True(t, c.stored[testKey].Tombstone)
+	}
+}
+
 func TestAbsentKeyGetsNoTombstoneOnFullDisk(t *testing.T) {
 	c := newTestCluster(t)
 	c.setDiskSpace(clustermap.SpaceFull)

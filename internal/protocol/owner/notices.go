@@ -9,6 +9,8 @@ type outsideChanges struct {
 
 func (c *outsideChanges) markSent() { c.inLatest, c.inSent = false, c.inLatest }
 
+func (c *outsideChanges) markUnsent() { c.inLatest, c.inSent = c.inLatest || c.inSent, false }
+
 // notifyHolder runs after each commit of p, once an acquire in it has its handle.
 func (p *pipeline) notifyHolder() {
 	if p.outsideChanges.inSent && p.entry.handle != nil {

@@ -273,6 +273,12 @@ func (shard *Shard) advancePipeline(e *entry) {
 		shard.runQueuedJobs(e)
 	}
 	p.awaitsTime = !shard.now.IsSynchronized()
+	source := p.getBaseSource()
+	if p.sent != nil && p.canReplaceSent(&shard.shardState, shard.replicator) {
+		p.withdrawSent()
+		shard.admitter.holdSlotForWrite(p)
+		source = versioned.Recovered // That goes whole to the voters, where it replaces the earlier write.
+	}
 	if p.isDirty && p.sent == nil && !p.awaitsTime && shard.admitter.admitCommit(e) {
 		p.sentBuffer = shard.encodeState(p)
 		p.sentBuffer.Time = shard.getWriteTime(p)
@@ -284,7 +290,7 @@ func (shard *Shard) advancePipeline(e *entry) {
 		}
 		shard.stats.Commits++
 		shard.commitOrder.recordSend(p)
-		p.slot.SetBytes(shard.replicator.Commit(e.key, p.getBase(), *p.sent, p.getBaseSource()))
+		p.slot.SetBytes(shard.replicator.Commit(e.key, p.getBase(), *p.sent, source))
 	}
 	if len(p.unconfirmed) > 0 && len(p.confirming) == 0 {
 		p.confirming, p.unconfirmed, p.confirmID = p.unconfirmed, nil, shard.allocateID()

@@ -84,7 +84,7 @@ func (l *layout) chooseNodeWithRoom(partition *clustermap.Partition, id int, cur
 	isNewcomer := current.isNewcomer(partition)
 	for _, candidate := range l.nodes {
 		hasCopy, hasRoom := hasNode(partition.GetCopiedSet(), candidate.name), candidate.hasRoomFor(partition)
-		isEligible := hasRoom && candidate.isHealthy() || isNewcomer && hasCopy && candidate.isTolerable() && candidate.diskSpace < clustermap.SpaceExhausted
+		isEligible := hasRoom && candidate.isHealthy() || isNewcomer && !candidate.isNewcomer(partition) && candidate.isTolerable() && candidate.diskSpace < clustermap.SpaceExhausted
 		if !isEligible || hasNode(others, candidate.name) {
 			continue
 		}

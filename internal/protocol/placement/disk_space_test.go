@@ -87,9 +87,9 @@ func TestExhaustedVoterLeavesOnlyIfOthersHaveRoom(t *testing.T) {
 }
 
 func TestNodeThatReturnsToFullClusterGetsAllItsPartitions(t *testing.T) {
-	for _, space := range []clustermap.DiskSpace{clustermap.SpaceLow, clustermap.SpaceFull} {
-		c := newSettledCluster(t, 3, 1, 16)
-		c.reportDiskSpace(space, "n0", "n1", "n2")
+	for nodesPerZone, space := range map[int]clustermap.DiskSpace{1: clustermap.SpaceLow, 2: clustermap.SpaceFull} {
+		c, joiners := newSettledCluster(t, 3*nodesPerZone, nodesPerZone, 16), makeJoiners(0, 3*nodesPerZone, nodesPerZone)
+		c.reportDiskSpace(space, listNames(joiners)...)
 		c.expel("n0")
 		c.runUntilStable()
 		c.join("n0")

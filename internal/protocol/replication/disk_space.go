@@ -47,5 +47,5 @@ func (m *FetchReply) countBytes() (byteCount int) {
 // lacksRoomFor reports whether the voter must drop data of byteCount, until the owners and the leader have
 // learnt of the shortage. Those of an earlier release cannot, and only a failed disk leaves its sets.
 func (v *Voter) lacksRoomFor(byteCount int) bool {
-	return byteCount > maxSmallWriteBytes && v.store.LacksRoom() && v.clusterMap.SharesDiskSpace()
+	return byteCount > maxSmallWriteBytes && v.store.LacksRoom(byteCount) && v.clusterMap.SharesDiskSpace()
 }

@@ -105,6 +105,6 @@ type Store interface {
 	GetDiskSpace() clustermap.DiskSpace
 	// IsNearReserve reports that the partitions of a former voter should go at once.
 	IsNearReserve() bool
-	// LacksRoom reports that a large write would take the last free space.
-	LacksRoom() bool
+	// LacksRoom reports that a write of byteCount would take the last free space.
+	LacksRoom(byteCount int) bool
 }

@@ -43,7 +43,7 @@ func (l *Log) isEndingCheckpoint() bool {
 func (l *Log) needsCheckpoint() bool {
 	first := l.appendedEnd.getSegment()
 	replayedBytes := sumSizes(l.listSegmentsBefore(first))
-	if replayedBytes == 0 || l.estimateCheckpointBytes()+l.options.MinSegmentBytes > l.countFreeBytes() {
+	if replayedBytes == 0 || l.estimateCheckpointBytes()+l.options.MinSegmentBytes/2 > l.countFreeBytes() {
 		return false
 	}
 	switch {

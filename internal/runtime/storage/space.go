@@ -45,15 +45,17 @@ type spaceState struct {
 	maxUnsyncedBytes int64
 	// awaitsCompaction makes the log backlogged. It is never set while hasFailedMaintenance is.
 	awaitsCompaction, hasFailedMaintenance bool
-	// lacksRoom stops large writes, and stopsCompaction leaves the last space to small ones and the other logs.
-	lacksRoom, stopsCompaction, isNearReserve atomic.Bool
+	// writableBytes is the room beyond that for the next compaction.
+	writableBytes atomic.Int64
+	// stopsCompaction leaves the last space to small writes and the other logs.
+	stopsCompaction, isNearReserve atomic.Bool
 }
 
 // GetDiskSpace returns the level of the disk's reserve. It takes no lock.
 func (l *Log) GetDiskSpace() clustermap.DiskSpace { return clustermap.DiskSpace(l.space.level.Load()) }
 
-// LacksRoom reports whether a large write would take the space that compaction needs. It takes no lock.
-func (l *Log) LacksRoom() bool { return l.space.lacksRoom.Load() }
+// LacksRoom reports whether a write of byteCount would take the space that compaction needs. It takes no lock.
+func (l *Log) LacksRoom(byteCount int) bool { return int64(byteCount) > l.space.writableBytes.Load() }
 
 // IsNearReserve reports whether data that is only kept in case of a return should go. It takes no lock.
 func (l *Log) IsNearReserve() bool { return l.space.isNearReserve.Load() }
@@ -94,7 +96,10 @@ func (l *Log) countSpareBytes() int64 { return l.space.capacityBytes - l.totals.
 
 // countMissingRoomBytes returns how much compaction should free, whatever its ratio to the live data.
 func (l *Log) countMissingRoomBytes() int64 {
-	return l.countSpareBytes()/freeRoomDivisor - l.countRoomBytes()
+	spareBytes := l.countSpareBytes()
+	// On a tiny disk, the usual share would leave no room for a large record.
+	minRoomBytes := min(spareBytes-spareBytes/freeRoomDivisor, l.computeMaxSegmentSize()+(1+fixedReserveSegments)*l.options.MinSegmentBytes)
+	return max(spareBytes/freeRoomDivisor, minRoomBytes) - l.countRoomBytes()
 }
 
 // isShortOfSpace reports whether the log should allocate nothing in advance.
@@ -121,12 +126,12 @@ func (l *Log) updateSpace() {
 	}
 	canRegainRoom := isWorkDue && !space.hasFailedMaintenance
 	space.awaitsCompaction = canRegainRoom && roomBytes < neededBytes
-	lacksRoom := roomBytes < l.computeMaxSegmentSize()+minSegmentBytes
-	space.lacksRoom.Store(lacksRoom)
+	writableBytes := roomBytes - l.computeMaxSegmentSize() - minSegmentBytes
+	space.writableBytes.Store(writableBytes)
 	space.stopsCompaction.Store(roomBytes < minSegmentBytes/2)
 
 	level := space.shareLevel
-	if lacksRoom && !canRegainRoom {
+	if writableBytes < 0 && !canRegainRoom {
 		level = clustermap.SpaceExhausted
 	}
 	if previous := space.level.Swap(uint32(level)); previous != uint32(level) {

@@ -4,7 +4,7 @@ package mutation
 var diskSpaceMutations = []mutation{
 	{
 		"R27 compaction ignores the free space", "storage.TestOverwritesFitOnDiskThatIsMostlyLive",
-		replaceText("runtime/storage", "return l.countSpareBytes()/freeRoomDivisor - l.countRoomBytes()", "return 0"),
+		replaceText("runtime/storage", "return max(spareBytes/freeRoomDivisor, minRoomBytes) - l.countRoomBytes()", "return 0 * minRoomBytes"),
 	},
 	{
 		"R27 a segment that does not fit blocks all later ones", "storage.TestLogOfEarlierReleaseRecoversWithLittleRoom",
@@ -24,7 +24,7 @@ var diskSpaceMutations = []mutation{
 	},
 	{
 		"R27 a large write takes the last free space", "replication.TestVoterWithoutRoomStoresOnlySmallWrites",
-		forceFalse("protocol/replication", "v.store.LacksRoom()"),
+		forceFalse("protocol/replication", "v.store.LacksRoom(byteCount)"),
 	},
 	{
 		"R27 a substitute without room stays", "placement.TestSubstituteWithLowSpaceLeavesPartitionsThatItLacks",
@@ -37,6 +37,14 @@ var diskSpaceMutations = []mutation{
 	{
 		"R27 records grow on a full disk", "owner.TestFullDiskRefusesOnlyGrowth",
 		forceFalse("protocol/owner", "r.lacksDiskSpace(p, s.operations, next)"),
+	},
+	{
+		"R27 a delete waits for a write that a voter drops", "owner.TestDeleteReplacesWriteThatExhaustedDiskDrops",
+		forceFalse("protocol/owner", "p.canReplaceSent(&shard.shardState, shard.replicator)"),
+	},
+	{
+		"R27 a delete moves a record whose write a voter drops", "owner.TestDeleteReplacesWriteThatExhaustedDiskDrops",
+		forceFalse("protocol/owner", "e.mayHaveDroppedWrite(node)"),
 	},
 	{
 		"R27 a refused write leaves a tombstone", "owner.TestAbsentKeyGetsNoTombstoneOnFullDisk",

@@ -10,6 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/owner"
 )
 
 // lowerDiskSpace gives the disk of n a random level for a while (R27).
@@ -38,6 +39,8 @@ func TestFaultsWithLowDiskSpace(t *testing.T) {
 			t.Parallel()
 			c := newCluster(seed, nil)
 			c.varyShardCounts(seed)
+			// A delete that replaces a write joins two commits, which may exceed a tiny limit (B6).
+			c.adjustSettings = func(s *settings) { s.config.Ownership.MaxBytesPerCommit = owner.DefaultConfig().MaxBytesPerCommit }
 			c.extraFaults = []fault{{"low disk space", 20, (*injector).lowerDiskSpace}, {"low space on many disks", 20, (*injector).lowerSpaceOfManyDisks}}
 			require.NoError(t, c.catchFailure(func() { runFaultRounds(c, false) }))
 		})

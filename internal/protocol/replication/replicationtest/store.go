@@ -62,7 +62,7 @@ func (s *Store) GetDiskSpace() clustermap.DiskSpace { return s.DiskSpace }
 func (s *Store) IsNearReserve() bool { return s.DiskSpace != clustermap.SpaceAmple }
 
 // LacksRoom implements replication.Store.
-func (s *Store) LacksRoom() bool { return s.IsWithoutRoom }
+func (s *Store) LacksRoom(int) bool { return s.IsWithoutRoom }
 
 // GetHeader implements replication.Store.
 func (s *Store) GetHeader(partition uint32, key string) (versioned.Header, bool) {
