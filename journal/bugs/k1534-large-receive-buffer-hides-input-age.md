@@ -8,3 +8,4 @@ State: fixed
 - **Fix** (H23). Each checkpoint asks the kernel how much the buffer holds, and adds that to the 12 MiB, which now cover only the sender.
 - **Cost.** One system call for each connection, and for each 12 MiB.
 - **Test.** `TestInputInReceiveBufferIsOlderThanCheckpoint`.
+  The first reproduction needs the kernel to grow the buffer to 26 MiB, which it rarely did on a loaded machine. It did once with a round trip of 40 ms instead of 20 ms, and that acquire got `TRYAGAIN`.
