@@ -41,6 +41,33 @@ func (n *shardState) lacksDiskSpace(p *pipeline, operations []record.Operation, 
 	return space == clustermap.SpaceExhausted || len(next) > len(previous)
 }
 
+// lacksDiskSpaceForMetadata reports whether s must be refused for the results that it logs or the token that it stores.
+// They are negligible in a large record, but in each of many small ones they would exceed the rest of the reserve.
+func (n *shardState) lacksDiskSpaceForMetadata(p *pipeline, s *step, next record.Record) bool {
+	const logEntryBytes, recordBytesPerAddedByte = 32, 32
+	if !s.hasRequestID && s.addedTokenBytes == 0 || n.getDiskSpace(p.entry.partition) < clustermap.SpaceExhausted {
+		return false
+	}
+	addedBytes := len(next) - len(p.latest.record) + s.addedTokenBytes
+	if s.hasRequestID && !record.HasFailedGuard(s.results) {
+		addedBytes += logEntryBytes + record.MeasureResults(s.results)
+	}
+	return addedBytes > len(p.latest.record)/recordBytesPerAddedByte
+}
+
+// estimateTokenGrowth returns how much acquire adds to the stored token of p.
+func estimateTokenGrowth(p *pipeline, acquire *Acquire) int {
+	const firstTokenBytes = 32
+	switch stored := p.latest.getToken(); {
+	case acquire.resumed != nil:
+		return 0
+	case stored.Token == 0:
+		return firstTokenBytes + len(acquire.Options.LossData)
+	default:
+		return max(0, len(acquire.Options.LossData)-len(stored.Options.LossData))
+	}
+}
+
 func changesContents(operation record.Operation) bool {
 	return !operation.IsReadOnly() && operation.Kind != record.KindSetExpiry && operation.Kind != record.KindSetIdleTimeout
 }
@@ -75,8 +102,9 @@ func (shard *Shard) refuseNewRecord(p *pipeline) (isReleased bool) {
 		return false
 	}
 	var refused []*task
+	isExhausted := shard.getDiskSpace(p.entry.partition) == clustermap.SpaceExhausted
 	p.queued = slices.DeleteFunc(p.queued, func(j job) bool {
-		if !j.isAbandoned() && j.task != nil && !j.task.inDoubt && shard.mayCreateRecord(j.task.request) {
+		if !j.isAbandoned() && j.task != nil && !j.task.inDoubt && (shard.mayCreateRecord(j.task.request) || isExhausted && needsTombstone(j.task.request)) {
 			refused = append(refused, j.task)
 			return true
 		}
@@ -102,6 +130,14 @@ func (n *shardState) mayCreateRecord(request *Request) bool {
 	}
 	operations := request.GetOperations()
 	return request.GetAction() == clientapi.Execute && request.GetToken() == 0 && (readsRevision(operations) || n.changesAbsentRecord(operations))
+}
+
+// needsTombstone reports whether a client's request for an absent key would store one, even if it has no effect.
+func needsTombstone(request *Request) bool {
+	if request.GetAction() == clientapi.Acquire {
+		return request.getResumed() == nil
+	}
+	return request.GetRequestID() != "" && !request.IsCleanup()
 }
 
 func (n *shardState) changesAbsentRecord(operations []record.Operation) bool {

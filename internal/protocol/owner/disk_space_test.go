@@ -44,6 +44,11 @@ func TestFullDiskRefusesOnlyGrowth(t *testing.T) {
 			c.acquire(nodeA)
 			c.execute(origin, record.Operation{Kind: record.KindSetExpiry, Number: time.Hour.Milliseconds()})
 			c.execute(origin, record.Set("less", 0))
+			c.execute(origin, record.Delete())
+			require.True(t, c.stored[testKey].Tombstone)
+			c.setDiskSpace(clustermap.SpaceLow)
+			c.execute(origin, record.Set(strings.Repeat("v", 50), 0))
+			c.setDiskSpace(clustermap.SpaceExhausted)
 			c.requireSuccess(c.call(origin, makeRequestWithID("delete", record.Delete())))
 			require.True(t, c.stored[testKey].Tombstone)
 
@@ -85,6 +90,75 @@ func TestAbsentKeyGetsNoTombstoneOnFullDisk(t *testing.T) {
 
 	c.setDiskSpace(clustermap.SpaceAmple)
 	c.acquire(nodeB)
+}
+
+// K1810
+func TestRequestWithoutEffectStoresNoTombstoneOnExhaustedDisk(t *testing.T) {
+	c := newTestCluster(t)
+	c.setDiskSpace(clustermap.SpaceExhausted)
+	c.requireDiskFull(nodeA, makeRequestWithID("delete", record.Delete()))
+	c.requireDiskFull(nodeA, Request{Payload: &Acquire{Condition: clientapi.Condition{Token: 1}}})
+	require.Empty(t, c.stored)
+
+	c.setDiskSpace(clustermap.SpaceFull)
+	c.requireSuccess(c.call(nodeA, makeRequestWithID("delete", record.Delete())))
+}
+
+func TestWriteBehindMissStoresNoTombstoneOnFullDisk(t *testing.T) {
+	c := newTestCluster(t)
+	c.setDiskSpace(clustermap.SpaceFull)
+	read := startUnconfirmedMiss(c, true)
+	write := c.submit(nodeA, makeRequest(record.Set("value", 0)))
+
+	c.nodes[nodeA].isQuorumBlocked = false
+	c.runUntilIdle()
+
+	c.requireSuccess(read)
+	require.ErrorIs(t, write.Err, clientapi.ErrDiskFull)
+	require.Empty(t, c.stored)
+}
+
+func TestExhaustedDiskLimitsGrowthOfMetadata(t *testing.T) {
+	makeAcquire := func(lossDataBytes int) Request {
+		return Request{Payload: &Acquire{Options: clientapi.TokenOptions{ReportsLoss: true, LossData: strings.Repeat("w", lossDataBytes)}}}
+	}
+	for name, test := range map[string]struct {
+		valueBytes int
+		request    Request
+		isRefused  bool
+	}{
+		"first token of a small record":   {100, makeAcquire(0), true},
+		"first token of a large record":   {10_000, makeAcquire(100), false},
+		"large loss data":                 {10_000, makeAcquire(1000), true},
+		"logged delete of a tiny record":  {1, makeRequestWithID("id", record.Delete()), true},
+		"logged delete of a small record": {100, makeRequestWithID("id", record.Delete()), false},
+		"plain delete of a tiny record":   {1, makeRequest(record.Delete()), false},
+		"logged value":                    {10_000, makeRequestWithID("id", record.Get()), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			c.execute(nodeA, record.Set(strings.Repeat("v", test.valueBytes), 0))
+			c.setDiskSpace(clustermap.SpaceExhausted)
+			if test.isRefused {
+				c.requireDiskFull(nodeA, test.request)
+				c.setDiskSpace(clustermap.SpaceFull)
+			}
+			c.requireSuccess(c.call(nodeA, test.request))
+		})
+	}
+}
+
+func TestSmallExpiredResultsLeaveFullDisk(t *testing.T) {
+	for _, space := range []clustermap.DiskSpace{clustermap.SpaceAmple, clustermap.SpaceFull} {
+		c := newTestCluster(t, func(config *Config) { config.IdleTimeout = 5 * time.Second })
+		c.execute(nodeA, record.Set("v", 0))
+		c.setDiskSpace(space)
+		c.requireSuccess(c.call(nodeA, makeRequestWithID("delete", record.Delete())))
+
+		c.runFor(90 * time.Second)
+
+		require.Equal(t, space == clustermap.SpaceFull, len(c.stored[testKey].Log.Data) == 0)
+	}
 }
 
 // K1551

@@ -37,6 +37,7 @@ func (shard *Shard) applyChangesOfAcquire(p *pipeline, acquire *Acquire) lookup.
 		shard.setRecord(p, prepared)
 	}
 	s := step{operations: acquire.Operations, results: acquire.Results, maxResultBytes: acquire.MaxResultBytes, isAcquire: true}
+	s.addedTokenBytes = estimateTokenGrowth(p, acquire)
 	result, _ := shard.steps.applyOnce(p, acquire.RequestID, s)
 	if hasChanged && (result != lookup.StatusApplied || hasFailure(s.results)) {
 		shard.setRecord(p, previous)

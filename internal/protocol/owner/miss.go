@@ -46,7 +46,10 @@ func (shard *Shard) confirmMiss(p *pipeline) {
 // finishMiss follows that confirmation, which does not cover the jobs that have arrived since.
 func (shard *Shard) finishMiss(p *pipeline) {
 	lastSerial := p.lastMissSerial
-	if p.lastMissSerial = 0; p.hasOnlyPlainReads() && p.queued[len(p.queued)-1].task.serial == lastSerial {
+	if p.lastMissSerial = 0; shard.getDiskSpace(p.entry.partition) >= clustermap.SpaceFull && shard.refuseNewRecord(p) {
+		return
+	}
+	if p.hasOnlyPlainReads() && p.queued[len(p.queued)-1].task.serial == lastSerial {
 		shard.answerMiss(p)
 	} else {
 		shard.writeBackLoad(p, &versioned.Copy{}, false)

@@ -18,6 +18,8 @@ type step struct {
 	// isAcquire runs the operations as the record's holder, and applies all or none.
 	isAcquire    bool
 	hasRequestID bool
+	// addedTokenBytes is how much an acquire enlarges the stored token.
+	addedTokenBytes int
 	// token is the request's, or 0. firstSeenAt is that of a call of format 5, or 0.
 	token       uint64
 	firstSeenAt int64
@@ -87,7 +89,7 @@ func (r *stepRunner) checkGrowth(p *pipeline, s *step, next record.Record) looku
 	if s.dropOversizedResults() {
 		return lookup.StatusResultTooLarge
 	}
-	if r.lacksDiskSpace(p, s.operations, next) {
+	if r.lacksDiskSpace(p, s.operations, next) || r.lacksDiskSpaceForMetadata(p, s, next) {
 		r.stats.Refusals++
 		return lookup.StatusDiskFull
 	}

@@ -3,6 +3,7 @@ package owner
 import (
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
@@ -48,9 +49,11 @@ func (s *sweeper) getResultExpiry(e *entry) int64 {
 	return lastExpiry
 }
 
-// hasLargeResults reports whether the stored results of e are worth a write once they have expired.
+// hasLargeResults reports whether the stored results of e are worth a write once they have expired. On a full disk, any logged one is.
 func (s *sweeper) hasLargeResults(e *entry) bool {
-	return (e.isLargeResultSize(len(e.requests.GetCommitted().Data)) || e.isLargeResultSize(len(e.metadata))) && s.getResultExpiry(e) != 0
+	logBytes := len(e.requests.GetCommitted().Data)
+	needsSpace := logBytes > 0 && s.getDiskSpace(e.partition) >= clustermap.SpaceFull
+	return (needsSpace || e.isLargeResultSize(logBytes) || e.isLargeResultSize(len(e.metadata))) && s.getResultExpiry(e) != 0
 }
 
 // dropExpiredResults writes an idle record whose stored results have all expired.

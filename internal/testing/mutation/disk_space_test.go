@@ -48,7 +48,23 @@ var diskSpaceMutations = []mutation{
 	},
 	{
 		"R27 a refused write leaves a tombstone", "owner.TestAbsentKeyGetsNoTombstoneOnFullDisk",
-		forceFalse("protocol/owner", "shard.refuseNewRecord(p)"),
+		forceFalse("protocol/owner#OnLoaded", "shard.refuseNewRecord(p)"),
+	},
+	{
+		"R27 a refused write behind a miss leaves a tombstone", "owner.TestWriteBehindMissStoresNoTombstoneOnFullDisk",
+		forceFalse("protocol/owner#finishMiss", "shard.refuseNewRecord(p)"),
+	},
+	{
+		"R27 requests without an effect fill an exhausted disk", "owner.TestRequestWithoutEffectStoresNoTombstoneOnExhaustedDisk",
+		forceFalse("protocol/owner", "needsTombstone(j.task.request)"),
+	},
+	{
+		"R27 tokens and logged results fill an exhausted disk", "owner.TestExhaustedDiskLimitsGrowthOfMetadata",
+		forceFalse("protocol/owner", "r.lacksDiskSpaceForMetadata(p, s, next)"),
+	},
+	{
+		"R27 small expired results stay on a full disk", "owner.TestSmallExpiredResultsLeaveFullDisk",
+		forceFalse("protocol/owner", "logBytes > 0 && s.getDiskSpace(e.partition) >= clustermap.SpaceFull"),
 	},
 	{
 		"R27 format 6 does not share the disk space", "simulator.TestFullDisksRefuseNewRecordsOnEveryNode",
