@@ -82,6 +82,12 @@ func TestDeclaringDisksLostEndsWaitAfterFullOutage(t *testing.T) {
 		_, err := client.RemoveNode(t.Context(), waiting.Node, clientapi.DeclareDiskLost)
 		require.NoError(t, err)
 	}
+	// The last disk could have been old (R23).
+	waitForStatus(t, client, func(status admin.Status) bool { return status.Health.IsSettled && status.DataLoss.Partitions > 0 })
+	callUntilAvailable(t, func() (admin.Action, error) {
+		_, err := client.AcknowledgeDataLoss(t.Context())
+		return admin.Action{}, err
+	})
 	status := waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateHealthy })
 	require.Equal(t, 2, status.Health.ToleratedFailures)
 	record, err := client.GetRecord(t.Context(), url.Values{"key": {c.key}})

@@ -61,5 +61,5 @@ func TestRecoveryFromOneOfThreeDisksFollowsDeclarations(t *testing.T) {
 	}
 	cluster.WaitUntilSettled()
 	require.Equal(t, "old", getRecord(t, cluster.Node(0), "key").Value())
-	require.Contains(t, strings.Join(cluster.Node(2).Status().Warnings, "\n"), "may have lost the coordinators' latest changes of the map, and with them acknowledged writes")
+	require.Regexp(t, "may have lost .*the coordinators' latest changes of the map, and with them acknowledged writes", strings.Join(cluster.Node(2).Status().Warnings, "\n"))
 }
