@@ -34,6 +34,12 @@ var writeCommands = map[string]bool{
 // The id covers the resends of go-redis, but not a repeat of the call by the program.
 // It has the time of the host's clock, which may be at most 10 s ahead of the cluster's, and should be
 // less than 10 s behind it. Send MULTI and EXEC in one pipeline, as TxPipeline does.
+//
+// If an attempt may have been applied and no later one settles that, the write's error starts with UNKNOWN.
+// The hook prevents the resends that an id cannot make safe: those of ROAM.ACQUIRE and ROAM.RELEASE,
+// and of a pipeline in which a write follows another command on its key.
+//
+// An AutoPipeline with FullDuplex sends a command before it runs any hook, so each of its writes fails with UNKNOWN.
 type RequestIDHook struct{}
 
 // DialHook implements [redis.Hook].
@@ -43,82 +49,112 @@ func (RequestIDHook) DialHook(next redis.DialHook) redis.DialHook { return next 
 func (RequestIDHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
 	return func(ctx context.Context, command redis.Cmder) error {
 		commands := []redis.Cmder{command}
-		addRequestID(commands)
-		return next(ctx, commands[0])
+		write := trackWrite(commands)
+		err := next(ctx, commands[0])
+		if write == nil {
+			return err
+		}
+		if write.name.sendCount.Load() == 0 && (err == nil || isCommandReply(err)) {
+			return errUnprotected
+		}
+		err, _ = write.convertError(err)
+		return err
 	}
 }
 
 // ProcessPipelineHook implements [redis.Hook].
 func (RequestIDHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
 	return func(ctx context.Context, commands []redis.Cmder) error {
-		commands = slices.Clone(commands) // The caller gets the original slice, and asserts the types of its elements.
-		for rest := commands; len(rest) > 0; {
-			length := measureCommit(rest)
-			addRequestID(rest[:length])
-			rest = rest[length:]
+		type commit struct {
+			commands []redis.Cmder
+			write    *trackedCommand
 		}
-		return next(ctx, commands)
+		var commits []commit
+		sent := slices.Clone(commands) // The caller gets the original slice, and asserts the types of its elements.
+		earlier := keySet{keys: map[string]bool{}}
+		for start, end := 0, 0; start < len(commands); start = end {
+			end = start + measureCommit(commands[start:])
+			followsItsKey := earlier.addCommit(commands[start:end])
+			if write := trackWrite(sent[start:end]); write != nil {
+				// In a resend, the earlier command could run after this write, which would only repeat its reply.
+				write.forbidsResend = write.forbidsResend || followsItsKey
+				commits = append(commits, commit{commands[start:end], write})
+			}
+		}
+		err, hasConvertedError := next(ctx, sent), false
+		for _, tracked := range commits {
+			for _, command := range tracked.commands {
+				if converted, isConverted := tracked.write.convertError(command.Err()); isConverted {
+					command.SetErr(converted)
+					if !hasConvertedError {
+						err, hasConvertedError = converted, true
+					}
+				}
+			}
+		}
+		return err
 	}
 }
 
 // measureCommit returns the length of the transaction with which commands starts, or else 1.
 func measureCommit(commands []redis.Cmder) int {
-	if name, _ := parseName(commands[0]); name != "multi" {
+	if name, _, _ := parseCommand(commands[0]); name != "multi" {
 		return 1
 	}
 	for index, command := range commands {
-		if name, _ := parseName(command); name == "exec" || name == "discard" {
+		if name, _, _ := parseCommand(command); name == "exec" || name == "discard" {
 			return index + 1
 		}
 	}
 	return len(commands)
 }
 
-// addRequestID replaces the first write among the commands of one commit, whose id applies to them all.
-func addRequestID(commands []redis.Cmder) {
-	writeIndex := -1
+// trackWrite replaces the first write among the commands of one commit, and returns it, or nil if there is none.
+// Unless the commit has a request id or accepts none, that write gets one, which applies to all of the commands.
+func trackWrite(commands []redis.Cmder) *trackedCommand {
+	writeIndex, handleIndex, hasRequestID := -1, -1, false
 	for index, command := range commands {
-		name, hasRequestID := parseName(command)
-		if hasRequestID {
-			return
-		}
-		if writeIndex < 0 && writeCommands[name] {
+		name, _, hasOwnID := parseCommand(command)
+		if hasRequestID = hasRequestID || hasOwnID; writeIndex < 0 && writeCommands[name] {
 			writeIndex = index
+		} else if name == "roam.acquire" || name == "roam.release" {
+			handleIndex = index
 		}
 	}
-	if writeIndex >= 0 {
-		write, id := commands[writeIndex], "once@"+strconv.FormatInt(time.Now().UnixMilli(), 10)+":"+rand.Text()
-		commands[writeIndex] = &prefixedCommand{write, append([]any{"roam.once", id}, write.Args()...)}
+	var prefix []any
+	switch {
+	case writeIndex < 0 && handleIndex < 0:
+		return nil
+	case writeIndex < 0:
+		writeIndex = handleIndex
+	case !hasRequestID:
+		prefix = []any{"roam.once", "once@" + strconv.FormatInt(time.Now().UnixMilli(), 10) + ":" + rand.Text()}
 	}
+	write := newTrackedCommand(commands[writeIndex], prefix...)
+	commands[writeIndex], write.forbidsResend = write, handleIndex >= 0
+	return write
 }
 
-// parseName returns the name, in lower case, that follows the prefixes of command.
-func parseName(command redis.Cmder) (name string, hasRequestID bool) {
-	for arguments := command.Args(); len(arguments) > 0; {
-		switch name = formatName(arguments[0]); name {
+// parseCommand returns the name, in lower case, that follows the prefixes of command, and the arguments after it.
+func parseCommand(command redis.Cmder) (name string, arguments []any, hasRequestID bool) {
+	for arguments = command.Args(); len(arguments) > 0; {
+		name, _ = formatArgument(arguments[0])
+		switch name = strings.ToLower(name); name {
 		case "roam.confirmed":
 			arguments = arguments[1:]
 		case "roam.once", "roam.fenced":
 			arguments, hasRequestID = arguments[min(2, len(arguments)):], hasRequestID || name == "roam.once"
 		default:
-			return name, hasRequestID
+			return name, arguments[1:], hasRequestID
 		}
 	}
-	return "", hasRequestID
+	return "", nil, hasRequestID
 }
 
-func formatName(argument any) string {
+func formatArgument(argument any) (text string, isText bool) {
 	if encoded, isBytes := argument.([]byte); isBytes {
 		argument = string(encoded)
 	}
-	name, _ := argument.(string)
-	return strings.ToLower(name)
+	text, isText = argument.(string)
+	return text, isText
 }
-
-// prefixedCommand sends other arguments. The embedded command receives the reply.
-type prefixedCommand struct {
-	redis.Cmder
-	arguments []any
-}
-
-func (c *prefixedCommand) Args() []any { return c.arguments }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/roamkv/roamkv/clients/goredis"
 	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/frontend/resp"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -49,8 +50,16 @@ func TestHookAppliesResentWritesOnce(t *testing.T) {
 		return commands[2].(*redis.IntCmd).Val(), err
 	}
 	writes := map[string]func(client *redis.Client, key string) (int64, error){
-		"command":     func(client *redis.Client, key string) (int64, error) { return client.IncrBy(ctx, key, 10).Result() },
-		"pipeline":    func(client *redis.Client, key string) (int64, error) { return incrementIn(client.Pipelined, key) },
+		"command":  func(client *redis.Client, key string) (int64, error) { return client.IncrBy(ctx, key, 10).Result() },
+		"pipeline": func(client *redis.Client, key string) (int64, error) { return incrementIn(client.Pipelined, key) },
+		"pipeline with one write for each key": func(client *redis.Client, key string) (int64, error) {
+			pipeline := client.Pipeline()
+			pipeline.Incr(ctx, key+":other")
+			increment := pipeline.IncrBy(ctx, key, 10)
+			pipeline.Exists(ctx, key)
+			_, err := pipeline.Exec(ctx)
+			return increment.Val(), err
+		},
 		"transaction": func(client *redis.Client, key string) (int64, error) { return incrementIn(client.TxPipelined, key) },
 	}
 	// runWithLostReply returns the value of key after a write whose first reply is lost, and whose resend reaches another node.
@@ -84,12 +93,85 @@ func TestHookAppliesResentWritesOnce(t *testing.T) {
 	for name := range writes {
 		value, err := runWithLostReply(name, "hooked:"+name, goredis.RequestIDHook{})
 		require.Equal(t, "10", value, name)
-		// go-redis does not resend a transaction that it has written.
-		require.Equal(t, name == "transaction", err != nil, "%s: %v", name, err)
+		// go-redis does not resend a transaction that it has written. In a resend of the pipeline, EXISTS would see the later writes.
+		if name == "transaction" || name == "pipeline" {
+			require.Regexp(t, "^UNKNOWN ", err, name)
+		} else {
+			require.NoError(t, err, name)
+		}
 	}
 	value, err := runWithLostReply("command", "unhooked")
 	require.NoError(t, err)
 	require.Equal(t, "20", value, "the lost reply must cause a resend")
+}
+
+// connectLossyClient returns a hooked client whose first connection leads to firstAddress, and any other to laterAddress.
+// After a call of loseReply, that connection closes once a reply has arrived.
+func connectLossyClient(t *testing.T, firstAddress, laterAddress string) (client *redis.Client, loseReply func()) {
+	var losesReply, hasDialed atomic.Bool
+	client = redis.NewClient(&redis.Options{
+		ReadTimeout: testcluster.Timeout, IdentitySuffix: "read_timeout=" + testcluster.Timeout.String(),
+		Dialer: func(context.Context, string, string) (net.Conn, error) {
+			address := firstAddress
+			if hasDialed.Swap(true) {
+				address = laterAddress
+			}
+			dialed, err := net.Dial("tcp", address)
+			return lossyConnection{dialed, &losesReply, func() { _, _ = dialed.Read(make([]byte, 1)) }}, err
+		},
+	})
+	t.Cleanup(func() { _ = client.Close() })
+	client.AddHook(goredis.RequestIDHook{})
+	return client, func() { losesReply.Store(true) }
+}
+
+func TestHookReportsNoRefusalOfAppliedWrite(t *testing.T) {
+	ctx, cluster := t.Context(), testcluster.Start(t, testcluster.Options{Nodes: 1})
+	address := startServer(t, cluster, 0, access.Policy{}).Address()
+	// The name of each key makes the second server refuse it.
+	refusingAddress := serveStore(t, resp.Config{}, &faultyStore{Node: cluster.Internal(0)})
+	for name, increment := range map[string]func(client *redis.Client, key string) error{
+		"command": func(client *redis.Client, key string) error { return client.Incr(ctx, key).Err() },
+		"pipeline": func(client *redis.Client, key string) error {
+			commands, err := client.Pipelined(ctx, func(pipeline redis.Pipeliner) error { return pipeline.Incr(ctx, key).Err() })
+			require.Equal(t, err, commands[0].Err())
+			return err
+		},
+	} {
+		client, loseReply := connectLossyClient(t, address, refusingAddress)
+		require.NoError(t, increment(client, "refused:"+name))
+		loseReply()
+
+		err := increment(client, "refused:"+name)
+
+		require.True(t, redis.HasErrorPrefix(err, "UNKNOWN"), "%s: %v", name, err)
+		require.EqualError(t, increment(client, "refused:"+name), "TRYAGAIN", "a write with one attempt keeps its reply")
+	}
+
+	client, loseReply := connectLossyClient(t, address, address)
+	token := client.Do(ctx, "ROAM.ACQUIRE", "key").Val()
+	loseReply()
+	require.Regexp(t, "^UNKNOWN ", client.Do(ctx, "ROAM.RELEASE", "key", token).Err())
+	require.Regexp(t, "^FENCED ", client.Do(ctx, "ROAM.RELEASE", "key", token).Err())
+}
+
+func TestHookFailsOnlyWritesOfFullDuplexAutoPipeline(t *testing.T) {
+	address := startServer(t, testcluster.Start(t, testcluster.Options{Nodes: 1}), 0, access.Policy{}).Address()
+	for _, isFullDuplex := range []bool{false, true} {
+		client, _ := connectLossyClient(t, address, address)
+		options := &redis.AutoPipelineOptions{FullDuplex: isFullDuplex}
+		for _, open := range []func(*redis.AutoPipelineOptions) (*redis.AutoPipeliner, error){client.AutoPipelineWithOptions, client.AsyncAutoPipelineWithOptions} {
+			pipeline, err := open(options)
+			require.NoError(t, err)
+
+			if err := pipeline.Incr(t.Context(), "key").Err(); isFullDuplex {
+				require.Regexp(t, "^UNKNOWN .*set FullDuplex to false", err)
+			} else {
+				require.NoError(t, err)
+			}
+			require.NoError(t, pipeline.Get(t.Context(), "key").Err())
+		}
+	}
 }
 
 // listRequestIDIndexes returns the indexes of the commands to which the hook adds a request id.
