@@ -12,6 +12,12 @@ function checkKey(key: string): string {
   return key;
 }
 
+/** A spread would omit the methods and getters of a class. */
+function copyOptions(options: AcquireOptions): AcquireOptions {
+  const { will, graceMs, generation, reportsExpiry, commands } = options;
+  return { will, graceMs, generation, reportsExpiry, commands, onChange: options.onChange?.bind(options), onLost: options.onLost?.bind(options) };
+}
+
 class RecordByKey extends RecordCalls {
   constructor(private readonly core: Core, key: string) {
     super(key);
@@ -45,7 +51,7 @@ export class Client {
 
   /** Moves the record to this client's node, and fences every earlier session of key. The key need not exist. */
   async acquire(key: string, options: AcquireOptions = {}): Promise<Session> {
-    const session = new LeasedSession(this.#core, checkKey(key), { ...options });
+    const session = new LeasedSession(this.#core, checkKey(key), copyOptions(options));
     await session.acquire();
     return session;
   }

@@ -31,12 +31,14 @@ function resolveDuration(name: string, value: number, minimum = 1): number {
 
 export function resolveSettings(options: ClientOptions): Settings {
   return {
-    ...options,
+    username: options.username,
+    password: options.password,
+    tls: options.tls,
     timeoutMs: resolveDuration('timeoutMs', options.timeoutMs ?? 30_000),
     leaseMs: resolveDuration('leaseMs', options.leaseMs ?? 10_000, MIN_LEASE_MS),
     failoverMs: resolveDuration('failoverMs', options.failoverMs ?? 2000),
     returnDelayMs: resolveDuration('returnDelayMs', options.returnDelayMs ?? 5000),
-    onError: options.onError ?? ((error) => console.error('roamkv:', error)),
+    onError: options.onError?.bind(options) ?? ((error) => console.error('roamkv:', error)),
   };
 }
 

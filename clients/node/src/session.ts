@@ -96,6 +96,8 @@ export class LeasedSession extends RecordCalls implements Session, TrackedSessio
         this.generation = (previous > this.generation ? previous : this.generation) + 1n;
       }
       const acquire = await this.#buildAcquire(link);
+      // All attempts have this generation, so a delayed one must yield to its retry by its age.
+      if (options.generation !== undefined) acquire.push('SENTAT', String(core.router.clock.readTimeMs()));
       checkAcquireSize([acquire, ...commands]);
       let reply: Reply;
       try {

@@ -63,6 +63,32 @@ test('an oversized command disturbs no session', async (t) => {
   assert.deepEqual([await session.call('INCR'), session.token], [1, token]);
 });
 
+test('the options of an acquire can be an instance of a class', async (t) => {
+  const device = new (class { lostCount = 0; onLost() { this.lostCount++; } })();
+  const client = await openClient(t);
+  await client.acquire('class', device);
+  await client.acquire('class');
+  await waitUntil(() => device.lostCount === 1);
+});
+
+test('a delayed attempt with an own generation does not fence its retry', async (t) => {
+  const client = await openClient(t);
+  const sendOriginal = Redis.prototype.sendCommand;
+  let attempt;
+  const sendCommand = t.mock.method(Redis.prototype, 'sendCommand', function (command, ...rest) {
+    if (command.name === 'ROAM.ACQUIRE') attempt = [...command.args];
+    return sendOriginal.call(this, command, ...rest);
+  });
+  await client.acquire('delayed-attempt', { generation: 1 });
+  sendCommand.mock.restore();
+  await sleep(1000);
+  const session = await client.acquire('delayed-attempt', { generation: 1 });
+  const raw = new Redis(`redis://${session.address}`);
+  t.after(() => raw.disconnect());
+  await assert.rejects(raw.call('ROAM.ACQUIRE', ...attempt), /TRYAGAIN/);
+  assert.equal(await session.call('INCR'), 1);
+});
+
 test('a takeover ends the earlier session', async (t) => {
   const [first, second] = [await openClient(t), await openClient(t, addresses[1])];
   const lost = [];

@@ -13,6 +13,7 @@ from unittest import mock
 import redis.asyncio
 
 import roamkv
+from roamkv.link import Link
 from roamkv.parser import ReplyParser
 
 ADDRESSES = os.environ["ROAMKV_ADDRESSES"].split(",")
@@ -189,6 +190,58 @@ class ClientTest(ClientTestCase):
         async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
             while (location := await record.call("ROAM.LOCATE"))[location.index(b"holder") + 1] is not None:
                 await asyncio.sleep(0.01)
+
+    async def test_acquire_and_release_keep_their_order_among_calls(self) -> None:
+        client = await self.open_client()
+        record = client.get_record("order")
+        session, _ = await asyncio.gather(client.acquire(record.key, commands=[("SET", "first")]), record.call("SET", "second"))
+        self.assertEqual(await record.call("GET"), b"second")
+        _, location = await asyncio.gather(session.release(), record.call("ROAM.LOCATE"))
+        self.assertIsNone(location[location.index(b"holder") + 1])
+
+    async def test_acquire_that_is_cancelled_before_its_turn_is_not_sent(self) -> None:
+        client = await self.open_client()
+        session = await client.acquire("cancelled-early")
+        write, acquire = asyncio.create_task(session.call("INCR")), asyncio.create_task(client.acquire(session.key))
+        await asyncio.sleep(0)
+        acquire.cancel()
+        self.assertEqual((await write, await session.call("INCR")), (1, 2))
+
+    async def test_acquire_that_is_cancelled_in_progress_causes_will(self) -> None:
+        client = await self.open_client()
+        await client.acquire("cancelled-late", will="first")
+        send_commands = Link.send_commands
+
+        def send_and_cancel(link: Link, *arguments: Any) -> Any:
+            acquire.cancel()
+            return send_commands(link, *arguments)
+
+        async with redis.asyncio.Redis.from_url(f"redis://{client.address}") as raw:
+            execute_command: Any = raw.execute_command
+            with mock.patch.object(Link, "send_commands", send_and_cancel):
+                acquire = asyncio.create_task(client.acquire("cancelled-late", will="second", grace_seconds=0.1))
+                [[key, token, kind, will]] = await execute_command("ROAM.EVENTS", 0)
+            await execute_command("ROAM.ACK", key, token, kind)
+        self.assertEqual((acquire.cancelled(), key, will), (True, b"cancelled-late", b"second"))
+
+    async def test_delayed_attempt_with_own_generation_does_not_fence_its_retry(self) -> None:
+        client, sent = await self.open_client(), list[Any]()
+        send_commands = Link.send_commands
+
+        def lose_first_attempt(link: Link, commands: Any, *arguments: Any) -> Any:
+            sent.append(commands)
+            if len(sent) > 1:
+                return send_commands(link, commands, *arguments)
+            reply = asyncio.get_running_loop().create_future()
+            reply.get_loop().call_later(1, reply.set_exception, roamkv.OutcomeUnknownError("no reply"))
+            return reply
+
+        with mock.patch.object(Link, "send_commands", lose_first_attempt):
+            session = await client.acquire("delayed-attempt", generation=1)
+        link = client._core.router.current
+        assert link is not None
+        await self.get_error(roamkv.UnavailableError, link.send_separately(sent[0]))
+        self.assertEqual(await session.call("INCR"), 1)
 
     async def test_session_continues_after_its_handle_has_ended(self) -> None:
         session = await (await self.open_client()).acquire("lossy:detach")

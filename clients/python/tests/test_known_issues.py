@@ -59,3 +59,16 @@ class KnownIssueTest(ClientTestCase):
         await asyncio.sleep(0)
         async with expect_timeout("K1578"):
             await client.get_record("beside waiting writes").call("INCR")
+
+    async def test_continuation_does_not_repeat_request_for_expiry_event(self) -> None:
+        client, key, tokens = await self.open_client(), "expires-twice", set[int]()
+        handling = asyncio.create_task(client.handle_events(lambda event: tokens.add(event.token) if event.key == key else None))
+        self.addCleanup(handling.cancel)
+        session = await client.acquire(key, reports_expiry=True, commands=[("SET", "first", "PX", 1)])
+        await wait_until(lambda: len(tokens) == 1)
+        await self.detach_handle(session)
+        await session.call("SET", "second", "PX", 1)
+        with contextlib.suppress(TimeoutError):
+            await wait_until(lambda: len(tokens) == 2)
+        async with expect_timeout("K1764"):
+            await wait_until(lambda: len(tokens) == 1)

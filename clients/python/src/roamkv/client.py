@@ -60,7 +60,7 @@ class Client:
     ) -> Session:
         """Move the record to this client's node, and fence every earlier session of key. The key need not exist.
 
-        If the call is cancelled, the acquire goes on, and its session is released.
+        A cancelled call starts no further attempt. If one in progress succeeds, its session ends as after a crash.
 
         Args:
             will: The data of the "lost" event, which follows if the session ends without a release or a successor.

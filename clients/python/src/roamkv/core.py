@@ -64,12 +64,22 @@ class Core:
         self._key_queues[key] = None
         return True
 
-    async def lock_key(self, key: bytes, deadline: float = math.inf) -> None:
-        """Admit one operation of key at a time. Otherwise a retry could be applied after a later write."""
+    def reserve_turn(self, key: bytes) -> asyncio.Future[None]:
+        """Take the next position in the order of key. The result is done once the caller has the lock."""
+        turn = asyncio.get_running_loop().create_future()
         if self.try_lock_key(key):
-            return
-        queue = self._key_queues[key] = self._key_queues[key] or deque()
-        queue.append(turn := asyncio.get_running_loop().create_future())
+            turn.set_result(None)
+        else:
+            queue = self._key_queues[key] = self._key_queues[key] or deque()
+            queue.append(turn)
+        return turn
+
+    async def lock_key(self, key: bytes, deadline: float = math.inf, turn: asyncio.Future[None] | None = None) -> None:
+        """Admit one operation of key at a time. Otherwise a retry could be applied after a later write."""
+        if turn is None:
+            if self.try_lock_key(key):
+                return
+            turn = self.reserve_turn(key)
         try:
             await turn
         except asyncio.CancelledError:
@@ -88,10 +98,10 @@ class Core:
                 return
         del self._key_queues[key]
 
-    async def run_call(self, key: bytes, is_write: bool, attempt: Attempt[T]) -> T:
+    async def run_call(self, key: bytes, is_write: bool, attempt: Attempt[T], turn: asyncio.Future[None] | None = None) -> T:
         """Repeat attempt until it has a final result. The timeout includes the wait for earlier calls on key."""
         state = RetryState(monotonic() + self.settings.timeout_seconds, is_write)
-        await self.lock_key(key, state.deadline)
+        await self.lock_key(key, state.deadline, turn)
         try:
             while True:
                 try:
@@ -100,6 +110,10 @@ class Core:
                     await wait_for_retry(self.router, state, error)
         finally:
             self.unlock_key(key)
+
+    def start_shielded_write(self, key: bytes, attempt: Attempt[None]) -> asyncio.Task[None]:
+        """Run a call in a task, but in the order of this call, because that task starts only later."""
+        return self.shielded_tasks.start_task(self.run_call(key, True, attempt, self.reserve_turn(key)))
 
     async def close(self) -> None:
         self.tasks.cancel_tasks()

@@ -103,13 +103,13 @@ class LeasedSession(Session):
         return link.address if link else None
 
     async def acquire(self, generation: int | None, commands: Sequence[RecordCommand]) -> None:
-        task = self._core.shielded_tasks.start_task(self._repeat_acquire(generation, commands))
+        task = self._start_acquire(generation, commands)
         try:
             await asyncio.shield(task)
         except asyncio.CancelledError:
-            # The lease would keep the handle for ever.
-            self._on_change = self._on_lost = None
-            task.add_done_callback(lambda _: retrieve_exception(task) or self._start_end(()))
+            # The lease would keep the handle for ever. A release would drop the will of the device's ended session.
+            self._on_change, self._on_lost, self._is_ending = None, None, True
+            task.add_done_callback(lambda _: retrieve_exception(task) or self._start_end(encode_arguments("DETACH")))
             raise
 
     async def release(self) -> None:
@@ -140,7 +140,7 @@ class LeasedSession(Session):
             self._mark_ended()
             self._core.tasks.start_task(self._run_callback(self._on_lost))
 
-    async def _repeat_acquire(self, generation: int | None, commands: Sequence[RecordCommand]) -> None:
+    def _start_acquire(self, generation: int | None, commands: Sequence[RecordCommand]) -> asyncio.Task[None]:
         core, key = self._core, self._key_bytes
         initial_commands = Request(core.command_table, self._encoded_key, commands, True).commands
         tolerance_end = monotonic() + CLOCK_TOLERANCE_SECONDS
@@ -152,6 +152,11 @@ class LeasedSession(Session):
                 # A delayed attempt cannot fence its retry, and a retry cannot fence a later connection of the device.
                 self.generation = max(self.generation, core.sessions[key].generation if key in core.sessions else 0) + 1
             batch = [await self._build_acquire(link)]
+            if self._is_ending:
+                raise self._create_ended_error()
+            if generation is not None:
+                # All attempts have this generation, so a delayed one must yield to its retry by its age.
+                batch[0] += encode_arguments("SENTAT", core.router.clock.read_milliseconds())
             if initial_commands:
                 batch = wrap_transaction(batch + initial_commands, state.get_request_prefix(core.router))
             check_acquire_size(batch)
@@ -169,7 +174,7 @@ class LeasedSession(Session):
                 core.sessions[key].mark_lost()
             self._attach_handle(link, token)
 
-        await core.run_call(key, True, attempt)
+        return core.start_shielded_write(key, attempt)
 
     async def _execute_commands(self, commands: Sequence[RecordCommand], is_transaction: bool) -> Any:
         """Has its own loop, because Core.run_call and a closure would add a tenth to the time of a call."""
@@ -313,11 +318,7 @@ class LeasedSession(Session):
 
     def _start_end(self, options: Command) -> asyncio.Task[None]:
         self._on_change, self._on_lost, self._is_ending = None, None, True
-        task = self._core.shielded_tasks.start_task(self._end_token(options))
-        task.add_done_callback(retrieve_exception)
-        return task
 
-    async def _end_token(self, options: Command) -> None:
         async def attempt(state: RetryState) -> None:
             if self.is_ended:
                 return
@@ -331,13 +332,15 @@ class LeasedSession(Session):
                     raise
             self._mark_ended()
 
-        try:
-            await self._core.run_call(self._key_bytes, True, attempt)
-        except RoamError as error:
+        def repeat_after_timeout(task: asyncio.Task[None]) -> None:
             # The lease would keep the handle for ever, so the attempts outlast the caller's timeout.
-            if is_retryable(error) and not self._core.router.is_closed:
+            error = None if task.cancelled() else task.exception()
+            if error is not None and is_retryable(error) and not self._core.router.is_closed:
                 self._start_end(options)
-            raise
+
+        task = self._core.start_shielded_write(self._key_bytes, attempt)
+        task.add_done_callback(repeat_after_timeout)
+        return task
 
     def _report_change(self) -> None:
         self._has_change = True

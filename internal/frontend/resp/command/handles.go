@@ -12,6 +12,9 @@ import (
 
 const acquireName = "roam.acquire"
 
+// maxSentAge limits the age that SENTAT states. It exceeds the retransmissions of TCP.
+const maxSentAge = time.Hour
+
 var handleCommands = []*command{
 	fencedPrefix,
 	oncePrefix,
@@ -37,7 +40,7 @@ type acquisition struct {
 	isLost bool
 }
 
-// runAcquire runs: ROAM.ACQUIRE key [GENERATION n] [IFTOKEN token [ATTEMPT client-id n]]
+// runAcquire runs: ROAM.ACQUIRE key [GENERATION n] [SENTAT unix-ms] [IFTOKEN token [ATTEMPT client-id n]]
 // [LEASE id [CHANGES] | AUTORELEASE] [GRACE ms] [ONLOSS data] [ONEXPIRY]
 func (c *client) runAcquire(arguments []string, _ requestOptions) error {
 	if err := c.CheckPipelineTime(); err != nil {
@@ -71,6 +74,12 @@ func (c *client) newAcquireCall(arguments []string) (*call, error) {
 	request.Payload, request.Key = acquire, strings.Clone(arguments[0])
 	acquire.Generation, acquire.Condition, acquire.Options = options.generation, options.condition, options.stored
 	acquire.AwaitsDelivery = true
+	if options.sentAt != 0 {
+		// The client's own time also covers a delay in the network, which the socket does not show (H24).
+		if now, isSynchronized := c.service.node.GetClusterTime(); isSynchronized {
+			acquire.MaxInputAge = min(now.Sub(time.UnixMilli(int64(min(options.sentAt, uint64(now.UnixMilli()))))), maxSentAge)
+		}
+	}
 	pending.Size = len(request.Key) + len(acquire.Options.LossData)
 	if options.reportsChanges {
 		acquire.OnChange = tracked.lease.addNotice
@@ -84,7 +93,7 @@ func (c *client) newAcquireCall(arguments []string) (*call, error) {
 }
 
 type acquireOptions struct {
-	generation               uint64
+	generation, sentAt       uint64
 	condition                clientapi.Condition
 	stored                   clientapi.TokenOptions
 	tracked                  acquisition
@@ -111,6 +120,9 @@ func parseAcquireOptions(arguments []string) (options acquireOptions, err error)
 			rest = rest[1:]
 			// The node would take 0 for no generation, and skip the check.
 			options.generation, err = parsePositiveInteger("generation", rest[0])
+		case option == "SENTAT" && len(rest) > 1:
+			rest = rest[1:]
+			options.sentAt, err = parsePositiveInteger("time of sending", rest[0])
 		case option == "IFTOKEN" && len(rest) > 1:
 			rest = rest[1:]
 			options.condition.Token, err = parseToken(rest[0])

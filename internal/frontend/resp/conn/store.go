@@ -21,5 +21,6 @@ type Store interface {
 	FindAppliedChanges(ctx context.Context, failed *node.Request, cause error) ([]record.Result, error)
 	Map() *clustermap.Map
 	PublishClientAddress(listenAddress string)
+	GetClusterTime() (now time.Time, isSynchronized bool)
 	WaitForClusterTime(ctx context.Context) (time.Time, error)
 }
