@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -229,4 +231,45 @@ func TestFailedTransactionKeepsConnectionOfGoRedis(t *testing.T) {
 		require.NoError(t, connection.Do(ctx, "ROAM.FENCED", currentToken, "INCR", "a").Err(), prefix)
 	}
 	require.ErrorIs(t, client.Get(ctx, "b").Err(), redis.Nil)
+}
+
+// stalledReader fails all reads with a timeout once isArmed is set, but only after the reply has arrived.
+type stalledReader struct {
+	*net.TCPConn
+	isArmed   *atomic.Bool
+	isStalled bool
+}
+
+func (c *stalledReader) Read(buffer []byte) (int, error) {
+	if c.isStalled {
+		return 0, os.ErrDeadlineExceeded
+	}
+	if c.isStalled = c.isArmed.Swap(false); !c.isStalled {
+		return c.TCPConn.Read(buffer)
+	}
+	// The rest of the reply stays unread, so the close resets the connection.
+	_, err := c.TCPConn.Read(buffer[:1])
+	return 0, cmp.Or(err, os.ErrDeadlineExceeded)
+}
+
+func TestSameNodeRefusesResendOfStalledGoRedis(t *testing.T) {
+	var isArmed atomic.Bool
+	client := redis.NewClient(&redis.Options{
+		Addr:        startServer(t, testcluster.Start(t, testcluster.Options{Nodes: 1}), 0, access.Policy{}).Address(),
+		ReadTimeout: testcluster.Timeout, IdentitySuffix: "read_timeout=" + testcluster.Timeout.String(),
+		Dialer: func(_ context.Context, network, address string) (net.Conn, error) {
+			dialed, err := net.Dial(network, address)
+			if err != nil {
+				return nil, err
+			}
+			return &stalledReader{TCPConn: dialed.(*net.TCPConn), isArmed: &isArmed}, nil
+		},
+	})
+	defer client.Close()
+	require.NoError(t, client.Ping(t.Context()).Err())
+	isArmed.Store(true)
+
+	require.Regexp(t, "^UNKNOWN ", client.Incr(t.Context(), "key").Err())
+
+	require.Equal(t, "1", client.Get(t.Context(), "key").Val())
 }

@@ -2,7 +2,6 @@ package faulttest
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -42,7 +41,7 @@ func TestGoRedisAtDefaultsResendsNoBlockedPipeline(t *testing.T) {
 	require.NoError(t, client.Ping(t.Context()).Err())
 	c.killTogether(victims...)
 
-	var violations []string
+	var delays []string
 	for index, pause := range pauses {
 		target.runCommand("SET", counters[index], 0)
 		pipeline := client.Pipeline()
@@ -61,12 +60,14 @@ func TestGoRedisAtDefaultsResendsNoBlockedPipeline(t *testing.T) {
 		count := target.runCommand("GET", counters[index])
 		outcome := fmt.Sprintf("with a pause of %v, the pipeline took %v, its blocked write returned %v, and the counter is %v", pause, duration, blockedWrite.Err(), count)
 		c.logEvent("%s", outcome)
-		if blockedWrite.Err() == nil || duration >= client.Options().ReadTimeout || !slices.Contains([]any{"0", "1"}, count) {
-			violations = append(violations, outcome)
+		require.Contains(t, []any{"0", "1"}, count, outcome)
+		require.Error(t, blockedWrite.Err(), outcome)
+		if duration >= client.Options().ReadTimeout {
+			delays = append(delays, outcome)
 		}
 	}
-	if len(violations) > 0 && hasMachineStalled(newIntervalSince(startedAt)) {
-		t.Skipf("a stall of the machine can explain %q", violations)
+	if len(delays) > 0 && hasMachineStalled(newIntervalSince(startedAt)) {
+		t.Skipf("the history is correct, but a stall of the machine prevented these checks: %q", delays)
 	}
-	require.Empty(t, violations)
+	require.Empty(t, delays)
 }

@@ -20,6 +20,25 @@ type ProtocolError string
 
 func (e ProtocolError) Error() string { return "Protocol error: " + string(e) }
 
+// OversizedError is a ProtocolError for a command above the limits. A Scanner can still find the end of that command.
+type OversizedError struct {
+	ProtocolError
+	// Name is that of the command, or "" if it has not arrived.
+	Name string
+}
+
+func (e *OversizedError) Unwrap() error { return e.ProtocolError }
+
+// newOversizedError describes the command at the start of input.
+func newOversizedError(input []byte, format string, arguments ...any) error {
+	const maxNameBytes = 32
+	err := &OversizedError{ProtocolError: ProtocolError(fmt.Sprintf(format, arguments...))}
+	if lines := bytes.SplitN(input[:min(len(input), 2*maxLengthDigits+maxNameBytes)], []byte(LineEnd), 4); len(lines) == 4 {
+		err.Name = string(lines[2])
+	}
+	return err
+}
+
 // span is the position of an argument, relative to the start of its command.
 type span struct{ start, end int }
 
@@ -55,7 +74,7 @@ func (p *Parser) ParseCommand(input []byte, maxBytes int) (arguments []string, s
 		case end == 0 || count <= 0:
 			return nil, end, nil
 		case count > maxArguments:
-			return nil, 0, ProtocolError(fmt.Sprintf("the command has %d arguments, and the limit is %d", count, maxArguments))
+			return nil, 0, newOversizedError(input, "the command has %d arguments, and the limit is %d", count, maxArguments)
 		}
 		p.offset, p.argumentCount, p.spans = end, int(count), p.spans[:0]
 	}
@@ -89,7 +108,7 @@ func (p *Parser) parseBulk(input []byte, maxBytes int) (isComplete bool, err err
 	case start == 0:
 		return false, nil
 	case length > int64(maxBytes-start-len(LineEnd)):
-		return false, ProtocolError(fmt.Sprintf("an argument of %d bytes exceeds the request limit of %d bytes", length, maxBytes))
+		return false, newOversizedError(input, "an argument of %d bytes exceeds the request limit of %d bytes", length, maxBytes)
 	}
 	end := start + int(length)
 	if len(input) < end+len(LineEnd) {

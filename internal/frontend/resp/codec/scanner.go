@@ -32,15 +32,24 @@ func (s *Scanner) IsBetweenCommands() bool { return s.commandBytes == 0 && len(s
 // ScanPiece takes the next piece of input.
 func (s *Scanner) ScanPiece(piece []byte) {
 	for len(piece) > 0 && !s.IsStopped {
-		size := min(len(piece), s.remainingBytes)
+		piece = piece[s.ScanCommand(piece):]
+	}
+}
+
+// ScanCommand is ScanPiece up to the end of the current command. It returns how much of piece it has taken.
+func (s *Scanner) ScanCommand(piece []byte) (consumed int) {
+	for consumed < len(piece) && !s.IsStopped {
+		size := min(len(piece)-consumed, s.remainingBytes)
 		if s.remainingBytes -= size; size == 0 {
-			size = s.scanHeader(piece)
+			size = s.scanHeader(piece[consumed:])
 		}
-		if piece = piece[size:]; s.remainingBytes == 0 && s.remainingArguments == 0 && s.commandBytes > 0 {
+		if consumed += size; s.remainingBytes == 0 && s.remainingArguments == 0 && s.commandBytes > 0 {
 			s.commandBytes = 0
 			s.CommandCount++
+			break
 		}
 	}
+	return consumed
 }
 
 func (s *Scanner) scanHeader(piece []byte) (size int) {

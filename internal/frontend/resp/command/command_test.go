@@ -155,8 +155,8 @@ func TestSizeLimitsLoseNothing(t *testing.T) {
 
 	client.SendCommands("SET b 1", "SET a "+strings.Repeat("x", 2*conn.DefaultMaxRequestBytes))
 	require.Equal(t, resptest.OKReply, client.ReceiveReply())
-	resptest.RequireErrorReply(t, client.ReceiveReply(), "ERR Protocol error: an argument of 8388608 bytes")
-	client.RequireClosed()
+	resptest.RequireErrorReply(t, client.ReceiveReply(), "ERR an argument of 8388608 bytes")
+	client.RequireReply("GET b", "1")
 
 	const httpHeader, tlsHeader, stunHeader = "POST / HTTP/1.1\r\nHost: localhost\r\n", "\x16\x03\x01", "\x00\x01"
 	for _, header := range []string{httpHeader, tlsHeader, stunHeader} {

@@ -58,6 +58,12 @@ func (c *client) RunCommand(line []string) {
 	}
 }
 
+// RefuseCommand implements conn.Handler.
+func (c *client) RefuseCommand(name string, err error) {
+	c.transaction.handleError(findCommand(name))
+	c.GetWriter().WriteError(err)
+}
+
 // findPrefixedCommand returns the command that follows the prefixes in line, even if those are invalid, or nil.
 func findPrefixedCommand(line []string) *command {
 	for {
@@ -104,6 +110,8 @@ func (c *client) checkCommand(found *command, arguments []string, options reques
 	switch {
 	case found == nil:
 		return c.rejectUnknownCommand(arguments)
+	case c.CheckLogin() != nil:
+		return c.CheckLogin()
 	case !found.acceptsCount(len(arguments)):
 		return newArityError(found.name)
 	case c.GetRole() == access.RoleNone && !found.hasFlag(allowedWithoutAuth):

@@ -71,7 +71,7 @@ func TestProtocolErrorIsNumbered(t *testing.T) {
 	client := resptest.ConnectClient(t, startSingleNode(t, conn.Config{}))
 	client.RequireReply("ROAM.UNORDERED", resptest.OKReply)
 
-	client.SendRaw(resptest.EncodeCommand("INCR", "key") + "*1\r\n$999999999\r\n")
+	client.SendRaw(resptest.EncodeCommand("INCR", "key") + "*1\r\n$invalid\r\n")
 
 	replies := receiveNumberedReplies(client, 2)
 	require.Equal(t, int64(1), replies[0])

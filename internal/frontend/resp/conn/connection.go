@@ -56,6 +56,10 @@ type Conn struct {
 	// ctx ends when no more input will be read.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// stopping ends once the connection must close between two pipelines: at a stop of the server, or at revokedAt.
+	stopping  context.Context
+	beginStop context.CancelFunc
+	revokedAt atomic.Pointer[time.Time]
 	// wake is raised when the responder has work.
 	wake    wakeup.Signal
 	handler Handler
@@ -63,6 +67,8 @@ type Conn struct {
 	link    goredis.Link
 	// burst belongs to the goroutine that reads.
 	burst burst
+	// skipped, if not nil, finds the end of an oversized command. It belongs to the same goroutine.
+	skipped *codec.Scanner
 
 	// mutex guards the fields below. The node never takes it, so it may be held
 	// during calls of the node.
@@ -122,6 +128,7 @@ func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *Conn 
 	}
 	c.pipelineShrank.L, c.Output.FlushIfLarge = &c.mutex, c.flushLargeOutput
 	c.ctx, c.cancel = context.WithCancel(server.ctx)
+	c.stopping, c.beginStop = context.WithCancel(server.stopping)
 	c.ResetRole()
 	c.handler = server.newHandler(c)
 	return c
@@ -135,7 +142,8 @@ func (c *Conn) serveClient() {
 	defer c.server.poller.removeSocket(c.socket.age)
 	defer context.AfterFunc(c.server.ctx, c.abortCalls)()
 	isServing, stopResponder := context.WithCancel(context.Background())
-	defer context.AfterFunc(c.server.stopping, func() { c.followStop(isServing) })()
+	defer c.beginStop()
+	defer context.AfterFunc(c.stopping, func() { c.followStop(isServing) })()
 	var responder sync.WaitGroup
 	responder.Go(func() { c.runResponder(isServing.Done()) })
 
@@ -183,6 +191,9 @@ func (c *Conn) runBatch(input []byte) (consumed int) {
 		c.Library.RecordInlineCommand()
 	}
 	for !c.isClosing {
+		if consumed += c.skipOversizedCommand(input[consumed:]); c.skipped != nil {
+			break
+		}
 		commands, size, err := c.parseWindow(window[:0], input[consumed:])
 		consumed += size
 		c.Library.RecordWindow(len(commands), size)
@@ -190,6 +201,9 @@ func (c *Conn) runBatch(input []byte) (consumed int) {
 		c.runWindow(commands)
 		if err != nil && !c.isClosing {
 			c.server.protocolErrors.Add(1)
+			if c.refuseOversizedCommand(err) {
+				continue
+			}
 			c.runNumbered(func() { c.GetWriter().WriteError(err) })
 			c.isClosing = true
 		}
@@ -197,7 +211,7 @@ func (c *Conn) runBatch(input []byte) (consumed int) {
 			break
 		}
 	}
-	c.hasPendingInput, c.burst.unparsed = consumed < len(input) || c.burst.held.size > 0 || c.isClosing, nil
+	c.hasPendingInput, c.burst.unparsed = consumed < len(input) || c.burst.held.size > 0 || c.skipped != nil || c.isClosing, nil
 	c.flushOutput()
 	return consumed
 }
@@ -342,7 +356,7 @@ func (c *Conn) closeStream() {
 	}
 	_ = c.socket.Conn.(interface{ CloseWrite() error }).CloseWrite()
 	lingerTime := lingerTimeout
-	if c.server.isStopping() {
+	if c.isStopping() {
 		// A stop does not wait for idle clients, which notice a close only at their next command.
 		lingerTime -= c.socket.getOutputAge()
 	}

@@ -44,6 +44,12 @@ func (s *socket) IsReset() bool {
 	return err != nil || polled[0].Revents&(unix.POLLHUP|unix.POLLERR) != 0
 }
 
+// HasLostOutput implements goredis.Peer.
+func (s *socket) HasLostOutput() (isLost bool) {
+	_ = s.raw.Control(func(descriptor uintptr) { isLost = hasLostOutput(descriptor) }) // fails only if closed, which IsDisconnected reports
+	return isLost
+}
+
 func isAcquire(request *node.Request) bool { return request.GetAction() == clientapi.Acquire }
 
 // waitForCalls waits until the pipeline may have shrunk. It also runs after the end of the input.
@@ -109,7 +115,7 @@ func (c *Conn) endIfAbandoned() {
 func (c *Conn) protectRetries(acquire *node.Acquire) {
 	acquire.IsCancelled = c.socket.IsDisconnected
 	acquire.ConnectionID, acquire.SubmittedAt = c.id, c.server.node.ReadMonotonicTime()
-	acquire.MaxInputAge = c.socket.arrival.getAcquireAge()
+	acquire.MaxInputAge = max(acquire.MaxInputAge, c.socket.arrival.getAcquireAge())
 	if time.Since(c.socket.arrival.sentAfter) > maxKernelTick {
 		acquire.MinInputAge = measureInputSilence(c.socket.age.descriptor)
 	}

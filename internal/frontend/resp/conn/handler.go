@@ -12,6 +12,8 @@ type Handler interface {
 	PrefetchKeys(commands [][]string)
 	// RunCommand writes the reply of a command, or queues a call for it. The elements of line alias the input buffer.
 	RunCommand(line []string)
+	// RefuseCommand replaces RunCommand for a command that is too large to parse. Its name is "" if unknown.
+	RefuseCommand(name string, err error)
 	GetTransaction() Transaction
 	// RecordSlowCommand precedes the reply of a call that has reached Config.SlowLogThreshold.
 	RecordSlowCommand(slow SlowCommand)

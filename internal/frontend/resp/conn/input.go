@@ -44,14 +44,14 @@ func (c *Conn) readCommands() {
 
 // appendInput appends the next piece of input, and takes the mutex.
 func (c *Conn) appendInput(input []byte, isUnfinished bool) ([]byte, error) {
-	buffer, isBetweenCommands := input[len(input):cap(input)], len(input) == 0
+	buffer, isBetweenCommands := input[len(input):cap(input)], len(input) == 0 && c.skipped == nil
 	if size, err := c.takeHeldInput(buffer); size > 0 || err != nil {
 		c.mutex.Lock()
 		return input[:len(input)+size], err
 	}
 	emptyReadCount := c.socket.emptyReadCount
 	size, err := c.readInput(buffer, isUnfinished)
-	if c.server.isStopping() && size == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+	if c.isStopping() && size == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
 		size, err = c.readUntilPipelineEnds(buffer, !isBetweenCommands)
 	}
 
@@ -68,7 +68,7 @@ func (c *Conn) appendInput(input []byte, isUnfinished bool) ([]byte, error) {
 // readInput reads once. isUnfinished means that part of a large command or
 // transaction holds memory, so that the client must not stall. A stop interrupts it with os.ErrDeadlineExceeded.
 func (c *Conn) readInput(buffer []byte, isUnfinished bool) (int, error) {
-	if c.server.isStopping() {
+	if c.isStopping() {
 		return 0, os.ErrDeadlineExceeded
 	}
 	// Little input then follows the end of a large command, and its buffer can be freed.
@@ -86,7 +86,7 @@ func (c *Conn) readInput(buffer []byte, isUnfinished bool) (int, error) {
 			return size, err
 		} else if size > 0 {
 			return size, nil
-		} else if c.server.isStopping() {
+		} else if c.isStopping() {
 			return 0, err
 		}
 	}
@@ -120,4 +120,32 @@ func (c *Conn) getMaxIdleBufferBytes() int {
 		return maxRetainedBytes
 	}
 	return initialBufferBytes
+}
+
+// refuseOversizedCommand reports whether err is that of such a command, and the connection can go on after it.
+// A close would make the client resend the earlier commands of its pipeline.
+func (c *Conn) refuseOversizedCommand(err error) bool {
+	oversized, isOversized := errors.AsType[*codec.OversizedError](err)
+	if !isOversized || c.role == access.RoleNone || c.ctx.Err() != nil {
+		return false
+	}
+	c.runNumbered(func() {
+		c.handler.RefuseCommand(oversized.Name, codec.NewError("ERR %s", string(oversized.ProtocolError)))
+	})
+	c.parser, c.skipped = codec.Parser{}, new(codec.Scanner)
+	c.applyBackpressure()
+	return true
+}
+
+// skipOversizedCommand returns how much of input belongs to a command that has been refused.
+func (c *Conn) skipOversizedCommand(input []byte) (size int) {
+	if c.skipped == nil {
+		return 0
+	}
+	if size = c.skipped.ScanCommand(input); c.skipped.IsStopped {
+		c.isClosing = true
+	} else if c.skipped.CommandCount > 0 {
+		c.skipped = nil
+	}
+	return size
 }

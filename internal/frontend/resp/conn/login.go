@@ -2,9 +2,14 @@ package conn
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
+
+var errRevoked = node.WrapUnavailable(errors.New("the password or the rights of this connection have changed; connect again"))
 
 // GetUser returns the identity of the client.
 func (c *Conn) GetUser() *access.User { return c.user }
@@ -35,6 +40,22 @@ func (c *Conn) setLogin(login access.Login) {
 		}
 		c.stopRevocation()
 	}
-	c.user, c.stopRevocation = login.User, context.AfterFunc(login.Validity, c.abortCalls)
+	c.user, c.stopRevocation = login.User, context.AfterFunc(login.Validity, c.revokeLogin)
 	c.setRole(login.GetRole())
+}
+
+// revokeLogin starts no further command, and closes the connection as a stop does. The writes
+// in progress thus get their replies, without which the client would resend them.
+func (c *Conn) revokeLogin() {
+	c.revokedAt.Store(new(time.Now()))
+	c.beginStop()
+	time.AfterFunc(abortAfter, c.abortCalls)
+}
+
+// CheckLogin returns the error of each command that follows a revocation.
+func (c *Conn) CheckLogin() error {
+	if c.revokedAt.Load() != nil {
+		return errRevoked
+	}
+	return nil
 }

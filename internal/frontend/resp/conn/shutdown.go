@@ -10,7 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
-// This file ends the connections at a planned stop (M9). Some clients resend a whole pipeline if its connection
+// This file ends the connections at a planned stop (M9), and at a revocation. Some clients resend a whole pipeline if its connection
 // closes, so a connection must close between two pipelines. The protocol does not mark those points.
 
 const (
@@ -45,7 +45,7 @@ func (s *Server) Shutdown() {
 	})
 }
 
-// followStop runs on a goroutine of its own once the server is stopping, until isServing ends.
+// followStop runs on a goroutine of its own once the connection is stopping, until isServing ends.
 func (c *Conn) followStop(isServing context.Context) {
 	c.socket.interruptReads()
 	select {
@@ -58,9 +58,9 @@ func (c *Conn) followStop(isServing context.Context) {
 	}
 }
 
-// readUntilPipelineEnds is readInput for a stopping server. It returns errStopped when the connection may close.
+// readUntilPipelineEnds is readInput for a stopping connection. It returns errStopped when the connection may close.
 func (c *Conn) readUntilPipelineEnds(buffer []byte, hasPartialCommand bool) (int, error) {
-	for c.socket.setNonblocking(); time.Since(c.server.stoppedAt) < endInputAfter; time.Sleep(stopPollInterval) {
+	for c.socket.setNonblocking(); time.Since(c.getStopTime()) < endInputAfter; time.Sleep(stopPollInterval) {
 		// The time is read first, so that a pause cannot hide a piece.
 		isPieceLate := time.Since(c.socket.largeInputAt) >= c.Library.LimitDelay(goredis.PieceTimeout)
 		if size, err := c.stream.Read(buffer); size > 0 {
@@ -87,14 +87,14 @@ func (c *Conn) checkStop() error {
 	if c.server.isStopping() && time.Since(c.server.stoppedAt) >= refuseCommandsAfter {
 		return errStopping
 	}
-	return nil
+	return c.CheckLogin()
 }
 
 // countHeldBytes returns how much of the output must wait for the end of the input. A client that lacks
 // a reply starts no further pipeline, so its input ends. One in a transaction may need the reply to continue.
 func (c *Conn) countHeldBytes() int {
 	switch {
-	case !c.server.isStopping() || c.ctx.Err() != nil || c.handler.GetTransaction().isStarted():
+	case !c.isStopping() || c.ctx.Err() != nil || c.handler.GetTransaction().isStarted():
 		return 0
 	case c.hasLargeOutput():
 		return 1
@@ -103,3 +103,13 @@ func (c *Conn) countHeldBytes() int {
 }
 
 func (s *Server) isStopping() bool { return s.stopping.Err() != nil }
+
+func (c *Conn) isStopping() bool { return c.stopping.Err() != nil }
+
+// getStopTime requires isStopping.
+func (c *Conn) getStopTime() time.Time {
+	if revokedAt := c.revokedAt.Load(); revokedAt != nil {
+		return *revokedAt
+	}
+	return c.server.stoppedAt
+}

@@ -16,3 +16,5 @@ func describeLink(uintptr) goredis.Link { return goredis.Link{} }
 
 // measureInputSilence returns 0, which is a lower bound on the age of any input.
 func measureInputSilence(int32) time.Duration { return 0 }
+
+func hasLostOutput(uintptr) bool { return false }

@@ -2,12 +2,16 @@ package conn
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // This file ends the handles whose tokens no client has received (H21). Its methods require the mutex.
+
+// overdueReplyTimeout is how long a client has to read an overdue reply, once the node no longer delays it.
+const overdueReplyTimeout = 3 * time.Second
 
 var errHandleDiscarded = fmt.Errorf("%w: the client closed its connection before the reply, so the new handle has ended", clientapi.ErrOutcomeUnknown)
 
@@ -30,9 +34,21 @@ func (c *Conn) respondWithToken(done *Call) {
 	c.unsentTokens = append(c.unsentTokens, unsentToken{handle, c.socket.acceptedBytes.Load() + int64(len(c.Output.Buffer))})
 }
 
-// abortReply ends the connection, which discards handle, unless its reply has been sent (H25). It is called without the mutex.
+// abortReply ends the commands that delay the reply with the token of handle. Only if the client then still
+// does not read that reply, it ends the connection, which discards handle (H25). It is called without the mutex.
 func (c *Conn) abortReply(handle *node.Handle) {
 	go func() {
+		c.mutex.Lock()
+		if c.dropSentTokens(); handle.IsUndelivered() {
+			if c.waits.ctx != nil {
+				c.waits.cancel()
+				c.waits.ctx = nil
+			}
+			c.cancelCalls(func(*node.Request) bool { return true })
+			c.flushNode()
+		}
+		c.mutex.Unlock()
+		time.Sleep(overdueReplyTimeout)
 		c.mutex.Lock()
 		c.dropSentTokens()
 		c.mutex.Unlock()

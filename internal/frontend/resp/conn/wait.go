@@ -19,7 +19,7 @@ func (c *Conn) RunWaitingCommand(run func(context.Context) (func(*codec.Writer),
 	c.runInBackground(func() (func(*codec.Writer), error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		defer context.AfterFunc(c.server.stopping, cancel)()
+		defer context.AfterFunc(c.stopping, cancel)()
 		return run(ctx)
 	})
 	c.pipeline.tail.isWaiting = true

@@ -16,14 +16,16 @@ import (
 // runs in its place, and the number of runs still does not exceed the number of calls.
 
 const (
-	// A pipeline counts as abandoned only from minAbandonedAge. An earlier close is no timeout.
+	// A client that may have closed only its output has abandoned a pipeline only from minAbandonedAge.
 	minAbandonedAge = minDeclaredReadTimeout
+	// minCloseDelay separates a timeout of go-redis 8 from a close of the output that follows the input at once.
+	minCloseDelay = 10 * time.Millisecond
 	// minHalfCloseStallTime is the stall after which even an earlier close of a possible client counts.
 	minHalfCloseStallTime = 500 * time.Millisecond
 	// resendWindow exceeds the back-off of go-redis, its wait for a connection, and the resent pipeline.
 	resendWindow = 10 * time.Second
-	// indexInterval is below minAbandonedAge, so that every abandoned pipeline is in the index.
-	indexInterval = minAbandonedAge / 2
+	// sweepInterval is how often a Guard that is half full frees the logs of idle connections.
+	sweepInterval = 100 * time.Millisecond
 	// closeCheckInterval is below the shortest default back-off, 8 ms.
 	closeCheckInterval = 2 * time.Millisecond
 	// maxLogLength exceeds the writes that a node starts within the default timeouts. A Guard remembers
@@ -46,6 +48,8 @@ type Peer interface {
 	IsDisconnected() bool
 	IsReset() bool
 	HasUnsentOutput() bool
+	// HasLostOutput is true if the client has closed, or is unreachable, without having received all that the kernel has got.
+	HasLostOutput() bool
 }
 
 // Guard remembers the writes of abandoned pipelines for all connections of a server. It is safe for concurrent use.
@@ -55,9 +59,9 @@ type Guard struct {
 	fingerprintCount atomic.Int64
 	// logs has keys of type *writeLog, and no values.
 	logs sync.Map
-	// indexMutex is held while index is replaced.
-	indexMutex sync.Mutex
-	index      atomic.Pointer[pipelineIndex]
+	// sweptAt is in Unix nanoseconds.
+	sweptAt atomic.Int64
+	index   pipelineIndex
 
 	hasAbandoned atomic.Bool
 	mutex        sync.Mutex
@@ -78,25 +82,8 @@ type abandonedPipeline struct {
 	expiresAt    time.Time
 }
 
-// pipelineIndex has the pipelines in progress by their first writes. A resend can arrive
-// before the connection of the original has noticed its close, so it looks for that itself.
-type pipelineIndex struct {
-	builtAt time.Time
-	buckets map[uint64]*pipelineBucket
-}
-
-type pipelineBucket struct {
-	mutex     sync.Mutex
-	checkedAt time.Time
-	logs      []*writeLog
-}
-
 // NewGuard returns an empty Guard.
-func NewGuard() *Guard {
-	g := &Guard{seed: maphash.MakeSeed()}
-	g.index.Store(new(pipelineIndex))
-	return g
-}
+func NewGuard() *Guard { return &Guard{seed: maphash.MakeSeed()} }
 
 // writeLog has the writes of a connection's current pipeline.
 type writeLog struct {
@@ -107,15 +94,20 @@ type writeLog struct {
 	isUnanswered atomic.Bool
 	// Only the connection uses these.
 	isRegistered bool
-	hash         maphash.Hash
+	// hasWrites is set once the current pipeline has logged a write.
+	hasWrites bool
+	hash      maphash.Hash
 
 	mutex                 sync.Mutex
 	startedAt, answeredAt time.Time
 	fingerprints          []uint64
 	isAbandoned           bool
+	hasEndOfInput         bool
 	// progressAt is the latest read or write. The end of the client's output counts as a close only minStallTime later.
 	progressAt   time.Time
 	minStallTime time.Duration
+
+	entry indexEntry
 }
 
 // CheckWrite precedes a write that a repeat would apply again, and returns the error with which it must not run.
@@ -130,13 +122,19 @@ func (c *Client) CheckWrite(describe func(*maphash.Hash), refusal error) error {
 		l.isRegistered = true
 		g.logs.Store(l, nil)
 	}
-	c.recordProgress()
 	l.hash.SetSeed(g.seed)
 	_, _ = l.hash.WriteString(l.host) // never fails
 	describe(&l.hash)
 	fingerprint := l.hash.Sum64()
-	g.findAbandonedPipelines(fingerprint)
-	if l.hasClientGone() {
+	g.freeIdleLogs()
+	g.index.checkPipelines(fingerprint, l)
+	if !l.hasWrites {
+		g.index.moveLog(l, fingerprint)
+	}
+	// A resend that finds l waits for this mutex, so either this call sees the close or that resend sees the write.
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if c.recordProgressLocked(!l.hasWrites); l.isAbandoned {
 		return errAbandoned
 	}
 	// A resent write is logged too, since it may be resent again.
@@ -144,26 +142,24 @@ func (c *Client) CheckWrite(describe func(*maphash.Hash), refusal error) error {
 		l.addWrite(fingerprint)
 		return errResent
 	}
-	if refusal == nil && !l.addWrite(fingerprint) {
-		return errAbandoned
+	if refusal == nil {
+		l.addWrite(fingerprint)
+		c.budget.hasRepeatableWrite = true
 	}
-	c.budget.hasRepeatableWrite = c.budget.hasRepeatableWrite || refusal == nil
 	return refusal
 }
 
-func (l *writeLog) hasClientGone() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.isAbandoned
+// recordProgress follows each read that continues a pipeline.
+func (c *Client) recordProgress() {
+	c.writes.mutex.Lock()
+	defer c.writes.mutex.Unlock()
+	c.recordProgressLocked(false)
 }
 
-// recordProgress precedes each write, and follows each read that continues a pipeline.
-// A pipeline that has waited, even unread, starts no write after its close.
-func (c *Client) recordProgress() {
+// recordProgressLocked also precedes each write. A pipeline that has waited, even unread, starts no write after its close.
+func (c *Client) recordProgressLocked(isFirstWrite bool) {
 	l, now := &c.writes, time.Now()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.minStallTime = c.getMinStallTime(); l.isRegistered && now.Sub(l.progressAt) >= minAbandonedAge {
+	if l.minStallTime = c.getMinStallTime(); l.isRegistered && (isFirstWrite || now.Sub(l.progressAt) >= closeCheckInterval) {
 		l.checkCloseLocked()
 	}
 	l.progressAt = now
@@ -182,7 +178,9 @@ func (c *Client) RecordAnswered() {
 	if l := &c.writes; l.isRegistered && l.isUnanswered.Load() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.checkCloseLocked()
+		if time.Since(l.startedAt) >= closeCheckInterval {
+			l.checkCloseLocked()
+		}
 		l.answeredAt = time.Now()
 		l.isUnanswered.Store(false)
 	}
@@ -196,16 +194,21 @@ func (c *Client) RecordEndOfInput(isReset bool) {
 	if c.certainty == possible && time.Since(l.startedAt) < minAbandonedAge {
 		l.minStallTime = minHalfCloseStallTime
 	}
-	if isReset && l.answeredAt.Sub(l.startedAt) >= minAbandonedAge && time.Since(l.answeredAt) < c.readTimeout {
+	if c.certainty == probable && time.Since(l.progressAt) >= minCloseDelay {
+		l.minStallTime = 0
+	}
+	if isReset && l.isOldEnough() {
 		l.abandonLocked()
 	}
 	l.checkCloseLocked()
+	l.hasEndOfInput = true
 }
 
 // Close frees the client's memory in its Guard.
 func (c *Client) Close() {
 	l := &c.writes
 	l.guard.logs.Delete(l)
+	l.guard.index.removeLog(l)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.freeLocked()
@@ -214,6 +217,7 @@ func (c *Client) Close() {
 func (l *writeLog) startPipeline(startedAt time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.hasWrites = false
 	if l.startedAt, l.progressAt, l.fingerprints = startedAt, startedAt, l.fingerprints[:0]; cap(l.fingerprints) > fingerprintBlockLength {
 		l.freeLocked()
 	}
@@ -224,14 +228,11 @@ func (l *writeLog) freeLocked() {
 	l.fingerprints = nil
 }
 
-// addWrite returns false if the client has gone.
-func (l *writeLog) addWrite(fingerprint uint64) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if !l.isAbandoned && (len(l.fingerprints) < cap(l.fingerprints) || l.growLocked()) {
+// addWrite requires the mutex.
+func (l *writeLog) addWrite(fingerprint uint64) {
+	if l.hasWrites = true; len(l.fingerprints) < cap(l.fingerprints) || l.growLocked() {
 		l.fingerprints = append(l.fingerprints, fingerprint)
 	}
-	return !l.isAbandoned
 }
 
 func (l *writeLog) growLocked() bool {
@@ -249,17 +250,32 @@ func (l *writeLog) growLocked() bool {
 
 func (l *writeLog) isInProgress() bool { return l.isUnanswered.Load() || l.peer.HasUnsentOutput() }
 
+// isOldEnough reports whether a close can be a timeout.
+func (l *writeLog) isOldEnough() bool {
+	return l.minStallTime == 0 || time.Since(l.startedAt) >= minAbandonedAge
+}
+
 func (l *writeLog) checkCloseLocked() {
-	if l.isAbandoned || !l.isInProgress() || time.Since(l.startedAt) < minAbandonedAge || !l.peer.IsDisconnected() {
-		return
-	}
-	if time.Since(l.progressAt) >= l.minStallTime || l.peer.IsReset() {
+	switch {
+	case l.isAbandoned || !l.isOldEnough():
+	case !l.isInProgress():
+		// The connection may still recover, so it can run further pipelines.
+		if len(l.fingerprints) > 0 && !l.hasEndOfInput && l.peer.HasLostOutput() {
+			l.rememberWritesLocked()
+		}
+	case l.peer.IsDisconnected() && (time.Since(l.progressAt) >= l.minStallTime || l.peer.IsReset()):
 		l.abandonLocked()
 	}
 }
 
 func (l *writeLog) abandonLocked() {
-	if l.isAbandoned = true; len(l.fingerprints) == 0 {
+	l.isAbandoned = true
+	l.rememberWritesLocked()
+}
+
+// rememberWritesLocked makes the Guard refuse one repeat of each logged write.
+func (l *writeLog) rememberWritesLocked() {
+	if len(l.fingerprints) == 0 {
 		return
 	}
 	g := l.guard
@@ -276,55 +292,22 @@ func (l *writeLog) abandonLocked() {
 	g.hasAbandoned.Store(true)
 }
 
-// findAbandonedPipelines checks the connections whose pipelines in progress start with the write of fingerprint.
-func (g *Guard) findAbandonedPipelines(fingerprint uint64) {
-	bucket := g.getIndex().buckets[fingerprint]
-	if bucket == nil {
+// freeIdleLogs waits until memory is short, because a client that has stalled can close at any later time.
+func (g *Guard) freeIdleLogs() {
+	if g.fingerprintCount.Load() <= maxFingerprintCount/2 {
 		return
 	}
-	bucket.mutex.Lock()
-	defer bucket.mutex.Unlock()
-	if now := time.Now(); now.Sub(bucket.checkedAt) >= closeCheckInterval {
-		bucket.checkedAt = now
-		for _, l := range bucket.logs {
-			l.mutex.Lock()
-			l.checkCloseLocked()
-			l.mutex.Unlock()
-		}
+	now, sweptAt := time.Now(), g.sweptAt.Load()
+	if now.Sub(time.Unix(0, sweptAt)).Abs() < sweepInterval || !g.sweptAt.CompareAndSwap(sweptAt, now.UnixNano()) {
+		return
 	}
-}
-
-// getIndex returns an index that is younger than indexInterval. Building it also frees the logs of idle connections.
-func (g *Guard) getIndex() *pipelineIndex {
-	if index := g.index.Load(); time.Since(index.builtAt) < indexInterval {
-		return index
-	}
-	g.indexMutex.Lock()
-	defer g.indexMutex.Unlock()
-	if index := g.index.Load(); time.Since(index.builtAt) < indexInterval {
-		return index
-	}
-	index := &pipelineIndex{builtAt: time.Now(), buckets: map[uint64]*pipelineBucket{}}
 	for key := range g.logs.Range {
-		index.addLog(key.(*writeLog))
-	}
-	g.index.Store(index)
-	return index
-}
-
-func (i *pipelineIndex) addLog(l *writeLog) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	switch {
-	case len(l.fingerprints) == 0:
-	case l.isInProgress():
-		first := l.fingerprints[0]
-		if i.buckets[first] == nil {
-			i.buckets[first] = new(pipelineBucket)
+		l := key.(*writeLog)
+		l.mutex.Lock()
+		if !l.isInProgress() && now.Sub(l.answeredAt) >= resendWindow {
+			l.freeLocked()
 		}
-		i.buckets[first].logs = append(i.buckets[first].logs, l)
-	case i.builtAt.Sub(l.answeredAt) >= resendWindow:
-		l.freeLocked()
+		l.mutex.Unlock()
 	}
 }
 

@@ -1,23 +1,27 @@
 package goredis
 
 import (
+	"errors"
 	"hash/maphash"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 type testPeer struct {
 	*Client
-	refusal                            error
-	isClosed, isReset, hasUnsentOutput bool
+	refusal                                           error
+	isClosed, isReset, hasUnsentOutput, hasLostOutput bool
 }
 
 func (p *testPeer) IsDisconnected() bool  { return p.isClosed }
 func (p *testPeer) IsReset() bool         { return p.isReset }
 func (p *testPeer) HasUnsentOutput() bool { return p.hasUnsentOutput }
+func (p *testPeer) HasLostOutput() bool   { return p.hasLostOutput }
 
 // connectPeer returns a connection that has started a pipeline.
 func connectPeer(guard *Guard, host string) *testPeer {
@@ -55,7 +59,7 @@ func TestEachAbandonedWriteRefusesOneRepeat(t *testing.T) {
 	})
 }
 
-func TestOnlySlowPipelineWithUnreadRepliesIsAbandoned(t *testing.T) {
+func TestOnlyPipelineWithUnreadRepliesIsAbandoned(t *testing.T) {
 	for name, test := range map[string]struct {
 		duration, resendDelay                time.Duration
 		isAnswered, isReset, hasUnsentOutput bool
@@ -65,7 +69,8 @@ func TestOnlySlowPipelineWithUnreadRepliesIsAbandoned(t *testing.T) {
 		"unread replies":   {duration: minAbandonedAge, isAnswered: true, isReset: true, expected: errResent},
 		"unsent replies":   {duration: minAbandonedAge, isAnswered: true, hasUnsentOutput: true, expected: errResent},
 		"answered":         {duration: minAbandonedAge, isAnswered: true},
-		"early close":      {duration: minAbandonedAge / 2},
+		"short timeout":    {duration: minAbandonedAge / 2, expected: errResent},
+		"immediate close":  {},
 		"after the window": {duration: minAbandonedAge, resendDelay: resendWindow},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -81,6 +86,54 @@ func TestOnlySlowPipelineWithUnreadRepliesIsAbandoned(t *testing.T) {
 			time.Sleep(test.resendDelay)
 
 			require.Equal(t, []error{test.expected}, connectPeer(guard, "").checkWrites("key"), name)
+		})
+	}
+}
+
+func TestResendAfterShortestTimeoutRunsOnce(t *testing.T) {
+	for _, library := range []string{"go-redis", "redis-py"} {
+		synctest.Test(t, func(t *testing.T) {
+			guard := NewGuard()
+			started, unread := connectPeer(guard, ""), connectPeer(guard, "")
+			require.NoError(t, errors.Join(started.SetLibraryName(library), unread.SetLibraryName(library)))
+			require.Equal(t, []error{nil}, started.checkWrites("started"))
+			started.isClosed, unread.isClosed = true, true
+
+			require.Equal(t, []error{errResent, nil}, connectPeer(guard, "").checkWrites("started", "unread"))
+			require.Equal(t, []error{errAbandoned}, unread.checkWrites("unread"))
+		})
+	}
+}
+
+func TestUnreadPipelineOfGoRedis8StartsNoWriteAfterShortTimeout(t *testing.T) {
+	var errs []error
+	synctest.Test(t, func(*testing.T) {
+		guard := NewGuard()
+		original := connectPeer(guard, "")
+		time.Sleep(minAbandonedAge / 2)
+		original.isClosed = true
+		errs = append(connectPeer(guard, "").checkWrites("key"), original.checkWrites("key")...)
+	})
+	knownissue.ExpectFailure(t, "K1765", func(t knownissue.T) { require.Error(t, errors.Join(errs...), "both copies have run") })
+}
+
+func TestPromptReplyThatItsClientNeverReadsIsRemembered(t *testing.T) {
+	for name, loseReply := range map[string]func(*testPeer){
+		"stalled client":  func(p *testPeer) { p.isClosed = true; p.RecordEndOfInput(true) },
+		"stalled replies": func(p *testPeer) { p.isClosed, p.hasLostOutput = true, true; p.RecordEndOfInput(false) },
+		"stalled link":    func(p *testPeer) { p.hasLostOutput = true },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			guard := NewGuard()
+			original := connectPeer(guard, "")
+			original.checkWrites("key")
+			original.RecordAnswered()
+			time.Sleep(2 * resendWindow)
+			require.Equal(t, []error{nil}, connectPeer(guard, "").checkWrites("other"))
+
+			loseReply(original)
+
+			require.Equal(t, []error{errResent, nil}, connectPeer(guard, "").checkWrites("key", "key"), name)
 		})
 	}
 }
