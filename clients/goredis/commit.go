@@ -83,8 +83,8 @@ func (e *unknownOutcomeError) Unwrap() error { return e.cause }
 // RedisError implements [redis.Error].
 func (*unknownOutcomeError) RedisError() {}
 
-var errUnprotected = &unknownOutcomeError{message: "UNKNOWN the write was sent without a request id, so it may have been applied more than once: " +
-	"RequestIDHook cannot change the commands of an AutoPipeline with FullDuplex; set FullDuplex to false"}
+// errUnprotected is for a write that has bypassed the hook on a connection that is older than the hook.
+var errUnprotected = &unknownOutcomeError{message: "UNKNOWN the write was sent without a request id, so it may have been applied more than once: " + fullDuplexAdvice}
 
 // keySet has the keys of the earlier commits of a pipeline.
 type keySet struct {

@@ -10,6 +10,7 @@ package goredis
 import (
 	"context"
 	"crypto/rand"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,11 +40,19 @@ var writeCommands = map[string]bool{
 // The hook prevents the resends that an id cannot make safe: those of ROAM.ACQUIRE and ROAM.RELEASE,
 // and of a pipeline in which a write follows another command on its key.
 //
-// An AutoPipeline with FullDuplex sends a command before it runs any hook, so each of its writes fails with UNKNOWN.
+// An AutoPipeline with FullDuplex sends a command before it runs any hook, so the hook's connections refuse to send its writes.
 type RequestIDHook struct{}
 
 // DialHook implements [redis.Hook].
-func (RequestIDHook) DialHook(next redis.DialHook) redis.DialHook { return next }
+func (RequestIDHook) DialHook(next redis.DialHook) redis.DialHook {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialed, err := next(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return guardConnection(dialed), nil
+	}
+}
 
 // ProcessHook implements [redis.Hook].
 func (RequestIDHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {

@@ -2,10 +2,12 @@ package clients
 
 import (
 	"context"
+	"crypto/rand"
 	"io"
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/roamkv/roamkv/clients/goredis"
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/frontend/resp"
+	"github.com/roamkv/roamkv/internal/testing/resptest"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -164,12 +167,40 @@ func TestHookFailsOnlyWritesOfFullDuplexAutoPipeline(t *testing.T) {
 			pipeline, err := open(options)
 			require.NoError(t, err)
 
-			if err := pipeline.Incr(t.Context(), "key").Err(); isFullDuplex {
-				require.Regexp(t, "^UNKNOWN .*set FullDuplex to false", err)
+			key := rand.Text()
+			if err := pipeline.Incr(t.Context(), key).Err(); isFullDuplex {
+				require.ErrorContains(t, err, "set FullDuplex to false")
+				require.ErrorIs(t, pipeline.Get(t.Context(), key).Err(), redis.Nil)
 			} else {
 				require.NoError(t, err)
+				require.Equal(t, "1", pipeline.Get(t.Context(), key).Val())
 			}
-			require.NoError(t, pipeline.Get(t.Context(), "key").Err())
+		}
+	}
+}
+
+// discardingConnection accepts all output.
+type discardingConnection struct{ net.Conn }
+
+func (discardingConnection) Write(data []byte) (int, error) { return len(data), nil }
+
+func TestConnectionOfHookRefusesWritesWithoutIDInPiecesOfAnySize(t *testing.T) {
+	dial := goredis.RequestIDHook{}.DialHook(func(context.Context, string, string) (net.Conn, error) { return discardingConnection{}, nil })
+	encode := resptest.EncodeCommand
+	allowed := encode("ROAM.FENCED", "set", "roam.once", "id", "set", "", encode("incr", "key")) + encode(strings.Repeat("x", 100), "incr") +
+		encode("multi") + encode("roam.once", "id", "incr", "key") + encode("incr", "key") + encode("exec")
+	for _, refused := range []string{encode("INCR", "key"), encode("roam.fenced", "7", "roam.confirmed", "del", "key")} {
+		for size := 1; size <= len(allowed); size++ {
+			connection, err := dial(t.Context(), "", "")
+			require.NoError(t, err)
+			writePieces := func(data string) (err error) {
+				for piece := range slices.Chunk([]byte(data), size) {
+					_, err = connection.Write(piece)
+				}
+				return err
+			}
+			require.NoError(t, writePieces(allowed))
+			require.ErrorContains(t, writePieces(refused), "without a request id")
 		}
 	}
 }
