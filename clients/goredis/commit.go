@@ -42,17 +42,17 @@ func (a *countingArgument) MarshalBinary() ([]byte, error) {
 
 func (a *countingArgument) String() string { return a.text }
 
-// convertError returns err, the result of the last attempt, unless an earlier attempt may have been applied regardless.
-func (c *trackedCommand) convertError(err error) (converted error, isConverted bool) {
+// findUnknownOutcome returns the error that replaces err, the result of the last attempt, if an attempt may have been applied regardless.
+func (c *trackedCommand) findUnknownOutcome(err error) error {
 	sendCount := c.name.sendCount.Load()
 	if err == nil || sendCount == 0 || sendCount == 1 && isCommandReply(err) || isReplyOfRecord(err) {
-		return err, false
+		return nil
 	}
 	unknown := &unknownOutcomeError{message: fmt.Sprint("UNKNOWN the write may have been applied, because an attempt had no reply; the last one failed with: ", err)}
 	if _, isReply := errors.AsType[redis.Error](err); !isReply {
 		unknown.cause = err
 	}
-	return unknown, true
+	return unknown
 }
 
 // isCommandReply reports whether err is a reply that cannot be that of a new connection's handshake.

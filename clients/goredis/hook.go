@@ -8,6 +8,7 @@
 package goredis
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"net"
@@ -66,8 +67,7 @@ func (RequestIDHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
 		if write.name.sendCount.Load() == 0 && (err == nil || isCommandReply(err)) {
 			return errUnprotected
 		}
-		err, _ = write.convertError(err)
-		return err
+		return cmp.Or(write.findUnknownOutcome(err), err)
 	}
 }
 
@@ -90,18 +90,17 @@ func (RequestIDHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.P
 				commits = append(commits, commit{commands[start:end], write})
 			}
 		}
-		err, hasConvertedError := next(ctx, sent), false
+		var firstUnknown error
+		err := next(ctx, sent)
 		for _, tracked := range commits {
 			for _, command := range tracked.commands {
-				if converted, isConverted := tracked.write.convertError(command.Err()); isConverted {
-					command.SetErr(converted)
-					if !hasConvertedError {
-						err, hasConvertedError = converted, true
-					}
+				if unknown := tracked.write.findUnknownOutcome(command.Err()); unknown != nil {
+					command.SetErr(unknown)
+					firstUnknown = cmp.Or(firstUnknown, unknown)
 				}
 			}
 		}
-		return err
+		return cmp.Or(firstUnknown, err)
 	}
 }
 
