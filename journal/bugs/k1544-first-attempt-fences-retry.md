@@ -7,4 +7,4 @@ State: fixed
 - **Cause.** All attempts have the same generation, and the node cannot see that the network has delayed one.
 - **Fix.** Both clients send the new option `SENTAT` with an own generation. The node takes it as the age of the input, so that H24 refuses the old attempt. An `ATTEMPT` without `IFTOKEN` would have needed a new format.
 - **Cost.** An own generation needs a node of this release. As all of H24, it does not work in format 5, and leaves [K1618](k1618-quickly-abandoned-acquire-fences-retry.md).
-- **Test.** `test_delayed_attempt_with_own_generation_does_not_fence_its_retry`, and its equivalent in Node.js.
+- **Test.** `TestAcquireThatWasSentBeforeItsRetryYieldsToIt`, `test_delayed_attempt_with_own_generation_does_not_fence_its_retry`, and its equivalent in Node.js.

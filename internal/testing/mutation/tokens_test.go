@@ -64,7 +64,11 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H23 an acquire has no age", "resp.TestAcquiresCarryTheirAgeAfterPause",
-		skipStatement("frontend/resp", "acquire.MaxInputAge = c.socket.arrival.getAcquireAge()"),
+		skipStatement("frontend/resp", "acquire.MaxInputAge = max(acquire.MaxInputAge, c.socket.arrival.getAcquireAge())"),
+	},
+	{
+		"H23 SENTAT is ignored", "resp.TestAcquireThatWasSentBeforeItsRetryYieldsToIt",
+		forceFalse("frontend/resp", "options.sentAt != 0"),
 	},
 	{
 		"H23 a close stays behind a full receive buffer", "resp.TestLongPauseDropsCommandsOfClosedConnections",

@@ -2,6 +2,7 @@ package conn
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -106,4 +107,20 @@ func TestExpiryEventAfterDiscardHasTokenOfHolder(t *testing.T) {
 	holder.RequireReply("PEXPIRE key 100", int64(1))
 
 	require.Equal(t, []any{[]any{"key", token, "expired", ""}}, holder.CallCommand("ROAM.EVENTS 0"))
+}
+
+// H23
+func TestAcquireThatWasSentBeforeItsRetryYieldsToIt(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Settings: testcluster.LongLease})
+	server := startServer(t, cluster, 0, Config{})
+	delayed, retry := resptest.ConnectClient(t, server), resptest.ConnectClient(t, server)
+	now, err := cluster.Node(0).ClusterTime(t.Context())
+	require.NoError(t, err)
+	sentAt := fmt.Sprint(" SENTAT ", now.Add(-time.Minute).UnixMilli())
+	token := retry.CallForString("ROAM.ACQUIRE key GENERATION 1")
+
+	delayed.RequireError("ROAM.ACQUIRE key GENERATION 1"+sentAt, "TRYAGAIN")
+
+	retry.RequireReply("ROAM.FENCED "+token+" INCR key", int64(1))
+	delayed.CallForString("ROAM.ACQUIRE key GENERATION 2" + sentAt)
 }
