@@ -219,10 +219,7 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 			return nil, errors.Join(fmt.Errorf("listen for HTTP: %w", err), s.Close())
 		}
 	}
-	// Close does not wait for these, because a read of a hung file system cannot be cancelled.
-	go policy.PasswordFile.FollowChanges(reloadContext)
-	go policy.ReadOnlyPasswordFile.FollowChanges(reloadContext)
-	go policy.UsersFile.FollowChanges(reloadContext)
+	policy.FollowPasswords(reloadContext)
 	internal := node.From(embedded)
 	s.collector = admin.NewCollector(adminConfig, internal)
 	statusURL := buildURL(config.advertiseAddress(s.HTTPAddress(), policy, internal), policy.UsesTLS())

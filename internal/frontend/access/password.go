@@ -35,6 +35,10 @@ func readPasswords(path string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parsePasswordFile(path, content)
+}
+
+func parsePasswordFile(path string, content []byte) ([]string, error) {
 	lines := strings.FieldsFunc(string(content), func(character rune) bool { return character == '\r' || character == '\n' })
 	lines = slices.DeleteFunc(lines, func(line string) bool { return strings.TrimSpace(line) == "" })
 	switch {

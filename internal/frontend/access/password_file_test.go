@@ -18,8 +18,9 @@ func TestPasswordsOverlapDuringRotation(t *testing.T) {
 		path := writePasswordFile(t, oldPassword)
 		file, err := access.LoadPasswordFile(path, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
-		go file.FollowChanges(t.Context())
 		policy := access.Policy{PasswordFile: file, ReadOnlyPassword: readOnlyPassword}
+		policy.FollowPasswords(t.Context())
+		time.Sleep(250 * time.Millisecond) // so that each step ends between two reloads
 		for _, step := range []struct {
 			content         string
 			expectedOldRole access.Role
@@ -28,7 +29,8 @@ func TestPasswordsOverlapDuringRotation(t *testing.T) {
 			{oldPassword + "\n" + newPassword, access.RoleAdmin, true},
 			{"", access.RoleAdmin, false},
 			{"short", access.RoleAdmin, false},
-			{newPassword + "\n" + readOnlyPassword, access.RoleNone, true},
+			{newPassword + "\n" + readOnlyPassword, access.RoleAdmin, false},
+			{newPassword, access.RoleNone, true},
 		} {
 			require.NoError(t, os.WriteFile(path, []byte(step.content), 0o600))
 			time.Sleep(time.Second) // of the simulated clock

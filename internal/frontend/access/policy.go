@@ -4,6 +4,7 @@ package access
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
@@ -58,25 +59,19 @@ func (p Policy) Authenticate(name, password string) Login {
 	if named := findCredential(p.UsersFile.getTable().byName[cmp.Or(name, defaultUserName)], password); named != nil {
 		return named.Login
 	}
-	user := p.findBuiltInUser(password)
-	return Login{user, user.ctx}
-}
-
-func (p Policy) findBuiltInUser(password string) *User {
 	switch {
 	case !p.RequiresPassword():
-		return adminUser
+		return Login{adminUser, adminUser.ctx}
 	case password == "":
-		return anonymousUser
+		return Login{anonymousUser, anonymousUser.ctx}
 	}
-	readWrite, readOnly, _ := p.listPasswords() // the previous passwords stay in use
-	switch isReadWrite, isReadOnly := matchPassword(readWrite, password), matchPassword(readOnly, password); {
-	case isReadOnly: // a reload can put one password in both lists
-		return readOnlyUser
-	case isReadWrite:
-		return adminUser
+	switch readWrite, readOnly := matchPassword(p.Password, p.PasswordFile, password), matchPassword(p.ReadOnlyPassword, p.ReadOnlyPasswordFile, password); {
+	case readOnly != nil:
+		return Login{readOnlyUser, readOnly}
+	case readWrite != nil:
+		return Login{adminUser, readWrite}
 	}
-	return anonymousUser
+	return Login{anonymousUser, anonymousUser.ctx}
 }
 
 func (p Policy) listPasswords() (readWrite, readOnly []string, reloadErr error) {
@@ -91,14 +86,14 @@ func (p Policy) listPasswords() (readWrite, readOnly []string, reloadErr error) 
 	return readWrite, readOnly, reloadErr
 }
 
-// matchPassword compares digests, so that not even the length leaks.
-func matchPassword(accepted []string, actual string) bool {
-	matchCount, actualDigest := 0, sha256.Sum256([]byte(actual))
-	for _, expected := range accepted {
-		expectedDigest := sha256.Sum256([]byte(expected))
-		matchCount += subtle.ConstantTimeCompare(expectedDigest[:], actualDigest[:])
+// matchPassword returns the Login.Validity of actual, or nil if that is neither fixed nor in file.
+// It compares digests, so that not even the length leaks.
+func matchPassword(fixed string, file *PasswordFile, actual string) context.Context {
+	validity, fixedDigest, actualDigest := file.findValidity(actual), sha256.Sum256([]byte(fixed)), sha256.Sum256([]byte(actual))
+	if subtle.ConstantTimeCompare(fixedDigest[:], actualDigest[:]) == 1 {
+		return context.Background()
 	}
-	return matchCount > 0
+	return validity
 }
 
 // InspectFiles returns the number of accepted passwords, the expiry of the certificate
@@ -123,11 +118,16 @@ func (p Policy) validateSettings() error {
 		return errors.New("TLS requires both a certificate file and a key file")
 	}
 	readWrite, readOnly, _ := p.listPasswords() // the previous passwords stay in use
+	return checkDistinctPasswords(readWrite, readOnly, p.UsersFile.getTable().passwords)
+}
+
+// checkDistinctPasswords takes the passwords of the two roles that need no user name, and those of the named users.
+func checkDistinctPasswords(readWrite, readOnly, named []string) error {
 	if slices.ContainsFunc(readWrite, func(password string) bool { return slices.Contains(readOnly, password) }) {
 		return errors.New("the password and the read-only password must differ")
 	}
 	shared := slices.Concat(readWrite, readOnly)
-	if slices.ContainsFunc(p.UsersFile.getTable().passwords, func(password string) bool { return slices.Contains(shared, password) }) {
+	if slices.ContainsFunc(named, func(password string) bool { return slices.Contains(shared, password) }) {
 		return errors.New("the passwords of the users file must differ from the password and the read-only password, which need no user name")
 	}
 	return nil

@@ -27,7 +27,7 @@ type rights struct {
 	scope clientapi.KeyScope
 }
 
-// The users of the clients that are not in a users file. They are never revoked.
+// The users of the clients that are not in a users file. They are never revoked, but their passwords can be.
 var (
 	anonymousUser = newBuiltInUser(RoleNone)
 	readOnlyUser  = newBuiltInUser(RoleReadOnly)

@@ -2,16 +2,12 @@ package access
 
 import (
 	"bytes"
-	"context"
 	"log/slog"
+	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/support/textfile"
 )
-
-// settleDelay separates two reads that must agree, so that a partly written file revokes nobody.
-const settleDelay = 100 * time.Millisecond
 
 // UsersFile holds the users of a file. It is safe for concurrent use. A nil UsersFile has no users.
 type UsersFile struct {
@@ -40,7 +36,7 @@ func LoadUsersFile(path string, logger *slog.Logger) (*UsersFile, error) {
 	}
 	file := &UsersFile{path: path, logger: logger, minBytes: 1}
 	file.current.Store(new(userTable))
-	if err := file.applyContent(content); err != nil {
+	if err := file.applyContent(content, nil); err != nil {
 		return nil, err
 	}
 	file.minBytes = findMinLength(file.getTable().passwords)
@@ -54,9 +50,9 @@ func (f *UsersFile) getTable() *userTable {
 	return f.current.Load()
 }
 
-// applyContent changes nothing if content is invalid.
-func (f *UsersFile) applyContent(content []byte) error {
-	entries, err := parseUsers(f.path, content, f.minBytes)
+// applyContent changes nothing if content is invalid, or has one of sharedPasswords.
+func (f *UsersFile) applyContent(content []byte, sharedPasswords []string) error {
+	entries, err := parseUsers(f.path, content, f.minBytes, sharedPasswords)
 	if err != nil {
 		return err
 	}
@@ -72,22 +68,17 @@ func (f *UsersFile) applyContent(content []byte) error {
 	return nil
 }
 
-// FollowChanges reloads the file periodically until ctx ends.
-func (f *UsersFile) FollowChanges(ctx context.Context) {
-	if f != nil {
-		reloadPeriodically(ctx, f.reload)
-	}
-}
-
-func (f *UsersFile) reload() {
+func (f *UsersFile) reload(reloader *passwordReloader) {
 	previous := *f.current.Load()
 	content, err := textfile.Read(f.path)
 	if err == nil && !bytes.Equal(content, previous.content) {
-		time.Sleep(settleDelay)
-		if settled, readErr := textfile.Read(f.path); readErr != nil || !bytes.Equal(settled, content) {
+		if !isSettled(f.path, content) {
 			return
 		}
-		if err = f.applyContent(content); err == nil {
+		reloader.mutex.Lock()
+		readWrite, readOnly, _ := reloader.listPasswords() // the previous passwords stay in use
+		err = f.applyContent(content, slices.Concat(readWrite, readOnly))
+		if reloader.mutex.Unlock(); err == nil {
 			f.logger.Info("reloaded the users", "file", f.path, "count", len(f.getTable().byName))
 			return
 		}

@@ -43,7 +43,7 @@ type userEntry struct {
 	rights
 }
 
-func parseUsers(path string, content []byte, minBytes int) (entries []userEntry, err error) {
+func parseUsers(path string, content []byte, minBytes int, sharedPasswords []string) (entries []userEntry, err error) {
 	if len(bytes.TrimSpace(content)) == 0 {
 		return nil, fmt.Errorf("%s is empty; a file without users needs a comment", path)
 	}
@@ -59,6 +59,9 @@ func parseUsers(path string, content []byte, minBytes int) (entries []userEntry,
 		entry := userEntry{name: name}
 		if setting, err := entry.parseTable(tables[name], minBytes); err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", path, findLine(content, name, setting), err)
+		}
+		if err := checkDistinctPasswords(sharedPasswords, nil, entry.passwords); err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", path, findLine(content, name, "password"), err)
 		}
 		entries = append(entries, entry)
 	}

@@ -11,26 +11,48 @@ import (
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
-// userKey is the context key of a request's *access.User.
-type userKey struct{}
+// loginKey is the context key of a request's access.Login.
+type loginKey struct{}
 
-func getUser(request *http.Request) *access.User {
-	return request.Context().Value(userKey{}).(*access.User)
+func getLogin(request *http.Request) access.Login {
+	return request.Context().Value(loginKey{}).(access.Login)
+}
+
+func getUser(request *http.Request) *access.User { return getLogin(request).User }
+
+// checkLogin follows a wait of request. The error is retryable, since the user may have kept the rights that it needs.
+func checkLogin(request *http.Request) error {
+	if getLogin(request).Validity.Err() != nil {
+		return newError(CodeUnavailable, "the user has lost rights or its password during the request")
+	}
+	return nil
+}
+
+// serveWhileValid ends the request and its connection with login, so that no long poll, body or reply outlasts a revocation.
+func serveWhileValid(login access.Login, next http.Handler, writer http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithCancel(context.WithValue(request.Context(), loginKey{}, login))
+	defer cancel()
+	defer context.AfterFunc(login.Validity, func() {
+		_ = getSocketOfRequest(request).Close() // fails only if it is closed
+		cancel()
+	})()
+	next.ServeHTTP(writer, request.WithContext(ctx))
 }
 
 // authenticate accepts basic authentication, or a password alone as a bearer token.
-func (s *Server) authenticate(request *http.Request) *access.User {
+func (s *Server) authenticate(request *http.Request) access.Login {
 	name, password, isBasic := request.BasicAuth()
 	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); !isBasic && strings.EqualFold(scheme, "Bearer") {
 		password = token
 	}
-	return s.config.Access.Authenticate(name, password).User
+	return s.config.Access.Authenticate(name, password)
 }
 
 // requireRole also checks the parameter key, whatever the endpoint.
 func (s *Server) requireRole(required access.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		user := s.authenticate(request)
+		login := s.authenticate(request)
+		user := login.User
 		switch role := user.GetRole(); {
 		case role == access.RoleNone:
 			writer.Header().Set("WWW-Authenticate", `Basic realm="roamkv", charset="UTF-8"`)
@@ -43,7 +65,7 @@ func (s *Server) requireRole(required access.Role, next http.Handler) http.Handl
 				writeError(writer, err)
 				return
 			}
-			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), userKey{}, user)))
+			serveWhileValid(login, next, writer, request)
 		}
 	})
 }

@@ -97,6 +97,9 @@ func (s *Server) withBody(reserve inputReserver, maxBytes int, serve func(reques
 		} else if err != nil {
 			return nil, newError(CodeInvalid, "read the body, of at most %d bytes: %v", maxBytes, err)
 		}
+		if err := checkLogin(request); err != nil {
+			return nil, err
+		}
 		return serve(request, body.Bytes())
 	}
 }

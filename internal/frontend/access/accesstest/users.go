@@ -25,6 +25,7 @@ func FollowUsers(t testing.TB, content string) (policy access.Policy, path strin
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	file, err := access.LoadUsersFile(path, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	go file.FollowChanges(t.Context())
-	return access.Policy{UsersFile: file}, path
+	policy = access.Policy{UsersFile: file}
+	policy.FollowPasswords(t.Context())
+	return policy, path
 }

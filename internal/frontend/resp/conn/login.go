@@ -35,7 +35,7 @@ func (c *Conn) ResetRole() { c.setLogin(c.server.config.Access.Authenticate("", 
 // waiting commands and the handles that the client has started with its former rights.
 func (c *Conn) setLogin(login access.Login) {
 	if c.stopRevocation != nil {
-		if c.user != login.User && c.user.GetName() != "" {
+		if c.user != login.User && c.GetRole() != access.RoleNone {
 			c.WaitUntilIdle() // No command of the previous user outlasts its revocation.
 		}
 		c.stopRevocation()
