@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -19,8 +20,8 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster for development",
-		Long: `Run a cluster of real processes on 127.0.0.1, without passwords, until interrupted.
-On Linux, it accepts only clients of the current user and root.
+		Long: `Run a cluster of real processes on 127.0.0.1 until interrupted. On Linux, it needs no password, and
+accepts only clients of the current user and root. Elsewhere it generates a password, and prints how to use it.
 Once it is ready, cluster.json in the data directory describes each node, with the
 command that restarts it. A node that dies is not restarted.`,
 		Args: cobra.NoArgs,
@@ -29,8 +30,8 @@ command that restarts it. A node that dies is not restarted.`,
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !*allowsAllUsers {
 			err := daemon.CheckSameUserSupport()
-			if config.SameUserOnly = err == nil; err != nil {
-				command.PrintErrln("Every local user can read and write this cluster, because", err)
+			if config.SameUserOnly, config.RequiresPassword = err == nil, err != nil; err != nil {
+				command.PrintErrln("Without --all-users, this cluster requires a password, because", err)
 			}
 		}
 		return runDevCluster(command, config)
@@ -89,6 +90,10 @@ func printDevCluster(output io.Writer, cluster *devcluster.Cluster, config devcl
 		fmt.Fprintln(output, "\nA single node keeps only one copy of each record.")
 	}
 	fmt.Fprintf(output, "\nThe cluster is ready, and described in %s. Stop it with Ctrl-C. Try:\n", escapeText(cluster.ManifestPath()))
+	if path := cluster.Manifest.PasswordFile; path != "" {
+		fmt.Fprintf(output, "  export ROAMKV_PASSWORD_FILE='%s'\n", strings.ReplaceAll(escapeText(path), "'", `'\''`))
+		fmt.Fprintln(output, `  export REDISCLI_AUTH=$(cat "$ROAMKV_PASSWORD_FILE")`)
+	}
 	switch {
 	case config.Standby:
 		fmt.Fprintf(output, "  roamkv mirror SOURCE --address %s\n", nodes[0].HTTPAddress)

@@ -5,6 +5,7 @@
 //
 //	cluster.json   the running nodes, once all are ready
 //	credentials/   shared by the nodes
+//	password       shared by the nodes, if Config.RequiresPassword is set
 //	node-count     written once the cluster has been created
 //	node-N/        a node's data directory
 //	node-N.log     its log
@@ -21,6 +22,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/support/freeport"
 )
@@ -52,6 +54,8 @@ type Config struct {
 	Standby       bool
 	// SameUserOnly keeps other local users out, although the nodes have no password.
 	SameUserOnly bool
+	// RequiresPassword keeps them out with a generated password, which only this user can read.
+	RequiresPassword bool
 	// OnExit is called when a node's process ends, other than by Stop.
 	OnExit func(node Node, state *os.ProcessState)
 }
@@ -59,6 +63,8 @@ type Config struct {
 // Manifest is the content of cluster.json.
 type Manifest struct {
 	Nodes []Node `json:"nodes"`
+	// PasswordFile is empty unless the nodes require a password.
+	PasswordFile string `json:"password_file,omitempty"`
 }
 
 // Node describes one node's process.
@@ -81,6 +87,7 @@ type Cluster struct {
 	config    Config
 	lock      *flock.Flock
 	processes *processGroup
+	password  string
 }
 
 // Validate checks the node count and the ports' range.
@@ -112,7 +119,7 @@ func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
 	return c, nil
 }
 
-func (c *Cluster) startNodes(ctx context.Context) error {
+func (c *Cluster) startNodes(ctx context.Context) (err error) {
 	for index := range c.config.NodeCount {
 		c.Manifest.Nodes = append(c.Manifest.Nodes, c.config.describeNode(index))
 	}
@@ -121,6 +128,12 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	}
 	if err := c.config.createCluster(c.Manifest.Nodes); err != nil {
 		return err
+	}
+	if c.config.RequiresPassword {
+		c.Manifest.PasswordFile = c.config.getPasswordPath()
+		if c.password, err = access.LoadOrGeneratePassword(c.Manifest.PasswordFile); err != nil {
+			return err
+		}
 	}
 	for index := range c.Manifest.Nodes {
 		if err := c.processes.startNode(&c.Manifest.Nodes[index]); err != nil {
@@ -155,7 +168,7 @@ func (c *Cluster) removeManifest() error { return os.RemoveAll(c.ManifestPath())
 // waitUntilHealthy waits for more than readiness, so that a node may be killed
 // as soon as cluster.json exists.
 func (c *Cluster) waitUntilHealthy(ctx context.Context, node Node) error {
-	client, err := admin.NewClient(admin.ClientConfig{Address: node.HTTPAddress})
+	client, err := admin.NewClient(admin.ClientConfig{Address: node.HTTPAddress, Password: c.password})
 	if err != nil {
 		return err
 	}
@@ -181,6 +194,8 @@ func (c *Cluster) waitUntilHealthy(ctx context.Context, node Node) error {
 	}
 }
 
+func (c Config) getPasswordPath() string { return filepath.Join(c.Directory, "password") }
+
 func (c Config) formatAddress(portOffset int) string {
 	return freeport.FormatAddress(c.BasePort + portOffset)
 }
@@ -205,7 +220,11 @@ func (c Config) describeNode(index int) Node {
 		"--listen-address", node.PeerAddress,
 		"--client-address", node.ClientAddress,
 		"--http-address", node.HTTPAddress,
-		"--no-password",
+	}
+	if c.RequiresPassword {
+		node.Command = append(node.Command, "--password-file", c.getPasswordPath())
+	} else {
+		node.Command = append(node.Command, "--no-password")
 	}
 	if c.SameUserOnly {
 		node.Command = append(node.Command, "--same-user-only")
