@@ -147,7 +147,9 @@ func (c *Client) DeleteRecord(ctx context.Context, query url.Values) (Record, er
 
 func callEndpoint[T any](ctx context.Context, c *Client, method, path string, query url.Values, body string) (T, error) {
 	index := c.baseIndex.Load()
-	result, err := callNode[T](ctx, c, &c.bases[index], method, path, query, body)
+	callCtx, stopWatching := c.watchNode(ctx, index)
+	defer stopWatching()
+	result, err := callNode[T](callCtx, c, &c.bases[index], method, path, query, body)
 	if failure, found := errors.AsType[*Error](err); found && failure.IsRetryable() && (ctx.Err() == nil || hasTimedOut(ctx)) {
 		c.baseIndex.CompareAndSwap(index, (index+1)%int32(len(c.bases)))
 	}
