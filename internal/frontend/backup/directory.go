@@ -151,14 +151,21 @@ func adviseNewDirectory(err error) error {
 // checkFiles returns an error if a listed file is missing or has a wrong size.
 func (m *manifest) checkFiles(directory string) error {
 	for name, expectedByteCount := range m.listFiles() {
-		path := filepath.Join(directory, name)
-		info, err := os.Stat(path)
-		if err == nil {
-			err = m.checkSize(name, info.Size(), expectedByteCount)
+		if err := m.checkFile(directory, name, expectedByteCount); err != nil {
+			return adviseNewDirectory(err)
 		}
-		if err != nil {
-			return adviseNewDirectory(describeFileError(path, err))
-		}
+	}
+	return nil
+}
+
+func (m *manifest) checkFile(directory, name string, expectedByteCount int64) error {
+	path := filepath.Join(directory, name)
+	info, err := os.Stat(path)
+	if err == nil {
+		err = m.checkSize(name, info.Size(), expectedByteCount)
+	}
+	if err != nil {
+		return describeFileError(path, err)
 	}
 	return nil
 }
@@ -190,7 +197,7 @@ func removeUnlistedFiles(directory string, m *manifest, pendingName string) erro
 	for _, entry := range entries {
 		name := entry.Name()
 		_, isListed := sizes[name]
-		if (dataFileName.MatchString(name) || temporaryFileName.MatchString(name)) && !isListed && name != pendingName {
+		if (m.mayHaveCreated(name) || temporaryFileName.MatchString(name)) && !isListed && name != pendingName {
 			err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
 		}
 	}

@@ -321,6 +321,24 @@ func TestRunningFollowerNoticesMissingFile(t *testing.T) {
 	}
 }
 
+// K1771
+func TestRunningFollowerNoticesTruncationDespiteLaterWrites(t *testing.T) {
+	d := newHistory(t)
+	require.NoError(t, os.Truncate(d.writer.segment.file.Name(), d.writer.segment.offset/2))
+	d.writeChanges(makeChange(431, "c", "later"))
+	d.writer.filesCheckedAt = d.writer.filesCheckedAt.Add(-fileCheckInterval)
+	require.ErrorIs(t, d.writer.SavePosition(t.Context(), d.writer.manifest.Position), ErrDamaged)
+}
+
+// K1772
+func TestFollowerKeepsBackupThatIsNamedByDate(t *testing.T) {
+	d := newHistory(t)
+	path := filepath.Join(d.path, "full-20270110")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	d.restart()
+	require.FileExists(t, path)
+}
+
 // partialWriter writes half of its input, and fails.
 type partialWriter struct{ io.Writer }
 

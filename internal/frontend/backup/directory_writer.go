@@ -107,8 +107,9 @@ func (w *directoryWriter) beginFull() error {
 	return w.endSegment()
 }
 
+// createFile appends, so that a file which is truncated meanwhile stays too short. A write at its former offset would hide that.
 func (w *directoryWriter) createFile(name string) (*os.File, error) {
-	file, err := os.OpenFile(filepath.Join(w.path, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(filepath.Join(w.path, name), os.O_WRONLY|os.O_APPEND|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -132,8 +133,11 @@ func (w *directoryWriter) CopyRecords(ctx context.Context, initial admin.Terms) 
 	if err != nil {
 		return err
 	}
-	if full.Summary, err = exportCluster(ctx, w.source, terms, file, ignoreProgress); err == nil {
-		full.Bytes, err = file.Seek(0, io.SeekCurrent)
+	output := &countingWriter{output: file}
+	if full.Summary, err = exportCluster(ctx, w.source, terms, output, ignoreProgress); err == nil {
+		full.Bytes = output.byteCount
+		// This precedes the pruning of the files that it replaces.
+		err = new(manifest).checkFile(w.path, full.getName(), full.Bytes)
 	}
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
@@ -143,6 +147,17 @@ func (w *directoryWriter) CopyRecords(ctx context.Context, initial admin.Terms) 
 	defer w.mutex.Unlock()
 	w.pendingFull = full
 	return nil
+}
+
+type countingWriter struct {
+	output    io.Writer
+	byteCount int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	size, err := w.output.Write(data)
+	w.byteCount += int64(size)
+	return size, err
 }
 
 // WriteChanges implements Sink.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/support/durablefile"
@@ -30,6 +31,8 @@ const (
 	segmentPrefix = "changes-"
 
 	maxManifestBytes = 64 << 20
+	// maxUnsavedNumbers bounds the files that a follower creates between two manifests. It is far below any date, such as 20270110.
+	maxUnsavedNumbers = 1_000_000
 	// maxNormalLag is the lag above which a time counts as an interruption.
 	maxNormalLag = 10 * time.Second
 )
@@ -39,7 +42,7 @@ var (
 	segmentFormat  = fileFormat{"roamkv changes\n", 1, backupFormat.maxBlockBytes}
 
 	// dataFileName matches the full backups and the segments, and temporaryFileName the next manifest.
-	dataFileName      = regexp.MustCompile(`^(` + fullPrefix + `|` + segmentPrefix + `)[0-9]{8,}$`)
+	dataFileName      = regexp.MustCompile(`^(` + fullPrefix + `|` + segmentPrefix + `)([0-9]{8,})$`)
 	temporaryFileName = regexp.MustCompile(`^\.` + manifestName + `[0-9]+$`)
 )
 
@@ -160,6 +163,16 @@ func (m *manifest) listFiles() map[string]int64 {
 		}
 	}
 	return sizes
+}
+
+// mayHaveCreated reports whether name is that of a data file whose number the follower of m can have reached.
+func (m *manifest) mayHaveCreated(name string) bool {
+	match := dataFileName.FindStringSubmatch(name)
+	if match == nil {
+		return false
+	}
+	number, err := strconv.ParseUint(match[2], 10, 64)
+	return err == nil && number <= m.LastNumber+maxUnsavedNumbers
 }
 
 // getLastSegmentName returns the only file that may be longer than the manifest says, or "".
