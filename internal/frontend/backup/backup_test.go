@@ -19,6 +19,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/backup"
 	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
@@ -139,6 +140,32 @@ func TestTokensRiseAboveThoseIssuedAfterTheBackup(t *testing.T) {
 	require.Greater(t, must(target.Acquire(ctx, "key"))(t).Token(), oldToken)
 	require.Greater(t, must(target.Lock(ctx, "key", "lock", "worker", time.Hour))(t).Token, oldLock.Token)
 	require.Greater(t, createBackup(t, target, backuptest.IgnoreProgress).Summary.TokenFloor, file.Summary.TokenFloor)
+}
+
+// K1774
+func TestClusterThatWasCreatedFirstExceedsTokensOfEarlierRestore(t *testing.T) {
+	t.Parallel()
+	source := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
+	require.NoError(t, source.Set(t.Context(), "key", "value"))
+	file := createBackup(t, source, backuptest.IgnoreProgress)
+	spare := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.FormatID()).Node(0)
+	waitForNextTerms := func(served *roamkv.Node) {
+		highestTerm := node.From(served).Map().FindHighestHomeTerm()
+		require.Eventually(t, func() bool {
+			now, _ := node.From(spare).GetClusterTime()
+			return min(clustermap.Ceiling(0).GetTerm(time.Now()), clustermap.Ceiling(0).GetTerm(now)) > highestTerm
+		}, testcluster.Timeout, time.Millisecond)
+	}
+	waitForNextTerms(spare)
+	first := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.FormatID()).Node(0)
+	restoreBackup(t, file, first)
+	firstLock := must(first.Lock(t.Context(), "key", "lock", "worker", time.Hour))(t)
+	firstToken := must(first.Acquire(t.Context(), "key"))(t).Token()
+	waitForNextTerms(first)
+
+	restoreBackup(t, file, spare)
+	require.Greater(t, must(spare.Lock(t.Context(), "key", "lock", "worker", time.Hour))(t).Token, firstLock.Token)
+	require.Greater(t, must(spare.Acquire(t.Context(), "key"))(t).Token(), firstToken)
 }
 
 // K10: the first cluster changes its homes more often than the backup's age allowed.

@@ -27,7 +27,7 @@ func FormatWideBackupID(tokenFloor uint64, startedAt time.Time, digest uint32) s
 	return fmt.Sprintf(wideBackupIDFormat, tokenFloor>>WideCounterBits, uint32(startedAt.Unix()/60), digest)
 }
 
-// ParseBackupID accepts both forms. A backup without a ceiling gets the lowest that was above its floor when it began.
+// ParseBackupID accepts both forms. A backup without a ceiling gets that of deriveWideCeiling.
 func ParseBackupID(text string) (BackupOrigin, error) {
 	var floorTerm, second uint64
 	var digest uint32
@@ -40,7 +40,20 @@ func ParseBackupID(text string) (BackupOrigin, error) {
 		return BackupOrigin{floorTerm << CounterBits, Ceiling(second)}, nil
 	case matches(wideBackupIDFormat, WideCounterBits):
 		tokenFloor := floorTerm << WideCounterBits
-		return BackupOrigin{tokenFloor, Ceiling(0).RaiseTo(tokenFloor>>CounterBits, time.Unix(60*int64(second), 0))}, nil
+		return BackupOrigin{tokenFloor, deriveWideCeiling(tokenFloor, time.Unix(60*int64(second), 0))}, nil
 	}
 	return BackupOrigin{}, fmt.Errorf("%q is not a backup id; 'roamkv restore --check' prints it", text)
+}
+
+// wideCeilingTime precedes every backup, and wideCeilingStep is 65,536 terms of a cluster without a ceiling.
+var wideCeilingTime = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+const wideCeilingStep = 1 << (16 + WideCounterBits - CounterBits)
+
+// deriveWideCeiling returns a ceiling that was above tokenFloor at startedAt. The backups of one cluster must share it, although
+// their floors and times differ. So it rounds the floor up, with steps that a round floor is halfway between, and takes a fixed time.
+func deriveWideCeiling(tokenFloor uint64, startedAt time.Time) Ceiling {
+	floorTerm := tokenFloor >> CounterBits
+	roundedTerm := (floorTerm+wideCeilingStep/2)/wideCeilingStep*wideCeilingStep + wideCeilingStep/2
+	return Ceiling(0).RaiseTo(roundedTerm, wideCeilingTime).RaiseTo(floorTerm, startedAt)
 }

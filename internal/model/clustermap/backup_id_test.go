@@ -68,3 +68,15 @@ func TestSuccessiveRestoresUseNoTerms(t *testing.T) {
 	}
 	require.Equal(t, Ceiling(0).GetTerm(now)+1, settings.FirstHomeTerm)
 }
+
+// K1775
+func TestBackupsOfClusterWithoutCeilingShareOne(t *testing.T) {
+	for _, floor := range []uint64{100 << WideCounterBits, uint64(takenAt.UnixNano()), 1 << 62} {
+		ids := []string{FormatWideBackupID(floor, takenAt, 7), FormatWideBackupID(floor+50<<WideCounterBits, takenAt.Add(24*time.Hour), 8)}
+		for index, id := range ids {
+			restoredAt := takenAt.Add(48 * time.Hour)
+			first, second := startRestore(t, id, restoredAt), startRestore(t, ids[1-index], restoredAt.Add(time.Second))
+			require.Greater(t, second.FirstHomeTerm, first.FirstHomeTerm, "floor %d, first backup %s", floor, id)
+		}
+	}
+}

@@ -39,6 +39,7 @@ func (s *Settings) Code(c *wire.Codec) {
 	}
 	if c.Version() >= wire.Format7 {
 		wire.Uint(c, &s.RestoreID)
+		wire.Uint(c, &s.RestoredTerm)
 		wire.Uint(c, &s.LosslessResetEpoch)
 		wire.Uint(c, &s.EarlierLossEpoch)
 		wire.Uint(c, &s.LeaderlessEpoch)

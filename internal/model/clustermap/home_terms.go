@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 // A sequence orders the ownerships of a record, and is the fencing token (O1).
@@ -90,6 +92,29 @@ func (s *Settings) StartTerms(tokenFloor uint64, now time.Time) error {
 	}
 	s.CounterBits, s.FirstHomeTerm, s.TermCeiling = CounterBits, floorTerm+1, ceiling.RaiseTo(floorTerm, now)
 	return nil
+}
+
+// GetOpeningTerm returns the term that every partition began at a promotion (M31) or at the end of a restore (M23), or 0.
+func (s *Settings) GetOpeningTerm() uint64 { return max(s.Standby.PromotedTerm, s.RestoredTerm) }
+
+// PlanRestoredTerm returns the changes with which a restore that ends at now exceeds the tokens of every cluster
+// that was restored since this one's creation, and records their term in next. It returns nil if that is impossible.
+func (m *Map) PlanRestoredTerm(next *Settings, now time.Time) []PartitionChange {
+	floorTerm := max(next.TermCeiling.GetTerm(now), m.FindHighestHomeTerm())
+	if m.GetFormatVersion() < wire.Format7 || !next.HasTermCeiling() || !m.Partitions[0].IsPlaced() || floorTerm > maxFloorTerm {
+		return nil
+	}
+	next.RestoredTerm, next.TermCeiling = floorTerm+1, next.TermCeiling.RaiseTo(floorTerm, now)
+	return m.planCommonTerm(next.RestoredTerm)
+}
+
+func (m *Map) planCommonTerm(term uint64) (changes []PartitionChange) {
+	for id, partition := range m.Partitions {
+		change := PartitionChange{ID: PartitionID(id), Partition: *partition}
+		change.Partition.HomeTerm, change.Partition.HomeEpoch = term, m.Epoch+1
+		changes = append(changes, change)
+	}
+	return changes
 }
 
 // CheckTokenFloor returns an error if no new cluster can accept a backup with tokenFloor.

@@ -80,6 +80,8 @@ type Settings struct {
 	Standby Standby
 	// RestoreID is random, and names the last restore or repair that has begun, or is 0. Overwrites must have it (Q5).
 	RestoreID uint64
+	// RestoredTerm is the home term that the end of a restore began, or 0 (M23). It needs format 7.
+	RestoredTerm uint64
 }
 
 // Member is one incarnation of a node.

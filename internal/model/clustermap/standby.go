@@ -175,11 +175,5 @@ func (m *Map) PlanPromotion(now time.Time) (*Delta, error) {
 	}
 	next.AwaitedBackup, next.RestoredAt, next.TermCeiling = "", now.UnixMilli(), next.TermCeiling.RaiseTo(floorTerm, now)
 	next.Standby.PromotedTerm, next.Standby.Position = floorTerm+1, ""
-	delta := &Delta{BaseEpoch: m.Epoch, Settings: &next}
-	for id, partition := range m.Partitions {
-		change := PartitionChange{ID: PartitionID(id), Partition: *partition}
-		change.Partition.HomeTerm, change.Partition.HomeEpoch = next.Standby.PromotedTerm, m.Epoch+1
-		delta.Partitions = append(delta.Partitions, change)
-	}
-	return delta, nil
+	return &Delta{BaseEpoch: m.Epoch, Settings: &next, Partitions: m.planCommonTerm(next.Standby.PromotedTerm)}, nil
 }

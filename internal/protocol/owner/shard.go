@@ -246,7 +246,7 @@ func (shard *Shard) InstallMap(next *clustermap.Map) {
 	if len(changed) == 0 && !hasRemovals && !hasRemovedLog {
 		return
 	}
-	if next.Settings.Standby.PromotedTerm != previous.Settings.Standby.PromotedTerm {
+	if next.Settings.GetOpeningTerm() != previous.Settings.GetOpeningTerm() {
 		shard.retireStandbyRecords()
 	}
 	shard.cancelOldTransfers()

@@ -15,13 +15,13 @@ func (n *shardState) isFencedMirrorWrite(stamp record.Stamp, operations []record
 	return isFenced && len(operations) > 0 && operations[0].Kind == record.KindRestore
 }
 
-// predatesPromotion reports whether the versions of e may be below those of the standby's source.
+// predatesPromotion reports whether the versions of e may be below those of the standby's source, or of a cluster that was restored earlier.
 func (n *shardState) predatesPromotion(e *entry) bool {
 	settings := &n.clusterMap.Settings
-	return settings.GetTerm(e.sequence) < settings.Standby.PromotedTerm
+	return settings.GetTerm(e.sequence) < settings.GetOpeningTerm()
 }
 
-// retireStandbyRecords runs at the promotion. A lock's token is a version, so each record needs a new sequence, even without an acquire.
+// retireStandbyRecords runs at the promotion, and at the end of a restore. A lock's token is a version, so each record needs a new sequence, even without an acquire.
 func (shard *Shard) retireStandbyRecords() {
 	var retired []*entry
 	for cursor := (entryCursor{}); len(retired) < shard.entries.count; {

@@ -4,7 +4,7 @@ package mutation
 var standbyMutations = []mutation{
 	{
 		"M30 the end of a restore opens a standby", "simulator.TestStandbyRefusesClientsUntilItsPromotion",
-		forceTrue("protocol/membership/leader#updateRestore", "!next.IsStandby()"),
+		forceTrue("protocol/membership/leader#planRestoreEnd", "!next.IsStandby()"),
 	},
 	{
 		"M30 a standby follows any source", "clustermap.TestStandbyFollowsOneSourceAndOneCopy",
@@ -45,6 +45,10 @@ var standbyMutations = []mutation{
 	{
 		"M31 the promotion ignores the source's clock", "clustermap.TestPromotedTermExceedsCeilingOfSource",
 		replaceText("model/clustermap#ApplyMirrorReport", ".RaiseTo(report.SourceTerm, now)", ""),
+	},
+	{
+		"M23 the end of a restore begins no term", "backup.TestClusterThatWasCreatedFirstExceedsTokensOfEarlierRestore",
+		replaceText("model/clustermap#PlanRestoredTerm", "next.TermCeiling.GetTerm(now), ", ""),
 	},
 	{
 		"M30 a step back hides the lag", "backup.TestStepBackOfStandbyKeepsItsLag",

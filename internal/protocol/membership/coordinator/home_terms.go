@@ -39,7 +39,7 @@ func (c *Coordinator) ExceedsTermLimit(delta *clustermap.Delta) bool {
 	c.advanceTermLimit()
 	maxTerm := c.getMaxHomeTerm()
 	if delta.Settings != nil {
-		maxTerm = max(maxTerm, delta.Settings.Standby.PromotedTerm) // That term is derived from the ceiling (M31).
+		maxTerm = max(maxTerm, delta.Settings.GetOpeningTerm()) // That term is derived from the ceiling (M23, M31).
 	}
 	return c.State.Map.Settings.HasTermCeiling() &&
 		slices.ContainsFunc(delta.Partitions, func(change clustermap.PartitionChange) bool { return change.Partition.HomeTerm > maxTerm })

@@ -193,6 +193,9 @@ func (l *Leader) planMapChange(input placement.Input) (planned *clustermap.Delta
 		planned = l.planStandbyPromotion()
 	}
 	if planned == nil {
+		planned = l.planRestoreEnd()
+	}
+	if planned == nil {
 		planned = placement.PlanTermRenewals(l.getMap(), l.takeEndingTerms())
 	}
 	l.hasPostponedTerms = len(l.endingTerms) > 0
