@@ -160,5 +160,5 @@ func TestUnreadPagesOfFeedStayWithinBudget(t *testing.T) {
 			n.sendInline(slices.Repeat([]string{fmt.Sprint("ROAM.CHANGES ", cursor, " 1000")}, 4)...)
 		}
 	})
-	knownissue.AllowFailure(t, "K1586", func(t knownissue.T) { require.LessOrEqual(t, growthMiB, maxGrowthMiB) })
+	require.LessOrEqual(t, growthMiB, maxGrowthMiB)
 }

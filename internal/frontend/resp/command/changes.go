@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/frontend/resp/codec"
+	"github.com/roamkv/roamkv/internal/frontend/resp/conn"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
@@ -24,10 +25,16 @@ func (c *client) runReadChanges(arguments []string, _ requestOptions) (err error
 	if err := parseChangeOptions(arguments[2:], &query.Request); err != nil {
 		return err
 	}
-	// The page then has the connection's earlier writes, and a pipeline holds one page at a time.
-	c.WaitUntilIdle()
+	requestsDone := c.FollowRequests() // The page then has the connection's earlier writes.
 	c.RunWaitingCommand(func(ctx context.Context) (func(*codec.Writer), error) {
+		<-requestsDone
+		var memory conn.PageMemory
+		query.Reserve = func() (release func(), err error) {
+			memory, err = c.ReservePage(ctx)
+			return memory.Release, err
+		}
 		page, err := c.service.node.ReadChanges(ctx, query)
+		memory.Resize(measureChanges(page.Changes))
 		switch {
 		case errors.Is(err, node.ErrChangeGap):
 			err = codec.NewError("GAP %v", err)
@@ -37,6 +44,7 @@ func (c *client) runReadChanges(arguments []string, _ requestOptions) (err error
 			err = nil // The connection ends its waits as if at their timeouts.
 		}
 		return func(w *codec.Writer) {
+			defer memory.Release()
 			w.WriteArrayHeader(2)
 			w.WriteBulk(page.Next)
 			w.WriteArrayHeader(len(page.Changes))
@@ -46,6 +54,14 @@ func (c *client) runReadChanges(arguments []string, _ requestOptions) (err error
 		}, err
 	})
 	return nil
+}
+
+func measureChanges(changes []node.Change) (byteCount int) {
+	const fixedBytes = 96
+	for index := range changes {
+		byteCount += fixedBytes + len(changes[index].Key) + len(changes[index].Record)
+	}
+	return byteCount
 }
 
 func parseChangeOptions(arguments []string, request *node.ChangeRequest) (err error) {

@@ -243,6 +243,11 @@ func (c *client) runRelease(arguments []string, _ requestOptions) error {
 
 func (c *client) runLocate(arguments []string, _ requestOptions) error {
 	if c.HasCall(arguments[0]) { // The node does not order a lookup after the requests for its key.
+		if c.IsUnordered() {
+			request := &node.Request{Key: strings.Clone(arguments[0]), Payload: new(node.Locate)}
+			c.RunAfterCallsOfKey(request, func(w *codec.Writer) { c.writeLocation(w, request) })
+			return nil
+		}
 		c.WaitUntilIdle()
 	}
 	pending := c.newCall(respondToLocate)
@@ -251,8 +256,10 @@ func (c *client) runLocate(arguments []string, _ requestOptions) error {
 	return nil
 }
 
-func respondToLocate(c *client, done *call) {
-	w, location := &c.Output, c.service.node.ResolveLocation(done.Request.AsLocate().Location)
+func respondToLocate(c *client, done *call) { c.writeLocation(&c.Output, &done.Request) }
+
+func (c *client) writeLocation(w *codec.Writer, request *node.Request) {
+	location := c.service.node.ResolveLocation(request.AsLocate().Location)
 	w.WriteMapHeader(9)
 	w.WriteIntegerPair("partition", int64(location.Partition))
 	w.WriteBulk("home")

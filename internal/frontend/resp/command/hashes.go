@@ -88,15 +88,29 @@ func writeHashScan(w *codec.Writer, hash record.Record, arguments []string) {
 		w.WriteError(err)
 		return
 	}
-	var elements []string
-	for name, value := range hash.Fields() {
-		if matchGlob(options.pattern, name) {
-			if elements = append(elements, name); !options.omitsValues {
-				elements = append(elements, value)
-			}
+	// The reply may wait for its client, so it keeps only a byte for each field.
+	isMatch := make([]bool, 0, hash.FieldCount())
+	pattern, elementCount := compileGlob(options.pattern), 0
+	for name := range hash.Fields() {
+		if isMatch = append(isMatch, pattern.matchText(name)); isMatch[len(isMatch)-1] {
+			elementCount++
 		}
 	}
-	writeScanPage(w, 0, elements)
+	if !options.omitsValues {
+		elementCount *= 2
+	}
+	w.WriteArrayHeader(2)
+	w.WriteBulk("0")
+	w.WriteArrayHeader(elementCount)
+	index := 0
+	for name, value := range hash.Fields() {
+		if isMatch[index] {
+			if w.WriteBulk(name); !options.omitsValues {
+				w.WriteBulk(value)
+			}
+		}
+		index++
+	}
 }
 
 func parseSetFields(name string) func([]string) (record.Operation, error) {

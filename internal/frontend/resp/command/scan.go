@@ -61,7 +61,7 @@ func parseScanOptions(arguments []string, isHashScan bool) (options scanOptions,
 			options.omitsValues = true
 		case option == "MATCH" && len(rest) > 1:
 			rest = rest[1:]
-			if options.pattern = rest[0]; len(rest[0]) > maxPatternBytes {
+			if options.pattern = strings.Clone(rest[0]); len(rest[0]) > maxPatternBytes {
 				err = codec.NewError("ERR the pattern has %d bytes, and the limit is %d", len(rest[0]), maxPatternBytes)
 			}
 		case option == "COUNT" && len(rest) > 1:
@@ -70,7 +70,7 @@ func parseScanOptions(arguments []string, isHashScan bool) (options scanOptions,
 				err = errSyntax
 			}
 		case option == "TYPE" && len(rest) > 1 && !isHashScan:
-			options.typeName, rest = rest[1], rest[1:]
+			options.typeName, rest = strings.Clone(rest[1]), rest[1:]
 		case option == "FIELD" && len(rest) > 2 && !isHashScan:
 			// A request to the voters may outlive the command's buffer.
 			condition := node.FieldCondition{Name: strings.Clone(rest[1]), Value: strings.Clone(rest[2])}
@@ -198,9 +198,13 @@ func (s *Service) scanPartitions(ctx context.Context, first clustermap.Partition
 }
 
 func (o *scanOptions) appendMatchingKeys(keys []string, entries []node.ScanEntry) []string {
+	if len(entries) == 0 {
+		return keys
+	}
+	pattern := compileGlob(o.pattern)
 	for _, entry := range entries {
 		hasType := o.typeName == "" || strings.EqualFold(o.typeName, record.Record(entry.Copy.Value).Type().String())
-		if hasType && o.scope.ContainsKey(entry.Key) && matchGlob(o.pattern, entry.Key) {
+		if hasType && o.scope.ContainsKey(entry.Key) && pattern.matchText(entry.Key) {
 			keys = append(keys, strings.Clone(entry.Key)) // which may alias a whole page
 		}
 	}

@@ -91,7 +91,9 @@ func (c *client) reportIfReadWasSlow(key string) {
 
 // runSlowLog runs: SLOWLOG GET [count] | LEN | RESET
 func (c *client) runSlowLog(arguments []string, _ requestOptions) error {
-	c.WaitUntilIdle() // The reply covers the earlier commands of a pipeline.
+	if !c.IsUnordered() {
+		c.WaitUntilIdle() // The reply covers the earlier commands of a pipeline.
+	}
 	switch log, subcommand := &c.service.slowLog, strings.ToUpper(arguments[0]); {
 	case subcommand == "GET" && len(arguments) <= 2:
 		return c.writeSlowLog(arguments[1:])

@@ -115,18 +115,25 @@ type backgroundCall struct {
 	Call
 	output      *codec.Writer
 	writeResult func(*codec.Writer)
+	// releaseMemory, if not nil, follows the reply.
+	releaseMemory func()
 }
 
 func (b *backgroundCall) WriteReply()               { b.writeResult(b.output) }
 func (b *backgroundCall) WriteFailure(err error)    { b.output.WriteError(err) }
-func (*backgroundCall) Recycle()                    {}
 func (*backgroundCall) WouldApplyTwice() bool       { return false }
 func (*backgroundCall) DescribeWrite(*maphash.Hash) {}
 
+func (b *backgroundCall) Recycle() {
+	if b.releaseMemory != nil {
+		b.releaseMemory()
+	}
+}
+
 // runInBackground queues the reply of a slow function, which returns how to
 // write that reply.
-func (c *Conn) runInBackground(run func() (func(*codec.Writer), error)) {
-	pending := &backgroundCall{output: &c.Output}
+func (c *Conn) runInBackground(pending *backgroundCall, run func() (func(*codec.Writer), error)) {
+	pending.output = &c.Output
 	c.InitCall(&pending.Call, pending)
 	c.pipeline.pushCall(&pending.Call)
 	go func() {

@@ -77,6 +77,8 @@ type Conn struct {
 	pipelineShrank sync.Cond
 	pipeline       pipeline
 	numbering      replyNumbering
+	// pageSlot has an element while the connection holds a page of changes.
+	pageSlot chan struct{}
 	// Output holds the replies that precede every call in the pipeline.
 	Output         codec.Writer
 	needsNodeFlush bool
@@ -129,6 +131,7 @@ func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *Conn 
 	c.pipelineShrank.L, c.Output.FlushIfLarge = &c.mutex, c.flushLargeOutput
 	c.ctx, c.cancel = context.WithCancel(server.ctx)
 	c.stopping, c.beginStop = context.WithCancel(server.stopping)
+	c.pageSlot = make(chan struct{}, 1)
 	c.ResetRole()
 	c.handler = server.newHandler(c)
 	return c

@@ -27,6 +27,8 @@ type pipeline struct {
 	size int
 	// keyCounts has the number of submitted calls for each key.
 	keyCounts map[string]int
+	// barriers has those that are not yet passed.
+	barriers []*barrier
 }
 
 func (p *pipeline) pushCall(pending *Call) {
@@ -78,6 +80,9 @@ func (p *pipeline) removeCallAfter(previous *Call) {
 		p.acquireCount--
 	}
 	p.size -= done.Size
+	if len(p.barriers) > 0 {
+		p.advanceBarriers(done)
+	}
 	if key := done.Request.Key; done.isSubmitted {
 		if p.keyCounts[key]--; p.keyCounts[key] == 0 {
 			delete(p.keyCounts, key)

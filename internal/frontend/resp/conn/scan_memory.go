@@ -30,23 +30,34 @@ type ScanMemory struct {
 	isLarge      bool
 }
 
-// RunClusterWide runs a command that reads every key after the connection's
-// earlier commands and before its later ones.
+// RunClusterWide runs a command that reads every key after the connection's earlier commands. If the replies
+// are in order, it precedes the later ones. Otherwise it holds up none of those, and follows no waiting command.
 func (c *Conn) RunClusterWide(run func(context.Context) (func(*codec.Writer), error)) {
-	if c.WaitUntilIdle(); c.isOutputBlocked {
+	c.runClusterWide(new(backgroundCall), run)
+}
+
+func (c *Conn) runClusterWide(pending *backgroundCall, run func(context.Context) (func(*codec.Writer), error)) {
+	passed := c.followCalls(func(earlier *Call) bool { return !earlier.isWaiting })
+	if c.isOutputBlocked {
 		c.GetWriter().WriteError(errOutputBlocked)
 		return
 	}
 	ctx, cancel := c.newScanContext()
-	defer cancel()
-	c.runInBackground(func() (func(*codec.Writer), error) { return run(ctx) })
-	c.WaitUntilIdle()
+	c.runInBackground(pending, func() (func(*codec.Writer), error) {
+		defer cancel()
+		<-passed
+		return run(ctx)
+	})
+	if !c.IsUnordered() {
+		c.WaitUntilIdle()
+	}
 }
 
 // RunKeyScan is RunClusterWide for a command that collects up to maxBytes of keys. They stay charged until its reply is written.
 func (c *Conn) RunKeyScan(maxBytes int, scan func(context.Context, *ScanMemory) (func(*codec.Writer), error)) {
 	memory := &ScanMemory{usage: c.usage, maxBytes: maxBytes}
-	c.RunClusterWide(func(ctx context.Context) (func(*codec.Writer), error) {
+	pending := &backgroundCall{releaseMemory: func() { c.usage.addBytes(-memory.chargedBytes) }}
+	c.runClusterWide(pending, func(ctx context.Context) (func(*codec.Writer), error) {
 		slotCtx, cancel := context.WithCancel(c.ctx)
 		defer cancel()
 		defer context.AfterFunc(ctx, cancel)()
@@ -56,7 +67,6 @@ func (c *Conn) RunKeyScan(maxBytes int, scan func(context.Context, *ScanMemory) 
 		defer memory.releaseSlots()
 		return scan(ctx, memory)
 	})
-	c.usage.addBytes(-memory.chargedBytes)
 }
 
 // acquireSlot adds an element to slots. It fails only if they are full and ctx has ended.

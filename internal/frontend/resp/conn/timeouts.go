@@ -128,7 +128,7 @@ func (c *Conn) newScanContext() (context.Context, context.CancelFunc) {
 // RunWithReplyContext is runInBackground for a function that waits for the cluster.
 func (c *Conn) RunWithReplyContext(run func(context.Context) (func(*codec.Writer), error)) {
 	ctx, cancel := c.newReplyContext()
-	c.runInBackground(func() (func(*codec.Writer), error) {
+	c.runInBackground(new(backgroundCall), func() (func(*codec.Writer), error) {
 		defer cancel()
 		return run(ctx)
 	})

@@ -8,6 +8,9 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/resp/codec"
 )
 
+// waitingCallBytes is what the two goroutines of a waiting command add to callOverheadBytes.
+const waitingCallBytes = 4 << 10
+
 // RunWaitingCommand is runInBackground for a command that ends with the connection's input, or at a stop.
 func (c *Conn) RunWaitingCommand(run func(context.Context) (func(*codec.Writer), error)) {
 	if c.waits.ctx == nil || c.waits.isLimited {
@@ -16,7 +19,7 @@ func (c *Conn) RunWaitingCommand(run func(context.Context) (func(*codec.Writer),
 	}
 	ctx := c.waits.ctx
 	c.limitWaits()
-	c.runInBackground(func() (func(*codec.Writer), error) {
+	c.runInBackground(&backgroundCall{Call: Call{Size: waitingCallBytes}}, func() (func(*codec.Writer), error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(c.stopping, cancel)()
