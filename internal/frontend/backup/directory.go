@@ -17,7 +17,7 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/roamkv/roamkv/internal/runtime/storage"
+	"github.com/roamkv/roamkv/internal/support/durablefile"
 )
 
 // This file opens the directory of a continuous backup, and runs its Follower.
@@ -43,7 +43,7 @@ type FollowOptions struct {
 // When ctx ends, it saves the writes that were acknowledged until then if it can do so within seconds. It returns the
 // time before which the directory has all writes, which is zero if it has no full backup yet.
 func Follow(ctx context.Context, source Connection, path string, options FollowOptions) (completeAt time.Time, err error) {
-	if err := storage.MakeDurableDirectory(filepath.Clean(path)); err != nil {
+	if err := durablefile.MakeDirectory(path); err != nil {
 		return time.Time{}, err
 	}
 	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))

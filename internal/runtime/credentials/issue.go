@@ -16,7 +16,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/runtime/storage"
+	"github.com/roamkv/roamkv/internal/support/durablefile"
 )
 
 const (
@@ -35,7 +35,7 @@ type keyPair struct {
 // cluster's random id. If directory already holds ca.crt and ca.key, that
 // authority issues the node certificate. Create never replaces a file.
 func Create(directory string) (clusterID string, err error) {
-	if err := storage.MakeDurableDirectory(filepath.Clean(directory)); err != nil {
+	if err := durablefile.MakeDirectory(directory); err != nil {
 		return "", fmt.Errorf("create credentials directory: %w", err)
 	}
 	for _, name := range []string{NodeCertificateFile, NodeKeyFile} {

@@ -26,7 +26,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
+
+	"github.com/roamkv/roamkv/internal/support/durablefile"
 )
 
 // The errors of this package, for errors.Is.
@@ -111,7 +112,7 @@ func Open(path string, options Options) (*Directory, error) {
 
 func (d *Directory) open() (err error) {
 	fileSystem := d.options.FileSystem
-	if err := makeDurableDirectory(fileSystem, d.path); err != nil {
+	if err := durablefile.MakeDirectoryIn(fileSystem, d.path); err != nil {
 		return err
 	}
 	if d.lock, err = fileSystem.Lock(filepath.Join(d.path, lockFileName)); err != nil {
@@ -154,27 +155,6 @@ func (d *Directory) open() (err error) {
 	return d.raiseFormat(baseFormatVersion)
 }
 
-// makeDurableDirectory creates path and its missing parents, and syncs their names. It also syncs
-// the name of the first parent that exists, which a killed process may have just created.
-func makeDurableDirectory(fileSystem FileSystem, path string) error {
-	parent := filepath.Dir(path)
-	if _, err := fileSystem.List(path); errors.Is(err, fs.ErrNotExist) && parent != path {
-		if err := makeDurableDirectory(fileSystem, parent); err != nil {
-			return err
-		}
-	}
-	if err := fileSystem.MakeDirectory(path); err != nil {
-		return err
-	}
-	// This user has not written to a parent that is unreadable, read-only, or on a
-	// file system without fsync, as the parent of a mount point may be.
-	err := fileSystem.SyncDirectory(parent)
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
-		return nil
-	}
-	return err
-}
-
 // establishIdentity checks the identity file, or writes it, and returns its
 // contents. Logs whose owner cannot be verified are quarantined first.
 func (d *Directory) establishIdentity(path string, expected identity) (identity, error) {
@@ -194,7 +174,7 @@ func (d *Directory) establishIdentity(path string, expected identity) (identity,
 func (d *Directory) openSubdirectory(name string, open func(path string) error) error {
 	path := filepath.Join(d.path, name)
 	createAndOpen := func() error {
-		if err := makeDurableDirectory(d.options.FileSystem, path); err != nil {
+		if err := durablefile.MakeDirectoryIn(d.options.FileSystem, path); err != nil {
 			return err
 		}
 		// A killed process may have left names that are visible but not durable.

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+
+	"github.com/roamkv/roamkv/internal/support/durablefile"
 )
 
 // A snapshot of all live batches would stop a busy holder's commits for as long as it takes to write them. So the
@@ -75,7 +77,7 @@ func (s *HolderStore) openHalves(fileSystem FileSystem, directory string) (_ [][
 // openSecondHalf creates that half if need be.
 func (s *HolderStore) openSecondHalf() (writes [][]byte, err error) {
 	fileSystem, path := s.halves[0].fileSystem, filepath.Join(s.halves[0].directory, secondHalfDirectoryName)
-	if err := makeDurableDirectory(fileSystem, path); err != nil {
+	if err := durablefile.MakeDirectoryIn(fileSystem, path); err != nil {
 		return nil, err
 	}
 	if err := fileSystem.SyncDirectory(path); err != nil {
