@@ -55,7 +55,7 @@ func (s *ClockState) Code(c *wire.Codec) {
 // CodeClocks codes Clocks, which a snapshot stores apart from Time.
 func (m *Commit) CodeClocks(c *wire.Codec) {
 	switch {
-	case c.Version() >= clockStateFormatVersion:
+	case c.Version() >= ClockStateFormatVersion:
 		wire.Slice(c, &m.Clocks, wire.Struct)
 	case c.Version() == 5:
 		m.codeFormat5Lead(c)

@@ -8,8 +8,8 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
-// clockStateFormatVersion is the first format that says which clocks are synchronized (T6).
-const clockStateFormatVersion = 6
+// ClockStateFormatVersion is the first format that says which clocks are synchronized (T6).
+const ClockStateFormatVersion = 6
 
 // GrantID orders grants. SentAt is on the monotonic clock of the leader of Term.
 type GrantID struct {
@@ -39,17 +39,19 @@ type Report struct {
 	IsWallClockSynchronized bool
 	// Boot is zero unless the member is a coordinator (T6).
 	Boot Boot
+	// Format5Boot replaces Boot in format 5. It is zero while the member has an estimate.
+	Format5Boot Format5BootRecord
 }
 
 // Code implements wire.Codable.
 func (r *Report) Code(c *wire.Codec) {
 	wire.Int(c, &r.Estimate)
 	wire.Bool(c, &r.IsSynchronized)
-	if r.NewestGrant.Code(c); c.Version() >= clockStateFormatVersion {
+	if r.NewestGrant.Code(c); c.Version() >= ClockStateFormatVersion {
 		wire.Bool(c, &r.IsWallClockSynchronized)
 		r.Boot.Code(c)
 	} else {
-		codeFormat5Evidence(c)
+		r.codeFormat5Evidence(c)
 	}
 }
 
@@ -65,6 +67,8 @@ type Grant struct {
 	// Survey is zero unless Time is set, and Wait if it is.
 	Survey Survey
 	Wait   Wait
+	// Format5Correction is the sum of the slews and steps that a leader of v0.4.0 has committed.
+	Format5Correction time.Duration
 }
 
 // Code implements wire.Codable.
@@ -74,7 +78,7 @@ func (g *Grant) Code(c *wire.Codec) {
 	wire.Int(c, &g.QueueDelay)
 	wire.Bool(c, &g.IsStepping)
 	switch {
-	case c.Version() < clockStateFormatVersion:
+	case c.Version() < ClockStateFormatVersion:
 		g.codeFormat5Survey(c)
 	case g.Time == 0:
 		g.Wait.Code(c)

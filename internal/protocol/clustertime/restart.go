@@ -43,9 +43,12 @@ func (s *Source) collectEvidence() startEvidence {
 		switch sample := s.findSample(voter.Name); {
 		case voter.Name == s.config.Name:
 			reading.time, reading.isSynchronized, reading.boot = now.Wall, s.leader.IsWallClockSynchronized(), s.leader.ReadBoot()
+			boot := s.leader.ReadFormat5Boot()
+			reading = reading.addFormat5Boot(boot.BootID, boot.Time)
 		case s.isPollAnswer(sample) && sample.getMaxDelay() < s.getMaxSampleDelay():
 			reading.time = correctDelay(sample.sentAt.Wall+now.Monotonic-sample.receivedAt, sample.getMaxDelay(), now.Wall)
 			reading.isSynchronized, reading.boot = sample.IsWallClockSynchronized, sample.Boot
+			reading = reading.addFormat5Boot(sample.Format5Boot.BootID, sample.Format5Boot.Time+reading.time-sample.sentAt.Wall)
 		default:
 			continue
 		}

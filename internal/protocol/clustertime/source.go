@@ -33,6 +33,8 @@ type Leader interface {
 	IsWallClockSynchronized() bool
 	// ReadBoot describes the wall clock of GetNow.
 	ReadBoot() Boot
+	// ReadFormat5Boot returns cluster time at GetNow by the boot clock. It is zero after a reboot, and in later formats.
+	ReadFormat5Boot() Format5BootRecord
 	// GetEstimate returns the node's estimate as a member.
 	GetEstimate() *Estimate
 	GetMap() *clustermap.Map
@@ -138,7 +140,7 @@ func (s *Source) recoverTime() {
 		// Ephemeral members may have outlasted a restart of all stable ones. A start from wall clocks would be a step for them (M26).
 		answers, missingCount = s.listPollAnswers(true)
 	}
-	var synchronized []time.Duration
+	var estimates, synchronized []time.Duration
 	var highest time.Duration
 	now := s.leader.GetNow()
 	local := cmp.Or(s.leader.GetEstimate().extrapolate(now), now.Wall)
@@ -149,16 +151,17 @@ func (s *Source) recoverTime() {
 		maxDelay := sample.getMaxDelay()
 		estimate := correctDelay(sample.Estimate+now.Monotonic-sample.receivedAt, min(maxDelay, s.getMaxSampleDelay()), local)
 		highest = max(highest, estimate)
+		estimates = append(estimates, estimate)
 		if sample.IsSynchronized && maxDelay < s.getMaxSampleDelay() {
 			synchronized = append(synchronized, estimate)
 		}
 	}
 	switch {
 	case len(synchronized) > 0 && len(answers) > missingCount:
-		s.continueTime(findLowerMedian(synchronized), "synchronized members")
+		s.continueUnlessRefuted(survivors{findLowerMedian(synchronized), estimates, missingCount == 0}, "synchronized members")
 	case missingCount > 0:
 	case highest != 0:
-		s.continueTime(highest, "unsynchronized members")
+		s.continueUnlessRefuted(survivors{highest, estimates, true}, "unsynchronized members")
 	default:
 		s.startFromWallClocks()
 	}

@@ -22,6 +22,11 @@ type clockReading struct {
 
 func (r clockReading) hasSameBoot() bool { return r.boot.ID != 0 && r.boot.ID == r.former.Boot.ID }
 
+// getBootTime returns cluster time by the boot clock. It requires hasSameBoot.
+func (r clockReading) getBootTime() time.Duration {
+	return r.time - (r.boot.WallTime - r.former.Boot.WallTime) - r.former.Offset
+}
+
 // measureJump returns the sum of the steps since the last commit, or 0 if a reboot hides them or a time daemon confirms them.
 func (r clockReading) measureJump() time.Duration {
 	if r.isSynchronized || !r.hasSameBoot() {
@@ -109,7 +114,7 @@ func (e *startEvidence) continueByBootClock() time.Duration {
 	var times []time.Duration
 	for _, r := range e.readings {
 		if r.hasSameBoot() {
-			times = append(times, r.time-(r.boot.WallTime-r.former.Boot.WallTime)-r.former.Offset)
+			times = append(times, r.getBootTime())
 		}
 	}
 	if !e.isMajority(len(times)) {

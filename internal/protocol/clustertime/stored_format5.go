@@ -27,14 +27,18 @@ func (*Format5EstimateRecord) Code(c *wire.Codec) {
 	wire.Int(c, &estimate)
 }
 
-// Format5BootRecord skips the relation between a host's boot clock and cluster time.
-type Format5BootRecord struct{}
+// Format5BootRecord is a cluster time that is valid during one boot of a host, or zero. A coordinator
+// stores the time at which its boot clock was 0, and reports the present one.
+type Format5BootRecord struct {
+	BootID uint64
+	Time   time.Duration
+	// Correction is the Grant.Format5Correction that Time includes.
+	Correction time.Duration
+}
 
 // Code implements wire.Codable.
-func (*Format5BootRecord) Code(c *wire.Codec) {
-	var bootID uint64
-	var origin, correction time.Duration
-	wire.Uint(c, &bootID)
-	wire.Int(c, &origin)
-	wire.Int(c, &correction)
+func (r *Format5BootRecord) Code(c *wire.Codec) {
+	wire.Uint(c, &r.BootID)
+	wire.Int(c, &r.Time)
+	wire.Int(c, &r.Correction)
 }

@@ -21,6 +21,8 @@ const (
 	AwaitsCorrection
 	// AwaitsAgreement is set if the clocks contradict each other.
 	AwaitsAgreement
+	// AwaitsSurvivors is set if most clocks are synchronized, and far ahead of the members that have kept running (T4).
+	AwaitsSurvivors
 )
 
 // String returns a sentence for operators.
@@ -35,6 +37,9 @@ func (r WaitReason) String() string {
 	case AwaitsCorrection:
 		return fmt.Sprintf("cluster time waits because the wall clocks of most coordinators were over %v from it before the restart, have jumped since, or precede it now",
 			MaxUnsynchronizedOffset)
+	case AwaitsSurvivors:
+		return fmt.Sprintf("cluster time waits because the synchronized clocks of most coordinators are over %v ahead of the nodes that have kept running; "+
+			"if those nodes were paused, restart them", MaxUnsynchronizedOffset)
 	default:
 		return "cluster time waits because the wall clocks of the coordinators disagree"
 	}

@@ -36,6 +36,9 @@ type cluster struct {
 	// inFlight holds packets by delivery time.
 	inFlight map[time.Duration][]*packet
 
+	// usesMapFormat encodes messages in the format of the sender's map, instead of the newest.
+	usesMapFormat bool
+
 	configure   func(*Config)
 	syncLatency time.Duration
 	maxDelay    time.Duration
@@ -57,11 +60,16 @@ type packet struct {
 	toAddress   string
 	kind        wire.Kind
 	body        []byte
+	isVersioned bool
 }
 
 func (p *packet) decode(t testing.TB) wire.Message {
 	message := NewMessage(p.kind)
-	require.NoError(t, wire.Decode(p.body, message))
+	if p.isVersioned {
+		require.NoError(t, wire.DecodeVersioned(p.body, wire.Version, message))
+	} else {
+		require.NoError(t, wire.Decode(p.body, message))
+	}
 	return message
 }
 
@@ -210,6 +218,9 @@ func (n *testNode) Send(address string, message wire.Message) {
 	c := n.cluster
 	n.messageCount++
 	sent := &packet{from: n, to: c.byAddress[address], fromAddress: n.address, toAddress: address, kind: message.Kind(), body: wire.Append(nil, message)}
+	if sent.isVersioned = c.usesMapFormat && n.layer != nil; sent.isVersioned {
+		sent.body = wire.EncodeVersioned(n.layer.GetMap().GetFormatVersion(), message)
+	}
 	c.trace = xxh3.HashSeed(sent.body, c.trace)
 	if sent.to == nil || c.shouldDrop != nil && c.shouldDrop(sent) || c.random.Float64() < c.lossRate {
 		return

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 )
 
@@ -103,4 +104,50 @@ func TestRaceProcessIsPausedWhileReadingBootClock(t *testing.T) {
 		return readBootClock()
 	}
 	require.Equal(t, expected, layer.ReadBoot())
+}
+
+// startFormat5WithBootClocks returns a cluster whose nodes support the newest format once they restart.
+func startFormat5WithBootClocks(t *testing.T) *cluster {
+	maxVersion := uint32(wire.MinVersion)
+	c := newCluster(t, 1, 3, func(config *Config) {
+		config.MaxFormatVersion, config.FormatRaiseDelay, config.MaxLogEntries = maxVersion, time.Second, 2
+	})
+	c.usesMapFormat = true
+	for index, node := range c.nodes {
+		node.bootID = uint64(index + 1)
+	}
+	c.startAll()
+	c.waitUntilPlacedAndStable()
+	c.run(10 * time.Second)
+	maxVersion = wire.Version
+	return c
+}
+
+// T6: the wait outlasts the delay of the next format.
+func TestFormat5DetectsJumpByBootClocks(t *testing.T) {
+	c := startFormat5WithBootClocks(t)
+	c.crashAllForOutage(time.Minute)
+	setWallErrors(c.nodes, 2*time.Hour)
+	c.startAll()
+	c.requireWait(clustertime.AwaitsCorrection)
+	require.EqualValues(t, wire.MinVersion, c.latestMap.GetFormatVersion())
+	setWallErrors(c.nodes, 0)
+	c.requireStartWithError(0)
+	c.waitUntil("the format rises", func() bool { return c.latestMap.GetFormatVersion() == wire.Version })
+}
+
+// T6: the clocks are right, jump a little, or belong to hosts that have rebooted.
+func TestFormat5StartsWithoutOperator(t *testing.T) {
+	for _, test := range []struct {
+		jump        time.Duration
+		bootIDDelta uint64
+	}{{0, 0}, {5 * time.Second, 0}, {0, 10}} {
+		c := startFormat5WithBootClocks(t)
+		c.crashAllForOutage(time.Hour)
+		for _, node := range c.nodes {
+			node.wallError, node.bootID = test.jump, node.bootID+test.bootIDDelta
+		}
+		c.startAll()
+		c.requireStartWithError(0)
+	}
 }

@@ -104,6 +104,30 @@ var timeMutations = []mutation{
 		forceTrue("protocol/clustertime", "estimate >= earliest-s.getMaxSampleDelay()"),
 	},
 	{
+		"T4 a paused survivor sets the time", "membership.TestBootClocksRefuteEstimateOfPausedSurvivor",
+		forceTrue("protocol/clustertime#continueUnlessRefuted", "s.hasEstimatesOfMostVoters()"),
+	},
+	{
+		"T4 wall clocks select no survivor", "membership.TestWallClocksSelectSurvivorThatWasNotPaused",
+		forceFalse("protocol/clustertime#checkSurvivors", "estimate > latest"),
+	},
+	{
+		"T4 a survivor outweighs synchronized clocks", "membership.TestSynchronizedClocksAwaitPausedSurvivor",
+		forceFalse("protocol/clustertime#checkSurvivors", "e.isTrusted(r)"),
+	},
+	{
+		"T4 boot clocks confirm no survivor", "membership.TestSurvivorOutweighsWallClocksThatHaveJumped",
+		forceTrue("protocol/clustertime#checkSurvivors", "!confirmsEstimate"),
+	},
+	{
+		"T6 format 5 ignores boot clocks", "membership.TestFormat5DetectsJumpByBootClocks",
+		forceTrue("protocol/clustertime#addFormat5Boot", "bootID == 0"),
+	},
+	{
+		"T6 the format rises before time starts", "membership.TestFormat5DetectsJumpByBootClocks",
+		forceFalse("protocol/membership/leader#raiseFormatVersion", "!l.time.GetCurrent().IsSynchronized()"),
+	},
+	{
 		"T5 an estimate ends without grants", "membership.TestTimeContinuesThroughLeaderChangesAndWithoutQuorum",
 		replaceText("model/clock", "max(jump, -jump)", "max(jump, -jump, elapsed)"),
 	},

@@ -46,6 +46,8 @@ func (i *Identity) Code(c *wire.Codec) {
 
 // StoredState is the result of reading the Log.
 type StoredState struct {
+	// BootOrigin is zero unless the node has been a coordinator in format 5.
+	BootOrigin      clustertime.Format5BootRecord
 	Registry        messages.Registry
 	Position        messages.Position
 	LeaderlessEpoch member.LeaderlessEpoch
@@ -76,6 +78,8 @@ func (s *StoredState) loadRecord(encoded []byte, maxVersion uint32) error {
 		s.Position = *body
 	case *member.LeaderlessEpoch:
 		s.LeaderlessEpoch = *body
+	case *clustertime.Format5BootRecord:
+		s.BootOrigin = *body
 	case *Identity:
 		s.Identity = *body
 	case *RaftLog:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 	"github.com/roamkv/roamkv/internal/protocol/membership/coordinator"
 	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
@@ -118,6 +119,10 @@ func (l *Leader) raiseFormatVersion(next *clustermap.Settings, changedMembers []
 	// After a full stop, the stored format can be one that this release only reads.
 	next.FormatVersion = max(next.FormatVersion, wire.MinVersion)
 	if next.FormatVersion >= config.MaxFormatVersion || len(l.getMap().Members) == 0 {
+		return
+	}
+	// The renewals of a later format lack the boot clocks from which cluster time has yet to start (T6).
+	if next.FormatVersion < clustertime.ClockStateFormatVersion && !l.time.GetCurrent().IsSynchronized() {
 		return
 	}
 	if version, isDue := l.coordinator.GetCommonFormat(); isDue {

@@ -40,7 +40,7 @@ const (
 	RaftLogRecord                          // a complete RaftLog
 	RaftUpdateRecord                       // a RaftLog with only the hard state and new entries
 	StoredTimeRecord                       // written only in format 5, and ignored
-	BootOriginRecord                       // likewise
+	BootOriginRecord                       // cluster time at a coordinator's boot, written only in format 5 (T6)
 	PositionRecord                         // a position (M29)
 	LeaderlessRecord                       // a LeaderlessEpoch (R25)
 )
@@ -70,6 +70,9 @@ func (m *Member) encodeAllRecords() [][]byte {
 	}
 	if m.leaderlessEpoch != 0 {
 		records = append(records, EncodeRecord(wire.Format7, LeaderlessRecord, &m.leaderlessEpoch))
+	}
+	if m.usesBootOrigin() && m.bootOrigin.BootID != 0 {
+		records = append(records, m.EncodeRecord(BootOriginRecord, &m.bootOrigin))
 	}
 	if m.coordinator != nil {
 		records = append(records, m.coordinator.EncodeRecords()...)

@@ -13,6 +13,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
@@ -70,6 +71,8 @@ type Member struct {
 	departure       departure
 	removals        []pendingRemoval
 	timeline        atomic.Pointer[presence.Timeline]
+	// bootOrigin is the latest BootOriginRecord, or zero.
+	bootOrigin clustertime.Format5BootRecord
 	// contact is nil until the first join (M20).
 	contact atomic.Pointer[contactDeadline]
 	// coordinator is nil unless this node has a Raft ID.

@@ -55,6 +55,9 @@ func (m *Member) buildTimeReport() clustertime.Report {
 	if m.coordinator != nil {
 		report.IsWallClockSynchronized, report.Boot = m.IsWallClockSynchronized(), m.ReadBoot()
 	}
+	if report.Estimate == 0 {
+		report.Format5Boot = m.ReadFormat5Boot()
+	}
 	return report
 }
 
