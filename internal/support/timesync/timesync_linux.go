@@ -18,13 +18,23 @@ import (
 // STA_UNSYNC would say the same, but chrony clears that only with its rtcsync option.
 const unsynchronizedErrorMicroseconds = 16_000_000
 
+// ntpdStartErrorMicroseconds is what NTPsec and older versions of ntpd store in both errors before they have reached a server. They mean 16 seconds.
+const ntpdStartErrorMicroseconds = 16
+
 func querySynchronization() bool {
 	if !isQuerySafe() {
 		return false
 	}
 	var state unix.Timex // With Modes 0, the call only reads.
 	_, err := unix.Adjtimex(&state)
-	return err == nil && state.Maxerror < unsynchronizedErrorMicroseconds
+	return err == nil && isCorrected(&state)
+}
+
+// isCorrected reports whether state follows a measurement of the clock. ntpd enables the kernel's loop as it
+// starts, with an offset of 0, and the kernel then raises only Maxerror, which stays low for nine hours.
+func isCorrected(state *unix.Timex) bool {
+	isStarting := state.Status&unix.STA_PLL != 0 && state.Offset == 0 && state.Esterror == ntpdStartErrorMicroseconds
+	return state.Maxerror < unsynchronizedErrorMicroseconds && !isStarting
 }
 
 // isQuerySafe reports whether the process survives adjtimex. A seccomp filter may answer it with a fatal

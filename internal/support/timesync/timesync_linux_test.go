@@ -54,3 +54,19 @@ func TestQuerySurvivesEverySeccompAction(t *testing.T) {
 		require.Contains(t, string(output), expected, "action %#x", action)
 	}
 }
+
+func TestClockIsNotCorrectedUntilDaemonHasMeasuredIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		state    unix.Timex
+		expected bool
+	}{
+		"boot":                          {unix.Timex{Status: unix.STA_UNSYNC, Maxerror: 16_000_000, Esterror: 16_000_000}, false},
+		"start of NTPsec":               {unix.Timex{Status: unix.STA_PLL, Maxerror: 16, Esterror: 16}, false},
+		"NTPsec without a server":       {unix.Timex{Status: unix.STA_PLL | unix.STA_NANO, Maxerror: 1_800_016, Esterror: 16}, false},
+		"NTPsec with a jitter of 16 us": {unix.Timex{Status: unix.STA_PLL | unix.STA_NANO, Offset: -900, Maxerror: 24_000, Esterror: 16}, true},
+		"chrony without rtcsync":        {unix.Timex{Status: unix.STA_UNSYNC, Maxerror: 2_000, Esterror: 16}, true},
+		"systemd-timesyncd":             {unix.Timex{Status: unix.STA_PLL | unix.STA_NANO, Maxerror: 500}, true},
+	} {
+		require.Equal(t, test.expected, isCorrected(&test.state), name)
+	}
+}
