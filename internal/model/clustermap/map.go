@@ -142,6 +142,7 @@ type Partition struct {
 	// have been purged (O19). It never falls, and is 0 before format 4.
 	PurgeCutoff int64
 	// ChangeFloor is the latest write time of a tombstone that may have been purged (F6). It is 0 before format 6.
+	// It includes Map.GetWriteTimeBase.
 	ChangeFloor int64
 	// LossEpoch is that of the last map from which on the disks may lack acknowledged writes, and LossNumber
 	// is its ConfigNumber until the next copy has finished (R23). Both are 0 before format 7.

@@ -46,8 +46,8 @@ type Header struct {
 	// Holder is not 0 while an owner must still write the record, even if no client
 	// uses it (H12). It is a result of EncodeHolderProcess or EncodeHolderDeadline.
 	Holder uint64
-	// Time is the cluster time of the write in Unix milliseconds (F1), or 0 if that is unknown. Only the copies
-	// that voters store have it. Code omits it, because owner logs store that encoding without a format.
+	// Time is the cluster time of the write in Unix milliseconds (F1), plus a base after a step back (F7), or 0 if that is unknown.
+	// Only the copies that voters store have it. Code omits it, because owner logs store that encoding without a format.
 	Time int64
 	// Tombstone is set if the record does not exist.
 	Tombstone bool

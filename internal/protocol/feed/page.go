@@ -135,7 +135,7 @@ func (b *pageBuilder) addEntry(scan *partitionScan, entry *replication.Entry, cu
 		return nil
 	}
 	token, err := owner.DecodeToken(entry.Copy.Metadata)
-	change := Change{Key: entry.Key, Record: record.Record(entry.Copy.Value), Version: entry.Copy.Version, Time: entry.Copy.Time, Token: token}
+	change := Change{Key: entry.Key, Record: record.Record(entry.Copy.Value), Version: entry.Copy.Version, Time: clustermap.ToClusterTime(entry.Copy.Time), Token: token}
 	if err = cmp.Or(err, change.Record.Validate()); err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ type PollHost interface {
 
 // Closure is a time up to which the members of one map have finished their writes, and will start no more (F2).
 type Closure struct {
-	// Time is in Unix milliseconds.
+	// Time and JoinFloor are write times, and so include clustermap.Map.GetWriteTimeBase.
 	Time int64
 	// The writes of the incarnations above LastIncarnation have times above JoinFloor.
 	LastIncarnation clustermap.Incarnation
@@ -105,7 +105,7 @@ func (p *Poller) CloseTime(timeout time.Duration, done func(Closure, error)) {
 	}
 	p.lastID++
 	p.closes = append(p.closes, &closePoll{
-		request:  CloseRequest{ID: p.lastID, Time: now.UnixMilli(), ResetEpoch: p.clusterMap.Settings.FeedResetEpoch},
+		request:  CloseRequest{ID: p.lastID, Time: p.clusterMap.GetWriteTimeBase() + now.UnixMilli(), ResetEpoch: p.clusterMap.Settings.FeedResetEpoch},
 		isClosed: map[clustermap.Incarnation]bool{}, deadline: now.Monotonic + timeout, done: done,
 	})
 	p.Tick()
@@ -196,7 +196,7 @@ func (p *Poller) advanceClose(poll *closePoll, now time.Duration) (isFinished bo
 		return false
 	}
 	// An estimate of cluster time is wrong by less than a lease (T2).
-	joinFloor := timeline.GetConfirmedTime() - current.Settings.GetParameters().LeaseDuration.Milliseconds()
+	joinFloor := current.GetWriteTimeBase() + timeline.GetConfirmedTime() - current.Settings.GetParameters().LeaseDuration.Milliseconds()
 	poll.done(Closure{Time: poll.request.Time, LastIncarnation: current.LastIncarnation, JoinFloor: joinFloor, ResetEpoch: poll.request.ResetEpoch}, nil)
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
-// maxTimeLead is how far after the present a write's time may be. Later ones precede a step back of cluster
+// maxTimeLead is how far after the present a write's time may be in format 6. Later ones may precede a step back of cluster
 // time, and would be returned in every round. They are returned once the time has nearly reached them.
 const maxTimeLead = time.Minute
 
@@ -193,7 +194,7 @@ func (r *Read) scanPartitions() error {
 		r.page.Changes, r.progress.partitionCount = r.builder.takeChanges(&r.cursor)
 		return r.finishPage()
 	}
-	window := replication.TimeWindow{After: r.cursor.after, Before: max(host.Now().UnixMilli(), r.cursor.closure.Time) + maxTimeLead.Milliseconds()}
+	window := replication.TimeWindow{After: r.cursor.after, Before: r.getWindowEnd()}
 	options := replication.ScanOptions{Prefix: r.request.Scope.NarrowPrefix(r.request.Prefix), WithValues: true, Changes: window}
 	for _, scan := range scans {
 		r.beginCall(r.scanPartitions)
@@ -203,6 +204,14 @@ func (r *Read) scanPartitions() error {
 		})
 	}
 	return nil
+}
+
+// getWindowEnd returns TimeWindow.Before. A write whose node was ahead has a time in the future, and must not be omitted (F3).
+func (r *Read) getWindowEnd() int64 {
+	if r.reader.host.Map().HasWriteTimeBase() {
+		return math.MaxInt64
+	}
+	return max(r.reader.host.Now().UnixMilli(), r.cursor.closure.Time) + maxTimeLead.Milliseconds()
 }
 
 // checkRetention refuses a cursor whose round may have lost a deletion or a write (F6, F7).
@@ -219,8 +228,8 @@ func (r *Read) checkRetention() error {
 	return nil
 }
 
-func formatTime(unixMilliseconds int64) string {
-	return time.UnixMilli(unixMilliseconds).UTC().Format(time.RFC3339)
+func formatTime(writeTime int64) string {
+	return time.UnixMilli(clustermap.ToClusterTime(writeTime)).UTC().Format(time.RFC3339)
 }
 
 func (r *Read) reportReset() error {
@@ -233,7 +242,7 @@ func (r *Read) reportGap(reason string) error {
 }
 
 func (r *Read) finishPage() error {
-	r.page.Next, r.page.Watermark, r.page.IsCaughtUp = r.cursor.format(), time.UnixMilli(r.cursor.getWatermark()), !r.cursor.isInRound
+	r.page.Next, r.page.Watermark, r.page.IsCaughtUp = r.cursor.format(), time.UnixMilli(clustermap.ToClusterTime(r.cursor.getWatermark())), !r.cursor.isInRound
 	r.progress.cursor = r.page.Next
 	r.reader.recordPage(&r.page, r.progress)
 	return nil

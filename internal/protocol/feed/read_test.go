@@ -154,12 +154,24 @@ func TestRoundAfterJoinBeginsAtJoinFloor(t *testing.T) {
 // F3
 func TestRoundReturnsKeyThatIsWrittenAgainAfterItsClosure(t *testing.T) {
 	host := newTestHost()
+	host.clusterMap.Settings.FormatVersion = 6
 	cursor := takeCursor(t, host)
 	host.closure.Time = 2000
 	host.storeKey("busy", "value", 2001)
 	host.storeKey("before a step back", "value", time.Hour.Milliseconds())
 	keys, _ := readRound(t, host, Request{Cursor: cursor})
 	require.Equal(t, []string{"busy"}, keys)
+}
+
+// F3: cluster time has missed a pause of most nodes, and the owner's estimate has not.
+func TestRoundReturnsWriteWhoseTimeIsFarAhead(t *testing.T) {
+	host := newTestHost()
+	cursor := takeCursor(t, host)
+	host.closure.Time = 2000
+	host.storeKey("busy", "value", 2001)
+	host.storeKey("ahead", "value", time.Hour.Milliseconds())
+	keys, _ := readRound(t, host, Request{Cursor: cursor})
+	require.ElementsMatch(t, []string{"ahead", "busy"}, keys)
 }
 
 // F6

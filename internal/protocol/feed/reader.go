@@ -82,7 +82,7 @@ func (r *Reader) GetDelay(cursorText string) time.Duration {
 	if len(current.Logs) > 0 {
 		interval = loggedRoundInterval
 	}
-	dueAt := (time.Duration(parsed.closure.Time) * time.Millisecond).Truncate(interval) + interval
+	dueAt := (time.Duration(clustermap.ToClusterTime(parsed.closure.Time)) * time.Millisecond).Truncate(interval) + interval
 	return min(max(dueAt-now.Cluster, 0), interval)
 }
 

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
@@ -455,4 +457,31 @@ func TestSlewBackDelaysDeadlineByAtMostFivePercent(t *testing.T) {
 	c.run(duration + duration/20)
 
 	require.InDelta(t, -duration/20, c.findLeader().getTimeError()-initialError, float64(50*time.Millisecond))
+}
+
+// F7: the writes from before the step have times in the future, which format 7 would return in every round.
+func TestStepBackInFormat6RaisesWriteTimeBaseLater(t *testing.T) {
+	maxVersion := uint32(6)
+	c := newCluster(t, 1, 3, func(config *Config) {
+		config.MaxFormatVersion, config.FormatRaiseDelay, config.Placement.RepairInterval = maxVersion, time.Second, 16*time.Second
+	})
+	setWallErrors(c.nodes, time.Hour)
+	c.startAll()
+	c.waitUntilPlacedAndStable()
+	c.waitUntil("a purge cutoff", func() bool { return c.latestMap.Partitions[1].PurgeCutoff > 0 })
+	setWallErrors(c.nodes, 0)
+	c.run(time.Second)
+	leader := c.findLeader().layer
+	leader.RequestTimeStep(leader.GetTimeStatus().MedianOffset)
+	c.run(time.Second)
+	c.runWithTimeError(time.Second, 0, timeTolerance)
+	require.Zero(t, c.latestMap.GetWriteTimeBase())
+	resetEpoch := c.latestMap.Settings.FeedResetEpoch
+
+	maxVersion = wire.Version
+	c.crashAll()
+	c.startAll()
+	c.run(time.Minute)
+	require.Equal(t, clustermap.WriteTimeBaseStep, c.latestMap.GetWriteTimeBase())
+	require.Greater(t, c.latestMap.Settings.FeedResetEpoch, resetEpoch)
 }

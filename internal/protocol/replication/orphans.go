@@ -170,7 +170,7 @@ func (v *Voter) markOrphan(task *copyTask, fetched fetch, entry *Entry) (isMarke
 		return false
 	}
 	// A recent write is probably still on its way. Every round reads all voters, and so finds any that a repair spreads.
-	isRecent := now.IsSynchronized() && header.Time >= now.UnixMilli()-v.convertRounds(1)
+	isRecent := now.IsSynchronized() && header.Time >= v.clusterMap.GetWriteTimeBase()+now.UnixMilli()-v.convertRounds(1)
 	if !isRecent {
 		v.recordOrphan(entry.Key, header.Version)
 	}

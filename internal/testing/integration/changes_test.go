@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 	"github.com/roamkv/roamkv/roamkvtest"
 )
@@ -92,5 +91,16 @@ func TestFeedDoesNotRepeatWriteFromBeforeStepBackOfTime(t *testing.T) {
 		pageCount, changeCount = pageCount+1, changeCount+len(page.Changes)
 		return pageCount == 5
 	})
-	knownissue.AllowFailure(t, "K1594", func(t knownissue.T) { require.LessOrEqual(t, changeCount, 2) })
+	require.Zero(t, changeCount)
+
+	cursor := takeChangeCursor(t, served)
+	require.NoError(t, served.Set(ctx, "earlier", "later value"))
+	followChanges(t, served, cursor, func(page roamkv.ChangePage) bool {
+		require.WithinDuration(t, time.Now(), page.Watermark, testcluster.Timeout)
+		for _, change := range page.Changes {
+			require.Equal(t, "later value", change.Record.Value())
+			require.WithinDuration(t, time.Now(), change.Time, testcluster.Timeout)
+		}
+		return len(page.Changes) > 0
+	})
 }

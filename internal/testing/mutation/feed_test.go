@@ -8,7 +8,7 @@ var feedMutations = []mutation{
 	},
 	{
 		"F1 a write may have a closed time", "owner.TestWriteIsLaterThanClosedTime",
-		replaceText("protocol/owner", "max(n.now.UnixMilli(), n.closedTime+1)", "n.now.UnixMilli()"),
+		replaceText("protocol/owner", "n.closedTime+1", "0"),
 	},
 	{
 		"F1 the tombstone of a read has a time", "simulator.TestFeedReturnsWritesDeletionsAndExpiries",
@@ -73,7 +73,23 @@ var feedMutations = []mutation{
 	},
 	{
 		"F3 a round ends at its closed time", "feed.TestRoundReturnsKeyThatIsWrittenAgainAfterItsClosure",
-		replaceText("protocol/feed#scanPartitions", "maxTimeLead.Milliseconds()", "1"),
+		replaceText("protocol/feed#getWindowEnd", "maxTimeLead.Milliseconds()", "1"),
+	},
+	{
+		"F3 a round omits a write of a node whose time was ahead", "feed.TestRoundReturnsWriteWhoseTimeIsFarAhead",
+		forceFalse("protocol/feed#getWindowEnd", "r.reader.host.Map().HasWriteTimeBase()"),
+	},
+	{
+		"F2 a member closes a time that is far ahead", "owner.TestTimeFarAheadIsNotClosed",
+		forceFalse("protocol/owner#IsFarAhead", "now.IsSynchronized()"),
+	},
+	{
+		"F7 writes from before a step back stay in the future", "simulator.TestFeedOmitsWritesFromBeforeStepBack",
+		forceFalse("protocol/membership/leader#updateFeed", "current.HasWriteTimeBase()"),
+	},
+	{
+		"F7 a step back in format 6 is forgotten", "membership.TestStepBackInFormat6RaisesWriteTimeBaseLater",
+		forceFalse("protocol/membership/leader#updateFeed", "l.hasEarlierStepBack()"),
 	},
 	{
 		"F3 a closed set settles a key without a sole source", "replication.TestScanOfChangesDoubtsClosedSetWithoutSoleSource",

@@ -286,6 +286,30 @@ func TestStepBackOfTimeIsGap(t *testing.T) {
 	})
 }
 
+// F7: the earlier write's cluster time is an hour in the future.
+func TestFeedOmitsWritesFromBeforeStepBack(t *testing.T) {
+	const skew = -time.Hour
+	chosen := withLongRetention(newStaticSettings(3))
+	chosen.hasWrongClocks = true
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		s.acquireAndIncrement(s.nodes[1], "earlier")
+		leader := s.findLeader().process
+		for _, n := range s.nodes {
+			n.clock.wallSkew = skew
+		}
+		s.invariants.time.allowedLag = -skew
+		s.runFor(2 * chosen.leaseDuration)
+		leader.runStep(func() { leader.core.RequestTimeStep(leader.core.GetTimeStatus().MedianOffset) })
+		s.runFor(5 * chosen.leaseDuration)
+
+		r, reader := s.openFeed(s.nodes[0]), s.nodes[0].process.core.GetFeedReader()
+		require.NoError(t, r.readRound())
+		require.Zero(t, reader.Stats().Changes)
+		s.acquireAndIncrement(s.nodes[1], "earlier")
+		require.EqualValues(t, 2, r.readValue("earlier"))
+	})
+}
+
 func TestFeedNeedsFormat6(t *testing.T) {
 	chosen := withLongRetention(newStaticSettings(3))
 	chosen.counterBits, chosen.config.Membership.MaxFormatVersion, chosen.config.Membership.FormatRaiseDelay = 0, 5, time.Second

@@ -15,7 +15,7 @@ func (l *Leader) updateFeed(next *clustermap.Settings, delta *clustermap.Delta) 
 	if !current.HasWriteTimes() {
 		return
 	}
-	hasAcceptedLoss, isSteppingBack := next.DataLoss.Epoch > current.Epoch, next.FeedResetEpoch < l.settings.requiredResetEpoch
+	hasAcceptedLoss, isSteppingBack := next.DataLoss.Epoch > current.Epoch, next.FeedResetEpoch < l.settings.requiredResetEpoch || l.hasEarlierStepBack()
 	hasLoss := hasAcceptedLoss || mayLoseUnsyncedWrites(current, delta) ||
 		slices.ContainsFunc(delta.Partitions, func(change clustermap.PartitionChange) bool { return change.Partition.LossEpoch > current.Epoch })
 	if hasLoss {
@@ -23,15 +23,27 @@ func (l *Leader) updateFeed(next *clustermap.Settings, delta *clustermap.Delta) 
 	} else if isSteppingBack || maySpreadOrphans(current, delta) {
 		next.ResetFeed(current, current.Epoch+1)
 	}
+	base := current.GetWriteTimeBase()
 	if isSteppingBack {
+		if current.HasWriteTimeBase() {
+			base += clustermap.WriteTimeBaseStep
+		}
 		clearChangeFloors(current, delta)
 	}
 	// A floor follows the cutoff, and so does not rise just after an outage.
 	now, retention := l.time.GetCurrent().UnixMilli(), l.member.Config.ChangeRetention.Milliseconds()
 	for index := range delta.Partitions {
 		partition := &delta.Partitions[index].Partition
-		partition.ChangeFloor = max(partition.ChangeFloor, min(now, partition.PurgeCutoff)-retention)
+		partition.ChangeFloor = max(partition.ChangeFloor, base+max(0, min(now, partition.PurgeCutoff)-retention))
 	}
+}
+
+// hasEarlierStepBack reports whether a step back in format 6 has left write times in the future. Cutoffs never fall, and so show it.
+func (l *Leader) hasEarlierStepBack() bool {
+	current, now := l.getMap(), l.time.GetCurrent()
+	latest := (now.Cluster + clustertime.MaxUnsynchronizedOffset).Milliseconds()
+	return current.HasWriteTimeBase() && current.GetWriteTimeBase() == 0 && now.IsSynchronized() &&
+		slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool { return partition.PurgeCutoff > latest })
 }
 
 // clearChangeFloors makes delta change every partition. The floors may be after the new time, and would refuse its cursors.
