@@ -265,8 +265,15 @@ func TestAcceptedDataLossIsGap(t *testing.T) {
 
 // F7: the later writes have times that the cursor has passed.
 func TestStepBackOfTimeIsGap(t *testing.T) {
+	for _, version := range []uint32{6, wire.Version} {
+		checkStepBackOfTimeIsGap(t, version)
+	}
+}
+
+func checkStepBackOfTimeIsGap(t *testing.T, version uint32) {
 	const skew = -time.Hour
 	chosen := newPurgingLogSettings()
+	chosen.config.Membership.MaxFormatVersion = version
 	chosen.hasWrongClocks, chosen.config.Membership.ChangeRetention = true, time.Minute
 	runOnHealthyCluster(t, chosen, func(s *script) {
 		s.await("a floor", func() bool { return s.getPartition("key").ChangeFloor > 0 })
