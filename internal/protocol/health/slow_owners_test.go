@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // runDetector lets each of eight members observe the others, and calls check after every comparison until it returns true.
@@ -85,4 +86,32 @@ func TestSaturationBacksOffAfterRelapses(t *testing.T) {
 		return false
 	})
 	require.Equal(t, 6, demotionCount, "the holds are 10 s, 40 s and then 160 s")
+}
+
+// Two ephemeral members without a zone share a host, whose link to the three stable ones is slow.
+func TestEphemeralOwnersOnOneSlowHostAreExpelled(t *testing.T) {
+	network := newTestNetwork(t, 5)
+	network.changeMap(func(next *clustermap.Map) {
+		for index := 3; index < len(next.Members); index++ {
+			next.Members[index].Ephemeral, next.Members[index].Zone = true, "host"
+		}
+	})
+	detector, failures := NewDetector(DefaultConfig()), []Failure(nil)
+	detector.SetMembers(network.current.Members, 0, 0)
+	for now := testLease / 5; now < 13*time.Second && len(failures) == 0; now += testLease / 5 {
+		for _, node := range network.nodes {
+			var report Report
+			for _, peer := range node.directory.Load().observed {
+				roundTrip := RoundTrip{Peer: peer.getMember().Incarnation, Delay: time.Millisecond, Baseline: time.Millisecond}
+				if peer.isStable() != node.self.isStable() {
+					roundTrip.Delay = 2 * time.Second
+				}
+				report.RoundTrips = append(report.RoundTrips, roundTrip)
+			}
+			detector.RecordRenewal(node.self.getMember().Incarnation, Renewal{Report: report, HasNewGrant: true}, now, testLease)
+		}
+		detector.CompareReports(now, testLease)
+		failures = detector.ListFailures(now, testLease, func(clustermap.Incarnation) bool { return false })
+	}
+	knownissue.ExpectFailure(t, "K1751", func(t knownissue.T) { require.NotEmpty(t, failures) })
 }
