@@ -22,6 +22,9 @@ func (c *Core) GetFeedReader() *feed.Reader { return c.feedReader }
 type feedHost struct{ *Core }
 
 func (h feedHost) CloseTime(timeout time.Duration, done func(feed.Closure, error)) {
+	if !h.installed.Load().clusterMap.HasWriteTimes() {
+		h.installAnnouncedMap() // A caller may have seen the new format in Map already.
+	}
 	plane := h.lockShardOfPartition(0)
 	defer plane.unlock()
 	switch {

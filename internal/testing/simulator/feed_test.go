@@ -266,7 +266,7 @@ func TestAcceptedDataLossIsGap(t *testing.T) {
 // F7: the later writes have times that the cursor has passed.
 func TestStepBackOfTimeIsGap(t *testing.T) {
 	for _, version := range []uint32{6, wire.Version} {
-		checkStepBackOfTimeIsGap(t, version)
+		t.Run(fmt.Sprint("format ", version), func(t *testing.T) { checkStepBackOfTimeIsGap(t, version) })
 	}
 }
 
