@@ -264,7 +264,7 @@ func TestConcurrentUse(t *testing.T) {
 func TestInvalidConfig(t *testing.T) {
 	config := DefaultConfig()
 	config.Membership.Health.PeerTimeout = 0
-	_, err := New(config, nil, nil, nil, Stored{})
+	_, err := New(config, nil, replicationtest.NewStore(), nil, Stored{})
 	require.ErrorContains(t, err, "PeerTimeout 0s")
 }
 
