@@ -63,7 +63,7 @@ func (c *Core) deliverFeedMessage(header wire.Header, message wire.Message) (isF
 		reply := &feed.Reply{ID: message.ID}
 		c.deliverToEachShard(header, func(plane *ownerPlane) {
 			isCurrent := message.ResetEpoch == plane.view.clusterMap.Settings.FeedResetEpoch
-			if reply.IsPending = !isCurrent || plane.shard.IsFarAhead(message.Time) || !plane.shard.CloseTime(message.Time) || reply.IsPending; plane.getAssignment().IsLast() {
+			if reply.IsPending = !isCurrent || message.IsFarAhead(c.Now()) || !plane.shard.CloseTime(message.Time) || reply.IsPending; plane.getAssignment().IsLast() {
 				flowControl{c, &plane.endpoint}.send(from, wire.DataLane, reply)
 			}
 		})

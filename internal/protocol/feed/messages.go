@@ -1,6 +1,9 @@
 package feed
 
 import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
@@ -32,6 +35,15 @@ type CloseRequest struct {
 	Time int64
 	// ResetEpoch is the sender's Settings.FeedResetEpoch. Under a later one, Time may be in the future (F7).
 	ResetEpoch uint64
+}
+
+// maxCloseLead is by how much the nodes' estimates of cluster time may differ.
+const maxCloseLead = 5 * time.Second
+
+// IsFarAhead reports whether a member whose clocks read now must leave m pending. Every round
+// would otherwise return its later writes, until cluster time had reached m.Time (F2).
+func (m *CloseRequest) IsFarAhead(now clock.Instant) bool {
+	return now.IsSynchronized() && clustermap.ToClusterTime(m.Time) > (now.Cluster+maxCloseLead).Milliseconds()
 }
 
 // Kind implements wire.Message.

@@ -91,3 +91,11 @@ func TestCloseFailsAtTimeoutAndAtReset(t *testing.T) {
 	reset.poller.InstallMap(resetMap)
 	require.ErrorIs(t, reset.err, errCloseIncomplete)
 }
+
+// F2: the reader's node has counted a pause that cluster time has missed.
+func TestTimeFarAheadIsNotClosed(t *testing.T) {
+	request := CloseRequest{Time: clustermap.WriteTimeBaseStep + time.Hour.Milliseconds()}
+	require.True(t, request.IsFarAhead(clock.Instant{Cluster: time.Hour - time.Minute}))
+	require.False(t, request.IsFarAhead(clock.Instant{Cluster: time.Hour - time.Second}))
+	require.False(t, request.IsFarAhead(clock.Instant{}), "a member without an estimate must not stop the feed")
+}

@@ -45,7 +45,7 @@ func New(config Config, host Host, writer LogWriter, storedEntries [][]byte) (*L
 		return nil, fmt.Errorf("membership log: %w", err)
 	}
 	l := &Layer{Member: member.New(config, host, writer, stored.Registry, stored.Position, len(storedEntries) == 0)}
-	l.SetBootOrigin(stored.BootOrigin)
+	l.BootClock.Origin = stored.BootOrigin
 	l.RestoreLeaderlessEpoch(stored.LeaderlessEpoch)
 	if stored.Identity.ID != 0 {
 		l.createCoordinator(stored.Identity, stored.RaftLog)

@@ -3,10 +3,8 @@ package owner
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
@@ -22,16 +20,6 @@ func (n *shardState) getWriteTime(p *pipeline) int64 {
 		return 0
 	}
 	return max(n.clusterMap.GetWriteTimeBase()+n.now.UnixMilli(), n.closedTime+1)
-}
-
-// maxCloseLead is by how much the nodes' estimates of cluster time may differ.
-const maxCloseLead = 5 * time.Second
-
-// IsFarAhead reports whether closedTime must wait for CloseTime. Every round would return
-// the later writes until cluster time had reached it (F2).
-func (shard *Shard) IsFarAhead(closedTime int64) bool {
-	now := shard.host.Now()
-	return now.IsSynchronized() && clustermap.ToClusterTime(closedTime) > (now.Cluster+maxCloseLead).Milliseconds()
 }
 
 // CloseTime gives all later writes a time after closedTime, and reports whether no write up to it is in flight (F2).

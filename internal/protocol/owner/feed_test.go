@@ -21,11 +21,3 @@ func TestWriteIsLaterThanClosedTime(t *testing.T) {
 
 	require.Equal(t, closedTime+1, c.stored[testKey].Time)
 }
-
-// F2: the reader's node has counted a pause that cluster time has missed.
-func TestTimeFarAheadIsNotClosed(t *testing.T) {
-	c := newTestCluster(t)
-	c.execute(nodeA, record.Increment(1))
-	require.False(t, c.nodes[nodeA].IsFarAhead(c.stored[testKey].Time+time.Second.Milliseconds()))
-	require.True(t, c.nodes[nodeA].IsFarAhead(c.stored[testKey].Time+time.Minute.Milliseconds()))
-}

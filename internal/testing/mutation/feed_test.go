@@ -80,8 +80,8 @@ var feedMutations = []mutation{
 		forceFalse("protocol/feed#getWindowEnd", "r.reader.host.Map().HasWriteTimeBase()"),
 	},
 	{
-		"F2 a member closes a time that is far ahead", "owner.TestTimeFarAheadIsNotClosed",
-		forceFalse("protocol/owner#IsFarAhead", "now.IsSynchronized()"),
+		"F2 a member closes a time that is far ahead", "feed.TestTimeFarAheadIsNotClosed",
+		forceFalse("protocol/feed#IsFarAhead", "now.IsSynchronized()"),
 	},
 	{
 		"F7 writes from before a step back stay in the future", "simulator.TestFeedOmitsWritesFromBeforeStepBack",

@@ -20,7 +20,7 @@ func (t timeLeader) IsWallClockSynchronized() bool { return t.leader.member.IsWa
 func (t timeLeader) ReadBoot() clustertime.Boot { return t.leader.member.ReadBoot() }
 
 func (t timeLeader) ReadFormat5Boot() clustertime.Format5BootRecord {
-	return t.leader.member.ReadFormat5Boot()
+	return t.leader.member.BootClock.ReadTime()
 }
 
 func (t timeLeader) GetEstimate() *clustertime.Estimate { return t.leader.member.GetTimeEstimate() }

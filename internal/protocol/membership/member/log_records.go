@@ -71,8 +71,8 @@ func (m *Member) encodeAllRecords() [][]byte {
 	if m.leaderlessEpoch != 0 {
 		records = append(records, EncodeRecord(wire.Format7, LeaderlessRecord, &m.leaderlessEpoch))
 	}
-	if m.usesBootOrigin() && m.bootOrigin.BootID != 0 {
-		records = append(records, m.EncodeRecord(BootOriginRecord, &m.bootOrigin))
+	if m.BootClock.hasOrigin() {
+		records = append(records, m.EncodeRecord(BootOriginRecord, &m.BootClock.Origin))
 	}
 	if m.coordinator != nil {
 		records = append(records, m.coordinator.EncodeRecords()...)

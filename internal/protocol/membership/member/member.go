@@ -13,7 +13,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/wire"
-	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 	"github.com/roamkv/roamkv/internal/protocol/membership/messages"
 )
 
@@ -71,8 +70,7 @@ type Member struct {
 	departure       departure
 	removals        []pendingRemoval
 	timeline        atomic.Pointer[presence.Timeline]
-	// bootOrigin is the latest BootOriginRecord, or zero.
-	bootOrigin clustertime.Format5BootRecord
+	BootClock       Format5BootClock
 	// contact is nil until the first join (M20).
 	contact atomic.Pointer[contactDeadline]
 	// coordinator is nil unless this node has a Raft ID.
@@ -130,6 +128,7 @@ func New(config Config, host Host, writer LogWriter, known messages.Registry, po
 	m.needsZoneCheck = config.HasDefaultZone && hasEmptyLog
 	m.discovery, m.position = newDiscovery(&config, known, m.Now.Monotonic), storedPosition{position, position}
 	m.timeline.Store(presence.NewTimeline(outageLeases * config.LeaseDuration))
+	m.BootClock.member = m
 	m.resetMember()
 	return m
 }

@@ -263,7 +263,7 @@ func (m *Member) HandleLeaseReply(fromAddress string, reply *messages.LeaseReply
 	if state.time.AdoptGrant(&reply.Time, m.Now, reply.SentAt, reply.Duration) && m.coordinator != nil {
 		m.expediteRenewal() // The leader may await this wall clock (T6).
 	}
-	m.updateBootOrigin(&reply.Time)
+	m.BootClock.updateOrigin(&reply.Time)
 	if reply.Duration > 0 {
 		state.grantedAt = m.Now.Monotonic
 		m.recordContact(reply.SentAt)

@@ -56,7 +56,7 @@ func (m *Member) buildTimeReport() clustertime.Report {
 		report.IsWallClockSynchronized, report.Boot = m.IsWallClockSynchronized(), m.ReadBoot()
 	}
 	if report.Estimate == 0 {
-		report.Format5Boot = m.ReadFormat5Boot()
+		report.Format5Boot = m.BootClock.ReadTime()
 	}
 	return report
 }

@@ -6,38 +6,42 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/clustertime"
 )
 
-// This file keeps the relation between a coordinator's boot clock and cluster time, as v0.4.0 does, until the commits have it (T6).
-
 // maxBootOriginError is the change of the origin from which it is stored again.
 const maxBootOriginError = clustertime.MaxClockOffset / 4
 
-// SetBootOrigin takes the stored BootOriginRecord, which may be zero.
-func (m *Member) SetBootOrigin(origin clustertime.Format5BootRecord) { m.bootOrigin = origin }
-
-func (m *Member) usesBootOrigin() bool {
-	return m.coordinator != nil && m.maps.current.GetFormatVersion() < clustertime.ClockStateFormatVersion
+// Format5BootClock keeps the relation between a coordinator's boot clock and cluster time, as v0.4.0 does, until the commits have it (T6).
+type Format5BootClock struct {
+	member *Member
+	// Origin is the latest BootOriginRecord, or zero.
+	Origin clustertime.Format5BootRecord
 }
 
-// updateBootOrigin follows the adoption of grant.
-func (m *Member) updateBootOrigin(grant *clustertime.Grant) {
-	now := m.Now.WithClusterTime(m.GetTimeReference())
-	if !m.usesBootOrigin() || grant.Time == 0 || !now.IsSynchronized() {
+func (b *Format5BootClock) isEnabled() bool {
+	return b.member.coordinator != nil && b.member.maps.current.GetFormatVersion() < clustertime.ClockStateFormatVersion
+}
+
+func (b *Format5BootClock) hasOrigin() bool { return b.isEnabled() && b.Origin.BootID != 0 }
+
+// updateOrigin follows the adoption of grant.
+func (b *Format5BootClock) updateOrigin(grant *clustertime.Grant) {
+	if !b.isEnabled() || grant.Time == 0 {
 		return
 	}
-	bootID, uptime := m.readUptime()
-	origin := clustertime.Format5BootRecord{BootID: bootID, Time: now.Cluster - uptime, Correction: grant.Format5Correction}
-	change := max((origin.Time - m.bootOrigin.Time).Abs(), (origin.Correction - m.bootOrigin.Correction).Abs())
-	if bootID != 0 && (bootID != m.bootOrigin.BootID || change >= maxBootOriginError) {
-		m.bootOrigin = origin
-		m.AppendRecord(BootOriginRecord, &origin)
+	now := b.member.Now.WithClusterTime(b.member.GetTimeReference())
+	bootID, uptime := b.readUptime()
+	next := clustertime.Format5BootRecord{BootID: bootID, Time: now.Cluster - uptime, Correction: grant.Format5Correction}
+	change := max((next.Time - b.Origin.Time).Abs(), (next.Correction - b.Origin.Correction).Abs())
+	if now.IsSynchronized() && bootID != 0 && (bootID != b.Origin.BootID || change >= maxBootOriginError) {
+		b.Origin = next
+		b.member.AppendRecord(BootOriginRecord, &next)
 	}
 }
 
-// ReadFormat5Boot returns cluster time at m.Now by the boot clock. It is zero after a reboot, and in later formats.
-func (m *Member) ReadFormat5Boot() clustertime.Format5BootRecord {
-	if m.usesBootOrigin() && m.bootOrigin.BootID != 0 {
-		if bootID, uptime := m.readUptime(); bootID == m.bootOrigin.BootID {
-			present := m.bootOrigin
+// ReadTime returns cluster time at Member.Now by the boot clock. It is zero after a reboot, and in later formats.
+func (b *Format5BootClock) ReadTime() clustertime.Format5BootRecord {
+	if b.hasOrigin() {
+		if bootID, uptime := b.readUptime(); bootID == b.Origin.BootID {
+			present := b.Origin
 			present.Time += uptime
 			return present
 		}
@@ -45,8 +49,8 @@ func (m *Member) ReadFormat5Boot() clustertime.Format5BootRecord {
 	return clustertime.Format5BootRecord{}
 }
 
-// readUptime returns the boot clock at m.Now. bootID is 0 if the host has none.
-func (m *Member) readUptime() (bootID uint64, uptime time.Duration) {
-	boot := m.ReadBoot()
-	return boot.ID, m.Now.Wall - boot.WallTime
+// readUptime returns the boot clock at Member.Now. bootID is 0 if the host has none.
+func (b *Format5BootClock) readUptime() (bootID uint64, uptime time.Duration) {
+	boot := b.member.ReadBoot()
+	return boot.ID, b.member.Now.Wall - boot.WallTime
 }
