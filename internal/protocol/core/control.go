@@ -24,6 +24,8 @@ type controlPlane struct {
 	layer         *membership.Layer
 	isDrainCalled bool
 	isLeaveCalled bool
+	// joinFormatVersion is that of the leader's last reply to a join, or 0 (M7).
+	joinFormatVersion uint32
 
 	syncReports mailbox[syncReport]
 	logReport   atomic.Pointer[logReport]
@@ -138,12 +140,15 @@ func (c *Core) GetMembershipIdleTime() time.Duration {
 	return c.control.layer.GetIdleTime()
 }
 
-func (c *Core) receiveMembership(fromAddress string, message wire.Message) {
+func (c *Core) receiveMembership(fromAddress string, formatVersion uint32, message wire.Message) {
 	if !membership.IsAnnouncement(fromAddress, message) {
 		c.monitor.RecordControlFrame(fromAddress)
 	}
 	c.control.mutex.Lock()
 	defer c.control.mutex.Unlock()
+	if message.Kind() == membership.JoinReplyKind {
+		c.control.joinFormatVersion = formatVersion
+	}
 	c.control.layer.Receive(fromAddress, message)
 	c.updateExitWatcher()
 	c.publishTimeReference()
@@ -259,7 +264,12 @@ func (h *membershipHost) Send(address string, message wire.Message) {
 		h.core.monitor.ExpectFrame(address, wire.ControlLane)
 	}
 	current := h.core.Map()
-	h.core.monitor.Send(address, membership.ChooseLane(current, message), h.writer.encode(wire.Header{Version: current.GetFormatVersion()}, message))
+	header := wire.Header{Version: current.GetFormatVersion()}
+	if message.Kind() == membership.JoinRequestKind {
+		// A restarted node has no map, and the oldest format would omit its time without a leader (R25).
+		header.Version = max(header.Version, h.core.control.joinFormatVersion)
+	}
+	h.core.monitor.Send(address, membership.ChooseLane(current, message), h.writer.encode(header, message))
 }
 
 func (h *membershipHost) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarnation) {

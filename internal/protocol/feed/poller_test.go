@@ -82,6 +82,24 @@ func TestRaceGrantIsOfLaterMapThanClose(t *testing.T) {
 	require.EqualValues(t, 3, s.closures[0].LastIncarnation)
 }
 
+// F5: a voter's answer says nothing about the writes of a closed set that it was not in.
+func TestSurveySkipsPartitionOnlyIfVoterHasEveryWrite(t *testing.T) {
+	for closedMember, isSkipped := range map[clustermap.Incarnation]bool{1: true, 3: false} {
+		surveyed := makeMap(3)
+		surveyed.Partitions[0] = &clustermap.Partition{
+			HasSets: true, Voters: []clustermap.Replica{{Incarnation: 1}, {Incarnation: 2}},
+			ClosedSets: []clustermap.ReplicaSet{{Members: []clustermap.Replica{{Incarnation: closedMember}}}},
+		}
+		var results []bool
+		poller := NewPoller(surveyed, new(closeScenario))
+		poller.Survey(Range{End: 1}, 0, func(unchanged clustermap.PartitionSet) { results = append(results, unchanged.Contains(0)) })
+		for _, voter := range surveyed.Partitions[0].Voters {
+			poller.HandleReply(voter.Incarnation, &Reply{ID: 1, Unchanged: clustermap.MakePartitionSet([]clustermap.PartitionID{0})})
+		}
+		require.Equal(t, []bool{isSkipped}, results, "the closed set has member %d", closedMember)
+	}
+}
+
 func TestCloseFailsAtTimeoutAndAtReset(t *testing.T) {
 	late, reset, resetMap := startClose(), startClose(), makeMap(2)
 	late.advanceTime(time.Second)

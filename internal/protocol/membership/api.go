@@ -23,6 +23,12 @@ type (
 )
 
 //nolint:revive // Likewise.
+const (
+	JoinReplyKind   = messages.JoinReplyKind
+	JoinRequestKind = messages.JoinRequestKind
+)
+
+//nolint:revive // Likewise.
 var (
 	CountFirstCoordinators         = coordinator.CountFirstCoordinators
 	CreateCluster                  = coordinator.CreateCluster

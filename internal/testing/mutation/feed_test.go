@@ -43,6 +43,10 @@ var feedMutations = []mutation{
 		forceFalse("protocol/membership/leader", "maySpreadOrphans(current, delta)"),
 	},
 	{
+		"F5 voters that lack the writes of a closed set suffice", "feed.TestSurveySkipsPartitionOnlyIfVoterHasEveryWrite",
+		forceTrue("protocol/feed", "hasSoleSource(s.clusterMap, partition)"),
+	},
+	{
 		"F5 one voter's answer suffices", "simulator.TestRoundFindsOrphanOnAnyVoter",
 		replaceText("protocol/feed", "!slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool { return !s.answers",
 			"slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool { return s.answers"),

@@ -56,6 +56,10 @@ var lossMutations = []mutation{
 		skipStatement("protocol/membership", "l.RestoreLeaderlessEpoch(stored.LeaderlessEpoch)"),
 	},
 	{
+		"R25 a node without a map joins in the oldest format", "simulator.TestReplicasAreOverdueBeforeRestartedNodeJoins",
+		forceFalse("protocol/core", "message.Kind() == membership.JoinRequestKind"),
+	},
+	{
 		"R8 a long repair drops the epochs that it has recorded", "simulator.TestDiskFromLongRepairIsDetectedAsOld",
 		forceTrue("model/clustermap#FinishCopy", "voter.SyncMark == 0"),
 	},

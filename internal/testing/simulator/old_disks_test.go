@@ -54,6 +54,27 @@ func TestOldDisksAfterLongTimeWithoutLeaderAwaitThird(t *testing.T) {
 	}
 }
 
+// K1802: no coordinator has run meanwhile, and the other nodes have no map when they ask to join.
+func TestReplicasAreOverdueBeforeRestartedNodeJoins(t *testing.T) {
+	chosen := newStaticSettings(13)
+	chosen.config.Membership.MaxLeaderlessTime = 2 * chosen.config.Membership.ContactTimeout
+	runWithPlainVoters(t, chosen, func(s *script, key string, _ []*node) {
+		s.cutPower(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !s.isCoordinator(n) })...)
+		s.runFor(2 * chosen.config.Membership.MaxLeaderlessTime)
+		s.cutPower(s.nodes...)
+		lastIncarnation := s.invariants.newest.LastIncarnation
+		for _, n := range s.nodes {
+			if !s.isCoordinator(n) {
+				s.assignAddress(n) // The leader sends its maps to the earlier address.
+			}
+		}
+		s.startNodes()
+
+		s.await("a join", func() bool { return s.invariants.newest.LastIncarnation > lastIncarnation })
+		require.True(t, s.getPartition(key).GetCopiedSet()[0].IsOverdue)
+	})
+}
+
 // K1617: the first voters to finish have their sync marks long before the repair ends.
 func TestDiskFromLongRepairIsDetectedAsOld(t *testing.T) {
 	chosen := newStaticSettings(9)

@@ -53,7 +53,7 @@ func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
 
 // isSameReplica ignores the recorded epochs, which may change under a configuration number (R8).
 func isSameReplica(a, b clustermap.Replica) bool {
-	if a.ReportedEpoch = b.ReportedEpoch; b.SyncMark == b.ReportedEpoch {
+	if a.ReportedEpoch = b.ReportedEpoch; b.SyncMark == b.ReportedEpoch && b.SyncMark != 0 {
 		a.SyncMark = b.SyncMark
 	}
 	return a == b
