@@ -28,7 +28,7 @@ func (r *diskReports) getDurableEpoch(member *clustermap.Member) uint64 {
 }
 
 // isUnmarked is false for a member without a report that an earlier leader has admitted, or whose node
-// partition names. It has probably stored its marks long ago, and a join without a map cannot say so.
+// partition names. It has probably stored its marks long ago, and a join in format 5 cannot say so.
 func (r *diskReports) isUnmarked(member *clustermap.Member, partition *clustermap.Partition) bool {
 	_, isReported := r.epochs[member.Incarnation]
 	return r.getDurableEpoch(member) == 0 && (isReported || member.JoinEpoch > r.firstEpoch && !partition.NamesNode(member.Name))
