@@ -8,4 +8,4 @@ State: fixed
 - **Fix.** The window has no end, which the base of [K1594](k1594-step-back-repeats-changes.md) permits. A member also waits with a time that is over 5 s ahead of its own (F2).
 - **Cost.** The writes of the node that was ahead can be repeated in every round, for as long as the pause was.
 - **Limit.** Format 6 keeps the end of the window, so until the format rises, that node's own writes can still be late.
-- **Tests.** `TestRoundReturnsWriteWhoseTimeIsFarAhead` and `TestTimeFarAheadIsNotClosed`.
+- **Tests.** `TestRoundReturnsWriteWhoseTimeIsFarAhead`, `TestReaderOnNodeThatIsAheadGivesOthersNoFutureTime` and `TestTimeFarAheadIsNotClosed`.

@@ -84,7 +84,7 @@ var feedMutations = []mutation{
 		forceFalse("protocol/feed#getWindowEnd", "r.reader.host.Map().HasWriteTimeBase()"),
 	},
 	{
-		"F2 a member closes a time that is far ahead", "feed.TestTimeFarAheadIsNotClosed",
+		"F2 a member closes a time that is far ahead", "feed.TestTimeFarAheadIsNotClosed simulator.TestReaderOnNodeThatIsAheadGivesOthersNoFutureTime",
 		forceFalse("protocol/feed#IsFarAhead", "now.IsSynchronized()"),
 	},
 	{

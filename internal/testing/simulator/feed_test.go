@@ -317,6 +317,28 @@ func TestFeedOmitsWritesFromBeforeStepBack(t *testing.T) {
 	})
 }
 
+// F2: without a leader, one node's clocks gain a minute on the others', as after a pause of those.
+func TestReaderOnNodeThatIsAheadGivesOthersNoFutureTime(t *testing.T) {
+	const lead = time.Minute
+	chosen := withLongRetention(newStaticSettings(3))
+	chosen.hasWrongClocks = true
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		ahead, writer := s.nodes[0], s.nodes[1]
+		r := s.openFeed(writer)
+		s.holdMessages("messages.CoordinatorMessage")
+		s.runFor(2 * chosen.leaseDuration)
+		s.invariants.time.allowedLead = lead
+		ahead.clock.monotonicOffset += lead
+		ahead.clock.setSkew(lead)
+		s.runFor(3 * time.Second)
+		require.Error(t, s.newScriptedReader(ahead).readRound())
+
+		s.execute(writer.process, &operation{key: "key", action: actionIncrement})
+		require.EqualValues(t, 1, r.readValue("key"))
+		require.LessOrEqual(t, r.changes["key"].Time, writer.process.core.Now().UnixMilli()+time.Second.Milliseconds())
+	})
+}
+
 func TestFeedNeedsFormat6(t *testing.T) {
 	chosen := withLongRetention(newStaticSettings(3))
 	chosen.counterBits, chosen.config.Membership.MaxFormatVersion, chosen.config.Membership.FormatRaiseDelay = 0, 5, time.Second
