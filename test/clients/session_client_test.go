@@ -137,6 +137,8 @@ func TestSessionClients(t *testing.T) {
 			"ROAMKV_TLS_ADDRESS="+serveStore(t, secured, singleNode),
 			"ROAMKV_USERS_ADDRESS="+serveStore(t, resp.Config{Access: users}, singleNode), "ROAMKV_USERS_FILE="+usersPath,
 			"ROAMKV_STANDBY_ADDRESS="+serveStore(t, resp.Config{}, backuptest.StartStandby(t, testcluster.Options{Nodes: 1}).Internal(0)),
+			"ROAMKV_ISOLATING_ADDRESS="+serveStore(t, resp.Config{}, newIsolatingStore(singleNode, false)),
+			"ROAMKV_ISOLATED_ADDRESS="+serveStore(t, resp.Config{}, newIsolatingStore(singleNode, true)),
 			"ROAMKV_CA_FILE="+secured.Access.CertificateFile, "ROAMKV_SOCKET="+secured.UnixSocket)
 
 		output, err := command.CombinedOutput()

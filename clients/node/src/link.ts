@@ -8,6 +8,8 @@ import type { Command } from './writer.js';
 const HEARTBEAT_INTERVAL_MS = 500;
 const WATCHDOG_INTERVAL_MS = 250;
 const MIN_OPEN_TIMEOUT_MS = 5000;
+/** A node that loses contact delays ROAM.NODES for 3 s, until it reports its isolation. */
+const MAX_CONTACT_WAIT_MS = 4000;
 /** A connection that has had no reply for this time gets a PING. After twice this time it counts as broken. */
 const PING_DELAY_MS = 10_000;
 const NOTICE_WAIT_MS = '5000';
@@ -18,7 +20,7 @@ const MAX_POOL_SIZE = 32;
 
 export interface LinkListener {
   handleNotice(key: string, token: string, reason: string): void;
-  /** Follows each heartbeat, and the close. */
+  /** Follows heartbeats, suspicion and the close. */
   handleLinkUpdate(link: Link): void;
 }
 
@@ -26,6 +28,8 @@ export interface LinkListener {
 export class Link {
   isClosed = false;
   isDraining = false;
+  /** The node is isolated or silent. The link stays open until another replaces it, since all nodes may be isolated (N9). */
+  isSuspected = false;
   memberAddresses: string[] = [];
   /** The number of sessions and event subscribers that need the link. */
   userCount = 0;
@@ -34,6 +38,7 @@ export class Link {
   readonly #control: Connection;
   readonly #watchdog = setInterval(() => this.#checkSilence(), WATCHDOG_INTERVAL_MS);
   #controlTimeoutMs: number;
+  #isOpen = false;
   #lease: Promise<string> | undefined;
 
   constructor(readonly address: string, private readonly settings: Settings, private readonly clock: ClusterClock, private readonly listener: LinkListener) {
@@ -54,7 +59,8 @@ export class Link {
       this.close(error);
       throw error;
     }
-    this.#controlTimeoutMs = this.settings.failoverMs;
+    this.#controlTimeoutMs = this.settings.failoverMs + MAX_CONTACT_WAIT_MS;
+    this.#isOpen = true;
     this.#repeatHeartbeats().catch((error: unknown) => this.close(error));
   }
 
@@ -128,8 +134,17 @@ export class Link {
   }
 
   async #receiveNotices(connection: Connection, lease: string): Promise<void> {
-    for (let cursor = 0; ;) {
-      const reply = await connection.send([['ROAM.NOTICES', lease, String(cursor), NOTICE_WAIT_MS]]) as [number, [Buffer, Buffer, Buffer][]];
+    for (let cursor = 0; !this.isClosed;) {
+      let reply;
+      try {
+        reply = await connection.send([['ROAM.NOTICES', lease, String(cursor), NOTICE_WAIT_MS]]) as [number, [Buffer, Buffer, Buffer][]];
+      } catch (error) {
+        if (!(error instanceof UnavailableError)) throw error;
+        // An isolated node still renews the lease.
+        this.#markSuspected();
+        await sleep(Math.min(HEARTBEAT_INTERVAL_MS, this.settings.leaseMs / 3), undefined, { ref: false });
+        continue;
+      }
       cursor = reply[0];
       for (const [key, token, reason] of reply[1]) this.listener.handleNotice(key.toString(), token.toString(), reason.toString());
     }
@@ -138,9 +153,21 @@ export class Link {
   async #repeatHeartbeats(): Promise<void> {
     while (!this.isClosed) {
       await sleep(HEARTBEAT_INTERVAL_MS, undefined, { ref: false });
-      await this.#sendHeartbeat();
+      try {
+        await this.#sendHeartbeat();
+        this.isSuspected = false;
+      } catch (error) {
+        if (!(error instanceof UnavailableError)) throw error;
+        this.isSuspected = true;
+      }
       this.listener.handleLinkUpdate(this);
     }
+  }
+
+  #markSuspected(): void {
+    if (this.isSuspected) return;
+    this.isSuspected = true;
+    this.listener.handleLinkUpdate(this);
   }
 
   /** ROAM.NODES fails on a node that is cut off. */
@@ -159,6 +186,7 @@ export class Link {
       connection.silentMs = connection.load === 0 ? 0 : connection.silentMs + WATCHDOG_INTERVAL_MS;
       const timeoutMs = connection === this.#control ? this.#controlTimeoutMs : 2 * PING_DELAY_MS;
       if (connection.silentMs > timeoutMs) connection.close(new Error(`no reply for ${timeoutMs} ms`));
+      else if (connection === this.#control && this.#isOpen && connection.silentMs > this.settings.failoverMs) this.#markSuspected();
       else if (connection.silentMs === PING_DELAY_MS && connection !== this.#control) connection.send([['PING']]).catch(() => undefined);
     }
   }

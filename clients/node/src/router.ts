@@ -66,14 +66,14 @@ export class Router implements LinkListener {
   handleLinkUpdate(link: Link): void {
     if (link.isClosed) this.#links.delete(link);
     if (link !== this.current) {
-      if (link.isIdle) link.close(new Error('another node has replaced this one'));
+      if (link.isIdle || link.isSuspected) link.close(new Error('another node has replaced this one'));
     } else if (this.#needsLink()) {
       this.#probeNextAddress();
     }
   }
 
   #needsLink(): boolean {
-    return this.current === undefined || this.current.isClosed || this.current.isDraining;
+    return this.current === undefined || this.current.isClosed || this.current.isDraining || this.current.isSuspected;
   }
 
   #probeNextAddress(): void {
@@ -120,8 +120,10 @@ export class Router implements LinkListener {
       link.close(new Error('another node has replied first'));
       return;
     }
+    const previous = this.current;
     this.current = link;
     this.#candidates = [];
+    if (previous?.isSuspected) previous.close(new Error('the node is isolated or silent'));
     this.#returnAt = performance.now() + this.settings.returnDelayMs;
     for (const wake of this.#waiters) wake();
     this.listener.handleNewLink(link);

@@ -213,6 +213,16 @@ test('passwords, TLS and Unix sockets work', async (t) => {
   await waitUntil(() => connect(tlsAddress, { tls: {}, password: 'secret', timeoutMs: 1000 }).then(assert.fail, (error) => /certificate/.test(error.message)));
 });
 
+test('a session stays on an isolated node without an alternative', async (t) => {
+  const client = await openClient(t, process.env.ROAMKV_ISOLATING_ADDRESS);
+  const session = await client.acquire('beside isolation');
+  const { token } = session;
+  await client.getRecord('isolate').call('GET');
+  await sleep(1500); // three heartbeats
+  assert.deepEqual([await session.call('INCR'), session.token], [1, token]);
+  await (await client.acquire('during isolation')).release();
+});
+
 test('a standby is avoided', async (t) => {
   const client = await openClient(t, [process.env.ROAMKV_STANDBY_ADDRESS, addresses[0]]);
   assert.deepEqual([client.address, await client.getRecord('beside standby').call('INCR')], [addresses[0], 1]);

@@ -330,6 +330,15 @@ class ClientTest(ClientTestCase):
         self.assertEqual(events["abandoned"], ("abandoned", abandoned.token, "lost", BINARY))
         self.assertEqual(events["expired"].kind, "expired")
 
+    async def test_session_stays_on_isolated_node_without_alternative(self) -> None:
+        client = await self.open_client(os.environ["ROAMKV_ISOLATING_ADDRESS"])
+        session = await client.acquire("beside isolation")
+        token = session.token
+        await client.get_record("isolate").call("GET")
+        await asyncio.sleep(1.5)  # three heartbeats
+        self.assertEqual((await session.call("INCR"), session.token), (1, token))
+        await (await client.acquire("during isolation")).release()
+
     async def test_standby_is_avoided(self) -> None:
         client = await self.open_client([os.environ["ROAMKV_STANDBY_ADDRESS"], ADDRESSES[0]])
         self.assertEqual((client.address, await client.get_record("beside standby").call("INCR")), (ADDRESSES[0], 1))

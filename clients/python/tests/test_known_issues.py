@@ -25,6 +25,10 @@ async def expect_timeout(bug_id: str) -> AsyncIterator[None]:
 
 
 class KnownIssueTest(ClientTestCase):
+    async def test_new_client_is_served_without_most_coordinators(self) -> None:
+        async with expect_timeout("K1821"):
+            await (await self.open_client(os.environ["ROAMKV_ISOLATED_ADDRESS"])).acquire("new client")
+
     async def test_session_leaves_node_that_refuses_it(self) -> None:
         session = await (await self.open_client(ADDRESSES)).acquire("full:1")
         await self.detach_handle(session)

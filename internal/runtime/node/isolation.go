@@ -3,12 +3,16 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
 // ErrIsolated is the retryable error of an isolated node.
 var ErrIsolated = WrapUnavailable(errors.New(isolationReason))
+
+// ErrLacksCoordinators is the ErrIsolated of a node that still reaches most members. All others may be isolated too.
+var ErrLacksCoordinators = fmt.Errorf("%w", ErrIsolated)
 
 const isolationReason = "the node is isolated from its cluster; use another node"
 
@@ -34,10 +38,14 @@ func lacksMembers(n *Node) bool { return n.watchdog.LacksMembers() && !n.core.Ha
 // CheckIsolation returns ErrIsolated while the node is isolated.
 func (n *Node) CheckIsolation() error {
 	// A new lease ends the isolation before the detector's next tick.
-	if n.watchdog.IsIsolated() && !n.core.HasRecentGrant() {
+	switch {
+	case !n.watchdog.IsIsolated() || n.core.HasRecentGrant():
+		return nil
+	case n.watchdog.LacksMembers():
 		return ErrIsolated
+	default:
+		return ErrLacksCoordinators
 	}
-	return nil
 }
 
 // WaitForIsolation returns true once the node's isolation equals isIsolated, and

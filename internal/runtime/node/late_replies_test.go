@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -40,6 +41,7 @@ func TestMostMembersWithoutMostCoordinatorsAreIsolated(t *testing.T) {
 	for _, index := range running {
 		require.Eventually(t, func() bool { return c.Internal(index).CheckIsolation() != nil }, testcluster.Timeout, testcluster.PollInterval)
 		require.ErrorIs(t, c.Internal(index).WaitForContact(t.Context()), node.ErrIsolated)
+		waitUntil(t, func() bool { return errors.Is(c.Internal(index).CheckIsolation(), node.ErrLacksCoordinators) })
 	}
 	c.Heal(cutOff[0])
 	require.Eventually(t, func() bool { return c.Internal(running[0]).CheckIsolation() == nil }, testcluster.Timeout, testcluster.PollInterval)

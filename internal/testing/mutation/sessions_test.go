@@ -7,6 +7,10 @@ var sessionMutations = []mutation{
 		forceTrue("runtime/monitor", "!l.areMostCoordinatorsSilent()"),
 	},
 	{
+		"N9 a client lease expires while most coordinators are silent", "resp.TestLeaseOutlastsSilenceOfMostCoordinators",
+		forceTrue("frontend/resp/command", "!errors.Is(checkIsolation(), node.ErrLacksCoordinators)"),
+	},
+	{
 		"H17 an outage counts as an absence of the handles", "simulator.TestHandleOfExpelledNodeOutlastsOutage",
 		skipStatement("protocol/core", "p.process.RestartAbsence(now)"),
 	},

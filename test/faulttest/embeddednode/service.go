@@ -80,6 +80,8 @@ func classifyError(err error) call.Outcome {
 		return call.Unavailable
 	case errors.Is(err, roamkv.ErrFenced), errors.Is(err, roamkv.ErrStaleGeneration):
 		return call.Fenced
+	case errors.Is(err, roamkv.ErrDrained): // This attempt was not applied, but an earlier one with its request id may have been.
+		return call.Unavailable
 	}
 	return call.Invalid
 }

@@ -16,6 +16,8 @@ from .tasks import TaskSet
 HEARTBEAT_INTERVAL_SECONDS = 0.5
 WATCHDOG_INTERVAL_SECONDS = 0.25
 MIN_OPEN_TIMEOUT_SECONDS = 5
+# A node that loses contact delays ROAM.NODES for 3 s, until it reports its isolation.
+MAX_CONTACT_WAIT_SECONDS = 4
 # A connection that has had no reply for this time gets a PING. After twice this time it counts as broken.
 PING_DELAY_SECONDS = 10
 NOTICE_WAIT_MILLISECONDS = 5000
@@ -28,7 +30,7 @@ NoticeHandler = Callable[[bytes, bytes, bytes], None]
 
 
 class Link:
-    """If one of its connections breaks, all close and the lease expires. on_update follows each heartbeat, and the close."""
+    """If one of its connections breaks, all close and the lease expires. on_update follows heartbeats and each change."""
 
     def __init__(
         self,
@@ -42,10 +44,13 @@ class Link:
         self.address = address
         self.is_closed = False
         self.is_draining = False
+        self.is_suspected = False
+        """The node is isolated or silent. The link stays open until another replaces it, since all nodes may be isolated (N9)."""
         self.member_addresses: list[str] = []
         self.user_count = 0
         """The number of sessions and event subscribers that need the link."""
         self._settings, self._clock, self._tasks, self._on_notice, self._on_update = settings, clock, tasks, on_notice, on_update
+        self._is_open = False
         self._loops = TaskSet()
         self._connections: set[Connection] = set()
         self._pool: list[Connection] = []
@@ -70,7 +75,8 @@ class Link:
         except Exception as error:
             self.close(error)
             raise
-        self._control_timeout_seconds = self._settings.failover_seconds
+        self._control_timeout_seconds = self._settings.failover_seconds + MAX_CONTACT_WAIT_SECONDS
+        self._is_open = True
         self._start_loop(self._repeat_heartbeats)
 
     def close(self, cause: Exception) -> None:
@@ -168,15 +174,30 @@ class Link:
 
     async def _receive_notices(self, connection: Connection, lease: bytes) -> None:
         cursor = 0
-        while True:
-            cursor, notices = await connection.send_command("ROAM.NOTICES", lease, cursor, NOTICE_WAIT_MILLISECONDS)
+        while not self.is_closed:
+            try:
+                cursor, notices = await connection.send_command("ROAM.NOTICES", lease, cursor, NOTICE_WAIT_MILLISECONDS)
+            except UnavailableError:
+                # An isolated node still renews the lease.
+                self._mark_suspected()
+                await asyncio.sleep(min(HEARTBEAT_INTERVAL_SECONDS, self._settings.lease_seconds / 3))
+                continue
             for key, token, reason in notices:
                 self._on_notice(key, token, reason)
 
     async def _repeat_heartbeats(self) -> None:
         while not self.is_closed:
             await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
-            await self._send_heartbeat()
+            try:
+                await self._send_heartbeat()
+                self.is_suspected = False
+            except UnavailableError:
+                self.is_suspected = True
+            self._on_update(self)
+
+    def _mark_suspected(self) -> None:
+        if not self.is_suspected:
+            self.is_suspected = True
             self._on_update(self)
 
     async def _send_heartbeat(self) -> None:
@@ -196,6 +217,9 @@ class Link:
                 timeout_seconds = self._control_timeout_seconds if connection is self._control else 2 * PING_DELAY_SECONDS
                 if connection.silent_seconds > timeout_seconds:
                     connection.close(TimeoutError(f"no reply for {timeout_seconds} s"))
-                elif connection.silent_seconds == PING_DELAY_SECONDS and connection is not self._control:
+                elif connection is self._control:
+                    if self._is_open and connection.silent_seconds > self._settings.failover_seconds:
+                        self._mark_suspected()
+                elif connection.silent_seconds == PING_DELAY_SECONDS:
                     with contextlib.suppress(UnavailableError):
                         connection.send_command("PING").cancel()

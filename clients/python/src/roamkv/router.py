@@ -69,13 +69,13 @@ class Router:
         if link.is_closed:
             self._links.discard(link)
         if link is not self.current:
-            if link.is_idle:
+            if link.is_idle or link.is_suspected:
                 link.close(ConnectionError("another node has replaced this one"))
         elif self._needs_link():
             self._probe_next_address()
 
     def _needs_link(self) -> bool:
-        return self.current is None or self.current.is_closed or self.current.is_draining
+        return self.current is None or self.current.is_closed or self.current.is_draining or self.current.is_suspected
 
     def _is_on_preferred_node(self) -> bool:
         return self.current is not None and self.current.address == self._addresses[0]
@@ -126,7 +126,9 @@ class Router:
         if link.is_closed or not (self._needs_link() or is_return):
             link.close(ConnectionError("another node has replied first"))
             return
-        self.current, self._candidates = link, []
+        previous, self.current, self._candidates = self.current, link, []
+        if previous is not None and previous.is_suspected:
+            previous.close(ConnectionError("the node is isolated or silent"))
         self._return_at = monotonic() + self._settings.return_delay_seconds
         self._wake_waiters()
         self._on_new_link(link)

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/resp/conn"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/testing/resptest"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
@@ -27,4 +29,31 @@ func TestIsolatedNodeFailsAcquiresAtOnce(t *testing.T) {
 
 	require.ErrorIs(t, err, roamkv.ErrUnavailable)
 	other.CallForString(continuation)
+}
+
+// leaderlessStore reports that most coordinators are silent until hasLeader is set.
+type leaderlessStore struct {
+	*node.Node
+	hasLeader atomic.Bool
+}
+
+func (s *leaderlessStore) CheckIsolation() error {
+	if s.hasLeader.Load() {
+		return nil
+	}
+	return node.ErrLacksCoordinators
+}
+
+// N9
+func TestLeaseOutlastsSilenceOfMostCoordinators(t *testing.T) {
+	t.Parallel()
+	store := &leaderlessStore{Node: testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)}
+	client := resptest.ConnectClient(t, serveStore(t, store, conn.Config{}))
+	token := client.CallForString("ROAM.ACQUIRE key LEASE " + client.CallForString("ROAM.LEASE 100"))
+
+	time.Sleep(5 * minLeaseDuration)
+
+	client.RequireReply("ROAM.FENCED "+token+" INCR key", int64(1))
+	store.hasLeader.Store(true)
+	client.WaitForHolder(nil)
 }

@@ -3,6 +3,7 @@ package command
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -108,7 +109,7 @@ func (s *Service) createLease(ctx context.Context, user *access.User, duration t
 	created.ctx, created.cancel = context.WithCancel(s.server.GetContext())
 	s.leases.byID.Store(id, created)
 	s.server.RunUntilClosed(func(context.Context) {
-		created.waitForExpiry()
+		created.waitForExpiry(s.node.CheckIsolation)
 		s.leases.byID.Delete(id)
 		s.leases.leaseCount.Add(-1)
 		for handle := range created.takeHandles() {
@@ -119,7 +120,8 @@ func (s *Service) createLease(ctx context.Context, user *access.User, duration t
 	return id, nil
 }
 
-func (l *lease) waitForExpiry() {
+// waitForExpiry does not count the time in which the client may have found no node to fail over to (N9).
+func (l *lease) waitForExpiry(checkIsolation func() error) {
 	defer l.cancel()
 	defer context.AfterFunc(l.user.GetContext(), l.cancel)()
 	for ticks := time.Tick(l.duration / ticksPerLease); ; {
@@ -127,7 +129,7 @@ func (l *lease) waitForExpiry() {
 		case <-l.ctx.Done():
 			return
 		case <-ticks:
-			if l.tickCount.Add(1) > ticksPerLease {
+			if !errors.Is(checkIsolation(), node.ErrLacksCoordinators) && l.tickCount.Add(1) > ticksPerLease {
 				return
 			}
 		}

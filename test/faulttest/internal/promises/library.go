@@ -80,6 +80,7 @@ func classifyLibraryError(err error) Outcome {
 	}{
 		{roamkv.ErrRequestIDExpired, idExpired}, {roamkv.ErrOutcomeUnknown, unknown}, {roamkv.ErrUnavailable, unavailable},
 		{roamkv.ErrFenced, fenced}, {roamkv.ErrStaleGeneration, fenced}, {roamkv.ErrRequestIDReused, idReused}, {roamkv.ErrQueueReset, queueReset},
+		{roamkv.ErrDrained, unavailable}, // Without ErrFenced, an earlier attempt with the request id may have been applied.
 	} {
 		if errors.Is(err, class.err) {
 			return class.outcome
