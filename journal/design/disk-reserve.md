@@ -27,10 +27,15 @@
 | Six nodes, disks of 3.0 times 60 MiB, one crash | No error. Three copies within 10 s, with 119 MiB in 164 on the substitute |
 | The same with 25 MiB and a lost zone | No error. Three copies within 10 s |
 | Nine voters, two of one zone crash | No error. The third stopped at 63 of 90 MiB, and other zones took the rest |
+| Six nodes with 300 MiB and checkpoints, one crash | No error. Three copies within 10 s |
+| A roll of six nodes, each away for 9 s | No error |
+| 200 MB in flight at three disks of 64 MiB | Some outcomes were unknown. All deletes succeeded, and made it healthy |
 | Three nodes outgrow 100 MiB | Refusals from 76 MiB. All keys could be read and overwritten, and deleting 40% made it healthy at once |
 | Other files fill one disk of three | No error, and three copies within 5 s of their removal |
 | v0.5.0 fills three disks of 128 MiB, which get 4 MiB more | All keys could be read. Deleting 40% took 2.7 s, and made it healthy |
 | v0.5.0 fills six disks after a crash, which get 8 MiB more | Healthy within 10 s, without a delete |
 
 **Limits.** Near the reserve, compaction rewrites several bytes for each one written.
-Deleting tiny records frees little before the purge. Holder logs and other files count only by the space that they leave.
+A directory that v0.5.0 has filled needs room for one of its segments unless a checkpoint fits. With records of 1 KB, 3 MiB more on 64 MiB did not suffice under load: the write-backs of refused overwrites and the tombstones used it up first. The last MiB is since kept for deletes.
+Rewriting all large segments at the start was tried, and withdrawn: on a tiny disk, compaction's own segments counted as large, so it never ended.
+Deleting tiny records frees little before the purge. Holder logs and other files count only by the space that they leave: those of two ephemeral nodes took 45 MiB of 100 in a burst.

@@ -8,9 +8,6 @@ import (
 
 // This file keeps copies and large writes out of the disk's reserve (R27).
 
-// maxSmallWriteBytes covers a delete, and the write-back of a load as a patch.
-const maxSmallWriteBytes = 1 << 10
-
 func hasExhaustedMember(clusterMap *clustermap.Map) bool {
 	return slices.ContainsFunc(clusterMap.Members, func(member clustermap.Member) bool { return member.DiskSpace >= clustermap.SpaceExhausted })
 }
@@ -47,5 +44,5 @@ func (m *FetchReply) countBytes() (byteCount int) {
 // lacksRoomFor reports whether the voter must drop data of byteCount, until the owners and the leader have
 // learnt of the shortage. Those of an earlier release cannot, and only a failed disk leaves its sets.
 func (v *Voter) lacksRoomFor(byteCount int) bool {
-	return byteCount > maxSmallWriteBytes && v.store.LacksRoom(byteCount) && v.clusterMap.SharesDiskSpace()
+	return v.store.LacksRoom(byteCount) && v.clusterMap.SharesDiskSpace()
 }

@@ -44,10 +44,10 @@ func TestFormerVoterNearReserveDiscardsAtOnce(t *testing.T) {
 	require.Zero(t, former.store.GetSyncMark(0))
 }
 
-func TestVoterWithoutRoomStoresOnlySmallWrites(t *testing.T) {
+func TestVoterWithoutRoomStoresOnlyTombstones(t *testing.T) {
 	c := newSetCluster(t)
 	c.getNode("a").store.IsWithoutRoom = true
-	c.getNode("o").client.Write("large", makeCopy(1, 1, strings.Repeat("v", 2*maxSmallWriteBytes)))
+	c.getNode("o").client.Write("large", makeCopy(1, 1, strings.Repeat("v", 2000)))
 	c.write("abc", "deleted", makeTombstone(1, 1))
 
 	c.requireHeld("a", "large", noCopy)

@@ -22,6 +22,8 @@ const (
 	freeRoomDivisor, backlogRoomDivisor = 3, 6
 	// A busy log measures its capacity in its commits, and an idle one in its maintenance.
 	busyMeasurementInterval, idleMeasurementInterval = 20 * time.Millisecond, time.Second
+	// maxSmallWriteBytes covers the write-back of a load as a patch, which each read of a record without an owner needs.
+	maxSmallWriteBytes = 1 << 10
 	// unlimitedCapacity stands for a file system that reports no size.
 	unlimitedCapacity = 1 << 55
 )
@@ -47,15 +49,20 @@ type spaceState struct {
 	awaitsCompaction, hasFailedMaintenance bool
 	// writableBytes is the room beyond that for the next compaction.
 	writableBytes atomic.Int64
-	// stopsCompaction leaves the last space to small writes and the other logs.
-	stopsCompaction, isNearReserve atomic.Bool
+	// stopsSmallWrites leaves the last space to deletes, and stopsCompaction the very last to those and the other logs.
+	stopsSmallWrites, stopsCompaction, isNearReserve atomic.Bool
 }
 
 // GetDiskSpace returns the level of the disk's reserve. It takes no lock.
 func (l *Log) GetDiskSpace() clustermap.DiskSpace { return clustermap.DiskSpace(l.space.level.Load()) }
 
 // LacksRoom reports whether a write of byteCount would take the space that compaction needs. It takes no lock.
-func (l *Log) LacksRoom(byteCount int) bool { return int64(byteCount) > l.space.writableBytes.Load() }
+func (l *Log) LacksRoom(byteCount int) bool {
+	if byteCount <= maxSmallWriteBytes {
+		return l.space.stopsSmallWrites.Load()
+	}
+	return int64(byteCount) > l.space.writableBytes.Load()
+}
 
 // IsNearReserve reports whether data that is only kept in case of a return should go. It takes no lock.
 func (l *Log) IsNearReserve() bool { return l.space.isNearReserve.Load() }
@@ -128,6 +135,7 @@ func (l *Log) updateSpace() {
 	space.awaitsCompaction = canRegainRoom && roomBytes < neededBytes
 	writableBytes := roomBytes - l.computeMaxSegmentSize() - minSegmentBytes
 	space.writableBytes.Store(writableBytes)
+	space.stopsSmallWrites.Store(roomBytes < minSegmentBytes)
 	space.stopsCompaction.Store(roomBytes < minSegmentBytes/2)
 
 	level := space.shareLevel

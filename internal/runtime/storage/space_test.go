@@ -131,6 +131,17 @@ func TestDiskSpaceFollowsLiveDataAndOtherFiles(t *testing.T) {
 	}
 }
 
+func TestLastSpaceIsOnlyForDeletes(t *testing.T) {
+	s := newSpaceTest(t, 1<<30, false)
+	s.writeKey(0, 100_000)
+	s.runMaintenance()
+	for roomBytes, expected := range map[int64][2]bool{100_000: {false, false}, 6000: {false, true}, 3000: {true, true}} {
+		s.log.space.capacityBytes += roomBytes - s.log.countRoomBytes()
+		s.log.updateSpace()
+		require.Equal(t, expected, [2]bool{s.log.LacksRoom(100), s.log.LacksRoom(2000)}, "roomBytes %d", roomBytes)
+	}
+}
+
 // K1549. The oldest segments are too large for the room, and have lost no key.
 func TestLogOfEarlierReleaseRecoversWithLittleRoom(t *testing.T) {
 	s, keyCount := newSpaceTest(t, 1<<30, true), 0

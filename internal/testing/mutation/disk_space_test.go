@@ -23,7 +23,7 @@ var diskSpaceMutations = []mutation{
 		forceFalse("protocol/replication", "v.lacksRoomForCopy(configuration)"),
 	},
 	{
-		"R27 a large write takes the last free space", "replication.TestVoterWithoutRoomStoresOnlySmallWrites",
+		"R27 a large write takes the last free space", "replication.TestVoterWithoutRoomStoresOnlyTombstones",
 		forceFalse("protocol/replication", "v.store.LacksRoom(byteCount)"),
 	},
 	{
