@@ -30,11 +30,13 @@ func (c *client) runReadChanges(arguments []string, _ requestOptions) (err error
 		<-requestsDone
 		var memory conn.PageMemory
 		query.Reserve = func() (release func(), err error) {
-			memory, err = c.ReservePage(ctx)
-			return memory.Release, err
+			if memory, err = c.ReservePage(ctx); err != nil {
+				return nil, err
+			}
+			return memory.Release, nil
 		}
 		page, err := c.service.node.ReadChanges(ctx, query)
-		memory.Resize(measureChanges(page.Changes))
+		memory.FinishRead(measureChanges(page.Changes))
 		switch {
 		case errors.Is(err, node.ErrChangeGap):
 			err = codec.NewError("GAP %v", err)

@@ -60,13 +60,15 @@ type budget struct {
 	// scans has an element for each SCAN or KEYS that reads keys, and largeScans
 	// for each of those that has collected more than smallScanBytes.
 	scans, largeScans chan struct{}
+	// pageReads has an element for each page of changes that is being read.
+	pageReads chan struct{}
 }
 
 func newBudget(config *Config, connectionCount *atomic.Int64) *budget {
 	return &budget{
 		maxBytes: int64(config.MaxMemoryBytes), stallTimeout: config.StallTimeout, connectionCount: connectionCount,
 		queue: make(chan struct{}, 1), released: wakeup.NewSignal(), exemption: make(chan struct{}, 1),
-		scans: make(chan struct{}, maxScanCount), largeScans: make(chan struct{}, maxLargeScanCount),
+		scans: make(chan struct{}, maxScanCount), largeScans: make(chan struct{}, maxLargeScanCount), pageReads: make(chan struct{}, maxPageReadCount),
 	}
 }
 

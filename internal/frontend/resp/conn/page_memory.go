@@ -10,12 +10,19 @@ import (
 
 // This file applies the budget to the pages of the change feed, from before their read until their reply is written.
 
+// pageReadFactor covers the voters' replies from which a page is built, and what they have beyond it.
+const pageReadFactor = 4
+
+// maxPageReadCount keeps the reservations of many readers, whose pages are usually small, from exhausting the budget.
+const maxPageReadCount = 4
+
 var errNoPageMemory = node.WrapUnavailable(errors.New("max_client_memory_bytes has no space for a page of changes"))
 
 // PageMemory is the charge of one page. Its calls must not overlap. The zero value has none.
 type PageMemory struct {
 	conn         *Conn
 	chargedBytes int
+	isReading    bool
 }
 
 // ReservePage waits, for at most the node's timeout, until the connection has no other page and
@@ -23,28 +30,34 @@ type PageMemory struct {
 func (c *Conn) ReservePage(ctx context.Context) (PageMemory, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.server.node.GetTimeout())
 	defer cancel()
-	size := node.FullChangePageBytes + clustermap.DefaultParameters.MaxRecordBytes
+	size := pageReadFactor * (node.FullChangePageBytes + clustermap.DefaultParameters.MaxRecordBytes)
 	if !acquireSlot(ctx, c.pageSlot) {
 		return PageMemory{}, errNoPageMemory
 	}
-	if !c.usage.chargeInTurn(ctx, size) {
-		<-c.pageSlot
+	memory := PageMemory{conn: c, isReading: acquireSlot(ctx, c.usage.pageReads)}
+	if !memory.isReading || !c.usage.chargeInTurn(ctx, size) {
+		memory.Release()
 		return PageMemory{}, errNoPageMemory
 	}
-	return PageMemory{c, size}, nil
+	memory.chargedBytes = size
+	return memory, nil
 }
 
-// Resize changes the charge, if there is one, to the actual size of the page.
-func (m *PageMemory) Resize(size int) {
-	if m.conn != nil {
-		m.conn.usage.addBytes(size - m.chargedBytes)
-		m.chargedBytes = size
+// FinishRead changes the charge, if there is one, to the actual size of the page.
+func (m *PageMemory) FinishRead(size int) {
+	if m.conn == nil {
+		return
+	}
+	m.conn.usage.addBytes(size - m.chargedBytes)
+	if m.chargedBytes = size; m.isReading {
+		<-m.conn.usage.pageReads
+		m.isReading = false
 	}
 }
 
 // Release ends the charge, if there is one.
 func (m *PageMemory) Release() {
-	if m.Resize(0); m.conn != nil {
+	if m.FinishRead(0); m.conn != nil {
 		<-m.conn.pageSlot
 		m.conn = nil
 	}
