@@ -121,7 +121,11 @@ func (l *Log) runMaintenance() error {
 		}
 		l.mutex.Unlock()
 		if victims != nil {
-			if err := l.compactSegments(victims, &scanner, pace); err != nil {
+			victims, err := l.limitVictims(victims, &scanner)
+			if victims != nil {
+				err = l.compactSegments(victims, &scanner, pace)
+			}
+			if err != nil {
 				return err
 			}
 		} else if !needsCheckpoint && len(l.unverified) == 0 || l.preallocationErr != nil {

@@ -33,6 +33,8 @@ type segment struct {
 	size, end int64
 	// isCold is set for an archive segment, and for one that was mostly current when a checkpoint passed it.
 	isCold bool
+	// dependentBytes has the flattened length of the chains with a patch here, by the earlier segment of their base. It is nil until that was measured.
+	dependentBytes map[uint32]int64
 	// isRetired is set before the file is closed or recycled.
 	isRetired atomic.Bool
 }
@@ -96,7 +98,8 @@ func (l *Log) isBulkLoad() bool { return l.averageBatchBytes >= bulkBatchBytes }
 func (l *Log) computeSegmentLimit() int64 {
 	targetSize, size := l.computeSegmentSize(), l.active.size
 	limit := min(size-min(size/4, max(size/64, 2*l.averageBatchBytes)), 2*targetSize)
-	if l.isShortOfSpace() {
+	// A compaction for room would never end if its own segments had an unused tail.
+	if l.isShortOfSpace() || l.countMissingRoomBytes() > 0 {
 		return max(size-size/64, targetSize)
 	}
 	if l.isBulkLoad() {

@@ -105,16 +105,30 @@ func (l *Log) countSpareBytes() int64 { return l.space.capacityBytes - l.totals.
 func (l *Log) countMissingRoomBytes() int64 {
 	spareBytes := l.countSpareBytes()
 	// On a tiny disk, the usual share would leave no room for a large record.
-	minRoomBytes := min(spareBytes-spareBytes/freeRoomDivisor, l.computeMaxSegmentSize()+(1+fixedReserveSegments)*l.options.MinSegmentBytes)
+	minRoomBytes := min(spareBytes-spareBytes/freeRoomDivisor, l.computeMinRoomBytes()+fixedReserveSegments*l.options.MinSegmentBytes)
 	return max(spareBytes/freeRoomDivisor, minRoomBytes) - l.countRoomBytes()
 }
 
 // isShortOfSpace reports whether the log should allocate nothing in advance.
 func (l *Log) isShortOfSpace() bool { return l.GetDiskSpace() >= clustermap.SpaceLow }
 
+// computeMinRoomBytes returns the room below which large writes stop. A segment can exceed its size by a batch, and its chains can exceed the segment.
+func (l *Log) computeMinRoomBytes() int64 {
+	return 2*max(l.computeMaxSegmentSize(), l.options.MinSegmentBytes) + l.options.MinSegmentBytes
+}
+
+// countVictimBytes returns about what the compaction of victim writes.
+func (l *Log) countVictimBytes(victim *segment) int64 {
+	return l.totals.countLiveBytes(victim.number) + l.countDependentBytes(victim)
+}
+
 // canCompact reports whether the live entries of victim fit in the room, and leave some to the other logs.
+// The chains of earlier segments free their space only with those, so they may not cause a shortage.
 func (l *Log) canCompact(victim *segment) bool {
-	liveBytes := l.totals.countLiveBytes(victim.number)
+	liveBytes := l.countVictimBytes(victim)
+	if liveBytes > max(l.totals.countLiveBytes(victim.number), victim.size) && liveBytes > -l.countMissingRoomBytes() {
+		return false
+	}
 	return liveBytes == 0 || liveBytes+l.options.MinSegmentBytes <= l.countRoomBytes()
 }
 
@@ -129,17 +143,18 @@ func (l *Log) updateSpace() {
 	victim, excessBytes := l.chooseVictim()
 	isWorkDue, neededBytes := excessBytes > 0 || l.needsCheckpoint() || l.canRemoveCheckpoint(), spareBytes/backlogRoomDivisor
 	if excessBytes > 0 {
-		neededBytes = max(neededBytes, l.totals.countLiveBytes(victim.number)+2*minSegmentBytes)
+		neededBytes = max(neededBytes, l.countVictimBytes(victim)+2*minSegmentBytes)
 	}
 	canRegainRoom := isWorkDue && !space.hasFailedMaintenance
 	space.awaitsCompaction = canRegainRoom && roomBytes < neededBytes
-	writableBytes := roomBytes - l.computeMaxSegmentSize() - minSegmentBytes
+	writableBytes := roomBytes - l.computeMinRoomBytes()
 	space.writableBytes.Store(writableBytes)
 	space.stopsSmallWrites.Store(roomBytes < minSegmentBytes)
 	space.stopsCompaction.Store(roomBytes < minSegmentBytes/2)
 
 	level := space.shareLevel
-	if writableBytes < 0 && !canRegainRoom {
+	// The margin is for a large record, whose write would otherwise be dropped at a level that accepts it.
+	if writableBytes < minSegmentBytes && !canRegainRoom {
 		level = clustermap.SpaceExhausted
 	}
 	if previous := space.level.Swap(uint32(level)); previous != uint32(level) {

@@ -155,7 +155,7 @@ func TestLogOfEarlierReleaseRecoversWithLittleRoom(t *testing.T) {
 	for ; s.log.GetDiskSpace() < clustermap.SpaceExhausted; keyCount++ {
 		s.writeKey(keyCount, 2000)
 	}
-	require.False(t, s.log.canCompact(s.log.segments[1]))
+	require.False(t, s.log.canCompact(s.log.findReadableSegment(2)))
 
 	for index := keyCount / 2; index < keyCount; index++ {
 		s.writeKey(index, 0)

@@ -38,6 +38,9 @@ func (l *Log) chooseVictim() (victim *segment, excessBytes int64) {
 		if emptiest := l.findEmptiestSegment(l.checkpointed, isEnding); emptiest != nil {
 			return emptiest, totalExcess
 		}
+		if blocking := l.findBlockingSegment(l.checkpointed); blocking != nil && excessBytes <= 0 {
+			return blocking, totalExcess
+		}
 	}
 	return victim, excessBytes
 }
@@ -49,11 +52,9 @@ func (l *Log) needsCompaction() bool {
 
 // findEmptiestSegment returns nil if none of candidates can be compacted and, unless acceptsDense, frees space.
 func (l *Log) findEmptiestSegment(candidates []*segment, acceptsDense bool) (emptiest *segment) {
-	maxLiveBytes := max(0, l.countRoomBytes()-l.options.MinSegmentBytes)
 	lowestShare := maxVictimLiveShare
 	for _, s := range candidates {
-		liveBytes := l.totals.countLiveBytes(s.number)
-		if share := float64(liveBytes) / float64(max(s.size, 1)); liveBytes <= maxLiveBytes && (share < lowestShare || acceptsDense && emptiest == nil) {
+		if share := float64(l.countVictimBytes(s)) / float64(max(s.size, 1)); (share < lowestShare || acceptsDense && emptiest == nil) && l.canCompact(s) {
 			emptiest, lowestShare = s, share
 		}
 	}
@@ -101,10 +102,10 @@ func (l *Log) listVictims(first *segment, excessBytes int64) []*segment {
 	if !l.hasCheckpoint() {
 		candidates = l.listSegmentsBefore(l.active.number)
 	}
-	maxBytes := min(excessBytes, maxRoundBytes, l.countRoomBytes()/4)
+	maxBytes, writtenBytes := min(excessBytes, maxRoundBytes, l.countRoomBytes()/4), l.countVictimBytes(first)
 	for _, s := range candidates {
-		if !first.isCold && !s.isCold && s != first && sumSizes(victims)+s.size <= maxBytes {
-			victims = append(victims, s)
+		if !first.isCold && !s.isCold && s != first && sumSizes(victims)+s.size <= maxBytes && writtenBytes+l.countVictimBytes(s) <= l.countRoomBytes()/2 {
+			victims, writtenBytes = append(victims, s), writtenBytes+l.countVictimBytes(s)
 		} else if !l.hasCheckpoint() && s != first {
 			break
 		}

@@ -11,6 +11,14 @@ var diskSpaceMutations = []mutation{
 		forceFalse("runtime/storage", "l.isCompactionBlocked()"),
 	},
 	{
+		"R27 compaction ignores the chains that begin before its victim", "storage.TestPatchedRecordsDoNotFillDisk",
+		forceFalse("runtime/storage", "l.mayLackRoomForChains(victims)"),
+	},
+	{
+		"R27 dense segments block the patches after them", "storage.TestPatchedRecordsDoNotFillDisk",
+		forceFalse("runtime/storage", "blocking != nil"),
+	},
+	{
 		"R27 tiny records keep a checkpoint", "storage.TestTinyRecordsTakeAtMostThreeTimesTheirSize",
 		replaceText("runtime/storage", "return checkpointBytes <= min(", "return 0 <= min("),
 	},
