@@ -7,7 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
+
+const patchedKeyCount, noCheckpoint, smallCheckpoint = 200, 1 << 30, 64 << 10
 
 // appendToKey extends the value of a key with a patch, and waits like writeKey.
 func (s *spaceTest) appendToKey(index, addedBytes int) {
@@ -23,9 +26,26 @@ func (s *spaceTest) appendToKey(index, addedBytes int) {
 	}
 }
 
+// patchKeys creates records of valueBytes, and appends to them. Like an owner, it ends growth on a full disk, and all writes on an exhausted one.
+func (s *spaceTest) patchKeys(valueBytes, addedBytes int, isInOrder bool) {
+	for index := range patchedKeyCount {
+		s.writeKey(index, valueBytes)
+	}
+	for count := 0; count < 50*patchedKeyCount && s.log.GetDiskSpace() < clustermap.SpaceExhausted; count++ {
+		index := count % patchedKeyCount
+		if !isInOrder {
+			index = s.random.IntN(patchedKeyCount)
+		}
+		if s.log.GetDiskSpace() == clustermap.SpaceFull {
+			s.appendToKey(index, 0)
+		} else {
+			s.appendToKey(index, addedBytes)
+		}
+	}
+}
+
 // K1812: a segment with only patches looked empty, and its compaction flattened all of their chains at once.
 func TestPatchedRecordsDoNotFillDisk(t *testing.T) {
-	const keyCount, noCheckpoint, smallCheckpoint = 200, 1 << 30, 64 << 10
 	for name, test := range map[string]struct {
 		minCheckpointBytes     int64
 		valueBytes, addedBytes int
@@ -41,25 +61,12 @@ func TestPatchedRecordsDoNotFillDisk(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSpaceTest(t, test.minCheckpointBytes, false)
-			for index := range keyCount {
-				s.writeKey(index, test.valueBytes)
-			}
-			// Like an owner, the loop ends growth on a full disk, and all writes on an exhausted one.
-			for count := 0; count < 50*keyCount && s.log.GetDiskSpace() < clustermap.SpaceExhausted; count++ {
-				index, addedBytes := count%keyCount, test.addedBytes
-				if !test.isInOrder {
-					index = s.random.IntN(keyCount)
-				}
-				if s.log.GetDiskSpace() == clustermap.SpaceFull {
-					addedBytes = 0
-				}
-				s.appendToKey(index, addedBytes)
-			}
+			s.patchKeys(test.valueBytes, test.addedBytes, test.isInOrder)
 			if test.staysUsable {
 				require.Less(t, s.log.GetDiskSpace(), clustermap.SpaceExhausted)
 			}
 
-			for index := 0; index < keyCount; index += 2 {
+			for index := 0; index < patchedKeyCount; index += 2 {
 				s.writeKey(index, 0)
 			}
 			s.runMaintenance()
@@ -68,4 +75,11 @@ func TestPatchedRecordsDoNotFillDisk(t *testing.T) {
 			s.requireStateAfterPowerLoss()
 		})
 	}
+}
+
+func TestAppendsReachReserveBeforeDiskIsExhausted(t *testing.T) {
+	s := newSpaceTest(t, noCheckpoint, false)
+	s.patchKeys(500, 200, false)
+
+	knownissue.ExpectFailure(t, "K1813", func(t knownissue.T) { require.Equal(t, clustermap.SpaceFull, s.log.GetDiskSpace()) })
 }
