@@ -50,12 +50,12 @@ func TestReloadRefusesPasswordOfAnotherFile(t *testing.T) {
 			{f.adminPath, "secret\nreader", f.adminPath},
 			{f.readerPath, "reader\nbilling-password", f.readerPath},
 			{f.readerPath, "reader\nsecret", f.readerPath},
-			{f.usersPath, accesstest.FormatUser("billing", "read", `"billing:"`) + accesstest.FormatUser("other", "write", `""`), f.usersPath + ":6"},
+			{f.usersPath, accesstest.FormatUser("billing", "read", `"billing:"`) + accesstest.FormatUser("invoicing", "write", `""`), f.usersPath + ":6"},
 		} {
 			original, err := os.ReadFile(test.path)
 			require.NoError(t, err)
 			if test.path == f.usersPath {
-				replaceFile(t, f.adminPath, "secret\nother-password")
+				replaceFile(t, f.adminPath, "secret\ninvoicing-password")
 			}
 			replaceFile(t, test.path, test.content)
 			_, _, err = f.InspectFiles()
@@ -70,7 +70,7 @@ func TestReloadRefusesPasswordOfAnotherFile(t *testing.T) {
 		replaceFile(t, f.adminPath, "secret")
 		_, _, err := f.InspectFiles()
 		require.NoError(t, err, "the refused users file applies once the conflict has ended")
-		require.Equal(t, access.RoleReadWrite, f.Authenticate("other", "other-password").GetRole())
+		require.Equal(t, access.RoleReadWrite, f.Authenticate("invoicing", "invoicing-password").GetRole())
 	})
 }
 
