@@ -268,8 +268,13 @@ func (s *socket) waitUntilSent() error {
 	}
 }
 
-// HasUnsentOutput reports whether the kernel has not got all output.
-func (s *socket) HasUnsentOutput() bool { return s.sentBytes.Load() < s.acceptedBytes.Load() }
+// HasUnsentOutput reports whether the kernel has not got all output. It waits for a Write
+// in progress, because the client can read that output and close before sentBytes counts it.
+func (s *socket) HasUnsentOutput() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sentBytes.Load() < s.acceptedBytes.Load()
+}
 
 func (s *socket) setMaxBacklogBytes(maxBytes int) {
 	s.mutex.Lock()

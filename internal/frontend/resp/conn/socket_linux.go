@@ -29,13 +29,14 @@ func measureInputSilence(descriptor int32) time.Duration {
 	return max(0, time.Duration(info.Last_data_recv)*time.Millisecond-maxKernelTick)
 }
 
-// hasLostOutput reports whether a TCP peer has reset the connection, has closed it before it got all output, or acknowledges nothing.
+// hasLostOutput reports whether a TCP peer has reset or closed the connection before it got all output, or acknowledges nothing.
 func hasLostOutput(descriptor uintptr) bool {
 	const minRetransmissionCount = 2 // One can follow the loss of a single packet.
 	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return false
 	}
-	return info.State == unix.BPF_TCP_CLOSE || info.Retransmits >= minRetransmissionCount ||
+	return info.Retransmits >= minRetransmissionCount ||
+		info.State == unix.BPF_TCP_CLOSE && info.Bytes_acked+info.Bytes_retrans < info.Bytes_sent || // A reset clears Unacked.
 		info.State == unix.BPF_TCP_CLOSE_WAIT && (info.Unacked > 0 || info.Notsent_bytes > 0)
 }

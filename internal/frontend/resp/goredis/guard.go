@@ -106,6 +106,9 @@ type writeLog struct {
 	// progressAt is the latest read or write. The end of the client's output counts as a close only minStallTime later.
 	progressAt   time.Time
 	minStallTime time.Duration
+	// certainty and readTimeout are those of the Client at progressAt, since other connections cannot read that.
+	certainty   certainty
+	readTimeout time.Duration
 
 	entry indexEntry
 }
@@ -159,6 +162,7 @@ func (c *Client) recordProgress() {
 // recordProgressLocked also precedes each write. A pipeline that has waited, even unread, starts no write after its close.
 func (c *Client) recordProgressLocked(isFirstWrite bool) {
 	l, now := &c.writes, time.Now()
+	l.certainty, l.readTimeout = c.certainty, c.readTimeout
 	if l.minStallTime = c.getMinStallTime(); l.isRegistered && (isFirstWrite || now.Sub(l.progressAt) >= closeCheckInterval) {
 		l.checkCloseLocked()
 	}
@@ -186,7 +190,7 @@ func (c *Client) RecordAnswered() {
 	}
 }
 
-// RecordEndOfInput follows the last read. isReset means that the client has closed with unread replies.
+// RecordEndOfInput follows the last read. isReset is set after a reset, such as that of a close with unread replies.
 func (c *Client) RecordEndOfInput(isReset bool) {
 	l := &c.writes
 	l.mutex.Lock()
@@ -197,7 +201,7 @@ func (c *Client) RecordEndOfInput(isReset bool) {
 	if c.certainty == probable && time.Since(l.progressAt) >= minCloseDelay {
 		l.minStallTime = 0
 	}
-	if isReset && l.isOldEnough() {
+	if isReset && l.isOldEnough() && (l.isInProgress() || l.mayResendAfterReset()) {
 		l.abandonLocked()
 	}
 	l.checkCloseLocked()
@@ -255,12 +259,25 @@ func (l *writeLog) isOldEnough() bool {
 	return l.minStallTime == 0 || time.Since(l.startedAt) >= minAbandonedAge
 }
 
+// mayResendAfterReset reports whether a reset now can mean that the client has not read its replies.
+// A proxy also resets an idle connection, and a client with an SO_LINGER of 0 resets each one.
+func (l *writeLog) mayResendAfterReset() bool {
+	switch l.certainty {
+	case redisPy: // After a pause it reads a reply that has arrived, whereas go-redis tests its deadline first.
+		return time.Since(l.answeredAt) < resendWindow
+	case possible:
+		return l.answeredAt.Sub(l.startedAt) >= minAbandonedAge || time.Since(l.startedAt) >= l.readTimeout
+	default:
+		return true
+	}
+}
+
 func (l *writeLog) checkCloseLocked() {
 	switch {
 	case l.isAbandoned || !l.isOldEnough():
 	case !l.isInProgress():
 		// The connection may still recover, so it can run further pipelines.
-		if len(l.fingerprints) > 0 && !l.hasEndOfInput && l.peer.HasLostOutput() {
+		if len(l.fingerprints) > 0 && !l.hasEndOfInput && (l.peer.HasLostOutput() || l.mayResendAfterReset() && l.peer.IsReset()) {
 			l.rememberWritesLocked()
 		}
 	case l.peer.IsDisconnected() && (time.Since(l.progressAt) >= l.minStallTime || l.peer.IsReset()):

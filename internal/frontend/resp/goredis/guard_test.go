@@ -138,6 +138,50 @@ func TestPromptReplyThatItsClientNeverReadsIsRemembered(t *testing.T) {
 	}
 }
 
+// repeatAfterReset returns the error of a write that is identical to one whose connection was reset idleTime after its reply.
+func repeatAfterReset(t *testing.T, level certainty, idleTime time.Duration, hasLostOutput, isResetRead bool) (err error) {
+	synctest.Test(t, func(*testing.T) {
+		guard := NewGuard()
+		original := connectPeer(guard, "")
+		original.certainty = level
+		original.checkWrites("key")
+		original.RecordAnswered()
+		time.Sleep(idleTime)
+		original.isClosed, original.isReset, original.hasLostOutput = true, true, hasLostOutput
+		if isResetRead {
+			original.RecordEndOfInput(true)
+		}
+		err = connectPeer(guard, "").checkWrites("key")[0]
+	})
+	return err
+}
+
+func TestResetAfterReplyCountsOnlyIfClientMayResend(t *testing.T) {
+	for name, test := range map[string]struct {
+		level         certainty
+		idleTime      time.Duration
+		hasLostOutput bool
+		expected      error
+	}{
+		"redis-py after its reply":          {level: redisPy, idleTime: time.Second, expected: errResent},
+		"idle redis-py":                     {level: redisPy, idleTime: time.Minute},
+		"redis-py without its reply":        {level: redisPy, idleTime: time.Minute, hasLostOutput: true, expected: errResent},
+		"unnamed client with SO_LINGER":     {level: possible, idleTime: time.Second},
+		"unnamed client without its reply":  {level: possible, idleTime: time.Second, hasLostOutput: true, expected: errResent},
+		"unnamed client beyond ReadTimeout": {level: possible, idleTime: earlyReadTimeout, expected: errResent},
+		"paused go-redis":                   {level: named, idleTime: time.Minute, expected: errResent},
+	} {
+		for _, isResetRead := range []bool{false, true} {
+			require.Equal(t, test.expected, repeatAfterReset(t, test.level, test.idleTime, test.hasLostOutput, isResetRead), name)
+		}
+	}
+}
+
+func TestResetOfIdleGoRedisConnectionRefusesNoWrite(t *testing.T) {
+	err := repeatAfterReset(t, named, 10*time.Minute, false, true)
+	knownissue.ExpectFailure(t, "K1842", func(t knownissue.T) { require.NoError(t, err) })
+}
+
 func TestPipelineThatWasClosedUnreadStartsNoWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		guard := NewGuard()
