@@ -12,7 +12,7 @@ import (
 const fullDuplexAdvice = "RequestIDHook cannot change the commands of an AutoPipeline with FullDuplex; set FullDuplex to false"
 
 // errWriteWithoutID is no redis.Error, so that go-redis discards the connection, and no net.Error, so that it does not retry.
-var errWriteWithoutID = errors.New("the connection has refused to send a write without a request id: " + fullDuplexAdvice)
+var errWriteWithoutID = errors.New("the connection has refused to send a write without a request id: call AddHook before WithTimeout and Conn; " + fullDuplexAdvice)
 
 // maxNameBytes exceeds the name of every command.
 const maxNameBytes = 32

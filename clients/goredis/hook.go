@@ -42,6 +42,7 @@ var writeCommands = map[string]bool{
 // and of a pipeline in which a write follows another command on its key.
 //
 // An AutoPipeline with FullDuplex sends a command before it runs any hook, so the hook's connections refuse to send its writes.
+// They also refuse those of a client that WithTimeout or Conn has returned before AddHook.
 type RequestIDHook struct{}
 
 // DialHook implements [redis.Hook].
@@ -64,7 +65,8 @@ func (RequestIDHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
 		if write == nil {
 			return err
 		}
-		if write.name.sendCount.Load() == 0 && (err == nil || isCommandReply(err)) {
+		// An ERR for a write that was not marshalled is that of the handshake, such as its SELECT.
+		if write.name.sendCount.Load() == 0 && (err == nil || isCommandReply(err) && !strings.HasPrefix(err.Error(), "ERR ")) {
 			return errUnprotected
 		}
 		return cmp.Or(write.findUnknownOutcome(err), err)

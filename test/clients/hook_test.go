@@ -179,6 +179,16 @@ func TestHookFailsOnlyWritesOfFullDuplexAutoPipeline(t *testing.T) {
 	}
 }
 
+func TestHookKeepsErrorOfHandshake(t *testing.T) {
+	client := redis.NewClient(&redis.Options{
+		Addr: startServer(t, testcluster.Start(t, testcluster.Options{Nodes: 1}), 0, access.Policy{}).Address(), DB: 1, ReadTimeout: testcluster.Timeout,
+	})
+	defer client.Close()
+	client.AddHook(goredis.RequestIDHook{})
+
+	require.EqualError(t, client.Incr(t.Context(), "key").Err(), "ERR DB index is out of range")
+}
+
 // discardingConnection accepts all output.
 type discardingConnection struct{ net.Conn }
 
