@@ -54,12 +54,16 @@ func (m Mirror) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return sink.watchStandby(ctx) })
 	group.Go(func() error {
-		saved, err := sink.loadState(ctx)
-		if err != nil {
-			return err
-		}
 		follower := Follower{Source: m.Source, Sink: sink, ReaderCount: mirrorReaderCount, SaveInterval: mirrorSaveInterval, Logger: m.Logger.With("cluster", "source")}
-		return follower.Run(ctx, saved)
+		for {
+			saved, err := sink.loadState(ctx)
+			if err == nil {
+				err = follower.Run(ctx, saved)
+			}
+			if !errors.Is(err, errSourceUpgraded) {
+				return err
+			}
+		}
 	})
 	return group.Wait()
 }
@@ -76,6 +80,8 @@ type standbySink struct {
 	sourceClock               Clock
 	report                    clustermap.MirrorReport
 	overwriter                *Overwriter
+	// copyFormat is mirrorPosition.CopyFormat.
+	copyFormat uint32
 }
 
 // loadState checks both clusters, and returns the position from which to continue.
@@ -100,9 +106,11 @@ func (s *standbySink) loadState(ctx context.Context) (saved Position, err error)
 	if s.report.Position == "" {
 		return Position{CreationID: s.sourceTerms.CreationID}, nil
 	}
-	if err := json.Unmarshal([]byte(s.report.Position), &saved); err != nil {
+	var stored mirrorPosition
+	if err := json.Unmarshal([]byte(s.report.Position), &stored); err != nil {
 		return saved, fmt.Errorf("standby: invalid position: %w", err)
 	}
+	saved, s.copyFormat = stored.Position, stored.CopyFormat
 	s.recordSourceLoss(saved.LossEpoch)
 	// The standby must accept this source before the first write.
 	s.report.SourceID = formatSourceID(s.sourceTerms)
@@ -198,6 +206,11 @@ func (s *standbySink) BeginCopy(ctx context.Context, terms admin.Terms) error {
 	if err := s.checkSourceLoss(terms); err != nil {
 		return err
 	}
+	standbyTerms, err := s.standby[0].readTerms(ctx)
+	if err != nil {
+		return fmt.Errorf("standby: %w", err)
+	}
+	s.copyFormat = standbyTerms.FormatVersion
 	s.recordSourceLoss(terms.LossEpoch)
 	s.report.SourceID = formatSourceID(terms)
 	s.report.CopyEpoch, s.report.CopyID, s.report.Position = s.report.CopyEpoch+1, rand.Uint64()|1, ""
@@ -286,17 +299,20 @@ func (s *standbySink) WriteChanges(ctx context.Context, changes []bulk.Change, r
 
 // SavePosition implements Sink.
 func (s *standbySink) SavePosition(ctx context.Context, position Position) error {
-	encoded, err := json.Marshal(position)
+	encoded, err := json.Marshal(mirrorPosition{position, s.copyFormat})
 	if err != nil {
 		return err
 	}
 	// An earlier reading of either clock may precede a step of that cluster's time.
-	standbyClock, err := s.standby[0].ReadClock(ctx)
+	standbyTerms, err := s.standby[0].readTerms(ctx)
 	if err != nil {
 		return fmt.Errorf("standby: %w", err)
 	}
 	s.recordSourceLoss(position.LossEpoch)
 	lag := max(selectLater(s.sourceClock.Now(), position.SavedAt).Sub(position.CompleteAt), 0)
-	s.report.Position, s.report.CompleteAt = string(encoded), standbyClock.Now().Add(-lag).UnixMilli()
-	return s.sendReport(ctx)
+	s.report.Position, s.report.CompleteAt = string(encoded), standbyTerms.ClusterTime.Add(-lag).UnixMilli()
+	if err := s.sendReport(ctx); err != nil {
+		return err
+	}
+	return s.checkCopyFormat(position, standbyTerms.FormatVersion)
 }

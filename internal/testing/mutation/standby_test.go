@@ -95,6 +95,10 @@ var standbyMutations = []mutation{
 		forceTrue("frontend/backup", "lossEpoch <= s.report.SourceLossEpoch"),
 	},
 	{
+		"Q3 an upgraded standby keeps its queue ids", "backup.TestMirrorCopiesOnceMoreAfterUpgradeOfBothClusters",
+		forceTrue("frontend/backup", "s.copyFormat >= wire.Format7"),
+	},
+	{
 		"F3 a cursor serves a user with more prefixes", "feed.TestCursorServesOnlyKeysThatItHasCovered",
 		forceFalse("protocol/feed", "!r.cursor.coverage.hasScope(request.Scope)"),
 	},
