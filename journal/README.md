@@ -149,6 +149,7 @@ Each file `bugs/kN-TITLE.md` has one bug that was known at 54dce99 or found late
 
 - [What those fixes cost in speed](measurements/cost-of-fixes.md)
 - [Leads that were not run, and limits of fixes](bugs/open-leads.md)
+- [Leads from the fixes for the sixth release](bugs/leads-sixth-release.md)
 - [Leads that were no bugs](bugs/settled-leads.md)
 - [Two fault tests that failed once](bugs/two-untraced-fault-tests.md)
 - [What each release fixed](bugs/fixes-by-release.md)
