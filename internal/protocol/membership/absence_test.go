@@ -461,3 +461,20 @@ func TestClusterRecoversFromStaggeredPowerLossWithoutOneNode(t *testing.T) {
 	c.run(10 * time.Second)
 	require.True(t, c.hasLeaderAndLeases())
 }
+
+// K1850
+func TestLastOfManyDrainsKeepsSetsOfThree(t *testing.T) {
+	c := startZonedCluster(t, "abcabcabc")
+	for _, node := range c.nodes[:6] {
+		node.layer.Drain()
+		c.run(500 * time.Millisecond)
+		node.layer.Leave()
+		c.run(500 * time.Millisecond)
+	}
+	c.nodes[6].layer.Drain()
+	c.run(time.Second)
+	for _, partition := range c.latestMap.Partitions {
+		require.Len(t, partition.Voters, 3)
+	}
+	c.waitUntil("a set of two", func() bool { return len(c.latestMap.Partitions[0].Voters) == 2 })
+}

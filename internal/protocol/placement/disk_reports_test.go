@@ -31,3 +31,20 @@ func TestLateVoterStaysUntilMemberOfNextSetHasRenewed(t *testing.T) {
 	c.runWithoutCopies(time.Second)
 	c.requireSets("n0 n1 n2", "n0 n1 n3")
 }
+
+// K1850
+func TestDrainAfterManyDeparturesPostponesSetOfTwo(t *testing.T) {
+	c := newSettledCluster(t, 3, 1, 1)
+	for range 10 {
+		c.apply(Input{Draining: c.findIncarnations("n2"), FollowsManyDepartures: true})
+	}
+	c.requireSets("n0 n1 n2")
+	c.runWithoutCopies(time.Second)
+	c.requireSets("n0 n1 n2", "n0 n1")
+}
+
+func TestCrashAfterManyDeparturesOpensSetOfTwo(t *testing.T) {
+	c := newSettledCluster(t, 3, 1, 1)
+	c.apply(Input{Removed: c.findIncarnations("n2"), FollowsManyDepartures: true})
+	c.requireSets("n0 n1 n2", "n0 n1")
+}

@@ -113,6 +113,8 @@ type Input struct {
 	Unconfirmed []clustermap.Incarnation
 	// RemovesLeader says that Removed has the leader's own node, which runs and will join again.
 	RemovesLeader bool
+	// FollowsManyDepartures says that few members remain, and several others have just left, as in a shutdown of all nodes.
+	FollowsManyDepartures bool
 	// IsOverloaded postpones the optional copies that add no zone (D4).
 	IsOverloaded bool
 	// ElapsedReplacementDelay comes from a ReplacementTimer. It shortens the
@@ -149,6 +151,7 @@ type conditions struct {
 	// The counts are 0 without hasPostponedSet, because silent members would cause a pass in each tick of an overload.
 	raftQuorumSize, unconfirmedCount int
 	hasPostponedSet                  bool
+	followsManyDepartures            bool
 }
 
 // NewPlanner returns a planner for one leader term.
@@ -218,6 +221,7 @@ func (p *Planner) observeConditions(input Input) {
 	observed := conditions{isOverloaded: input.IsOverloaded, postponesWork: p.overload.postponesWork(&p.config, input.IsOverloaded, input.Now)}
 	if p.layout != nil && p.layout.hasPostponedSet {
 		observed.raftQuorumSize, observed.unconfirmedCount, observed.hasPostponedSet = input.RaftQuorumSize, len(input.Unconfirmed), true
+		observed.followsManyDepartures = input.FollowsManyDepartures
 	}
 	if observed != p.conditions {
 		p.conditions, p.wakeAt = observed, 0

@@ -82,7 +82,7 @@ func (l *layout) reviseSets(draft *clustermap.Map, id int, input *Input) *cluste
 	}
 	members := l.replaceMembersWithoutRoom(draft, id, l.chooseMarkedMembers(draft, assigned.getMembers(), partition))
 	if members != nil && !haveSameMembers(members, partition.Voters) && l.needsNewSet(draft, partition, members) {
-		if mayHaveStopped(draft, members, input) || replacesLastRunningVoter(draft, partition, members, input) {
+		if mayHaveStopped(draft, members, input) || replacesLastRunningVoter(draft, partition, members, input) || shrinksDuringShutdown(draft, partition, members, input) {
 			l.hasPostponedSet = true
 			return partition
 		}
@@ -162,6 +162,16 @@ func replacesLastRunningVoter(draft *clustermap.Map, partition *clustermap.Parti
 	}
 	return !slices.ContainsFunc(members, isConfirmed) && len(partition.Voters) == replicaCount &&
 		slices.ContainsFunc(partition.Voters, isConfirmed) && !slices.ContainsFunc(partition.Voters, isUnfit)
+}
+
+// shrinksDuringShutdown reports whether members are two that would replace a working set of three, only for a drain
+// that follows many others. They are probably about to stop too, and the restart would need both of their disks.
+func shrinksDuringShutdown(draft *clustermap.Map, partition *clustermap.Partition, members []clustermap.Replica, input *Input) bool {
+	isFaulty := func(voter clustermap.Replica) bool {
+		member := draft.FindMember(voter.Incarnation)
+		return member == nil || member.Demotion != 0
+	}
+	return input.FollowsManyDepartures && len(members) < replicaCount && len(partition.Voters) == replicaCount && !slices.ContainsFunc(partition.Voters, isFaulty)
 }
 
 // needsNewSet reports whether members must replace the open set now. Otherwise that is a move, which is paced.

@@ -80,6 +80,10 @@ var lossMutations = []mutation{
 		forceFalse("protocol/placement#mayHaveStopped", "input.RemovesLeader"),
 	},
 	{
+		"R20 the last drain of a shutdown opens a set of two", "membership.TestLastOfManyDrainsKeepsSetsOfThree",
+		forceFalse("protocol/placement#shrinksDuringShutdown", "input.FollowsManyDepartures"),
+	},
+	{
 		"M17 the fourth coordinator goes amid failures", "membership.TestClusterRecoversFromStaggeredPowerLossWithoutOneNode",
 		forceFalse("protocol/membership/leader#keepsFourth", "!l.isBeingRemoved(entry)"),
 	},

@@ -159,6 +159,10 @@ func (l *Leader) proposeMapChange() {
 	input.Joiners, input.IsOverloaded, input.Demotions = l.listJoiners(), l.IsOverloaded(), l.listDemotionChanges()
 	input.DiskSpaces = l.listDiskSpaceChanges()
 	input.Unconfirmed, input.RemovesLeader = l.leases.detector.ListUnconfirmed(l.getTableTime(), l.getLeaseDuration()), slices.Contains(input.Removed, m.GetSelf()) && !m.IsDraining()
+	// More members have no use for a set of two, and the count would cost a large cluster time in every tick.
+	if current.CountStableMembers() <= messages.DefaultRaftVoterCount+1 {
+		input.FollowsManyDepartures = l.countRecentDepartures() >= messages.DefaultRaftVoterCount
+	}
 	input.RaftQuorumSize = clustermap.WriteQuorumSize(len(l.coordinator.State.Coordinators.Current.ListRaftVoters()))
 	for _, entry := range l.coordinator.State.Coordinators.Current {
 		input.Coordinators = append(input.Coordinators, entry.Name)

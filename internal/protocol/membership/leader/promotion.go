@@ -215,17 +215,21 @@ func (l *Leader) listStaying(raftVoters messages.CoordinatorList) (staying messa
 // keepsFourth reports whether entry stays as one of four Raft voters, because several members have
 // just failed. All others may follow, and three coordinators restart only together (M17).
 func (l *Leader) keepsFourth(entry clustermap.Coordinator) bool {
-	const minFailureCount, failureWindow = 2, 10 * time.Second
-	if len(l.coordinator.State.Coordinators.Current.ListRaftVoters()) != messages.DefaultRaftVoterCount+1 {
-		return false
-	}
+	const minFailureCount = 2
+	return len(l.coordinator.State.Coordinators.Current.ListRaftVoters()) == messages.DefaultRaftVoterCount+1 &&
+		l.countRecentDepartures() >= minFailureCount && !l.isBeingRemoved(entry)
+}
+
+// countRecentDepartures returns how many stable nodes are absent that left within failureWindow, and may return.
+func (l *Leader) countRecentDepartures() int {
+	const failureWindow = 10 * time.Second
 	isAbsent, now := map[string]bool{}, time.Unix(0, int64(l.member.Now.Wall))
 	for _, removal := range l.member.GetStableExpulsions() {
 		if now.Sub(removal.Time).Abs() < failureWindow && !removal.Decommissioning && l.getMap().FindMemberByName(removal.Name) == nil {
 			isAbsent[removal.Name] = true
 		}
 	}
-	return len(isAbsent) >= minFailureCount && !l.isBeingRemoved(entry)
+	return len(isAbsent)
 }
 
 func (l *Leader) isBeingRemoved(entry clustermap.Coordinator) bool {
