@@ -155,38 +155,43 @@ func TestSuddenCPUOverloadExpelsNobody(t *testing.T) {
 }
 
 // Old grants keep arriving from one queue, while the renewals wait in another (M14).
+// A rare heartbeat can excuse the member by chance, so the queues begin at several offsets.
 func TestLateMemberWhoseGrantsAreQueuedStays(t *testing.T) {
 	for _, isOverload := range []bool{false, true} {
-		t.Run(fmt.Sprint("overload ", isOverload), func(t *testing.T) {
-			runOnOrderedNetwork(t, newOrderedSettings(6, time.Millisecond), func(s *script) {
-				late := s.shuffleNodes(s.isCoordinator)[0]
-				s.startLookups(s.nodes)
-				for _, n := range s.nodes {
-					if isOverload || n == late {
-						n.process.beginSlowLink(30 * time.Millisecond)
-					}
-				}
-				s.runFor(3 * time.Second)
-				require.True(t, late.process.core.Stats().Links.IsClusterOverloaded || s.getDemotion(late).Has(clustermap.Slow))
-
-				var inboundDelay, outboundDelay time.Duration
-				s.network.intercept = func(sent *packet) bool {
-					isInbound, isOutbound := sent.toAddress == late.address, sent.fromAddress == late.address
-					if sent.getKind() >= wire.FirstCoreKind || isInbound == isOutbound {
-						return false
-					}
-					s.network.scheduleDelivery(sent, map[bool]time.Duration{true: inboundDelay, false: outboundDelay}[isInbound])
-					return true
-				}
-				for ; inboundDelay < time.Second; inboundDelay += 20 * time.Millisecond {
-					s.runFor(50 * time.Millisecond)
-				}
-				outboundDelay = time.Second
-				s.runFor(3 * time.Second)
-				require.Zero(t, s.invariants.expulsionCount)
-			})
-		})
+		for _, offset := range []time.Duration{0, 300 * time.Millisecond, 600 * time.Millisecond} {
+			t.Run(fmt.Sprint("overload ", isOverload, ", offset ", offset), func(t *testing.T) { checkQueuedGrants(t, isOverload, offset) })
+		}
 	}
+}
+
+func checkQueuedGrants(t *testing.T, isOverload bool, offset time.Duration) {
+	runOnOrderedNetwork(t, newOrderedSettings(6, time.Millisecond), func(s *script) {
+		late := s.shuffleNodes(s.isCoordinator)[0]
+		s.startLookups(s.nodes)
+		for _, n := range s.nodes {
+			if isOverload || n == late {
+				n.process.beginSlowLink(30 * time.Millisecond)
+			}
+		}
+		s.runFor(3*time.Second + offset)
+		require.True(t, late.process.core.Stats().Links.IsClusterOverloaded || s.getDemotion(late).Has(clustermap.Slow))
+
+		var inboundDelay, outboundDelay time.Duration
+		s.network.intercept = func(sent *packet) bool {
+			isInbound, isOutbound := sent.toAddress == late.address, sent.fromAddress == late.address
+			if sent.getKind() >= wire.FirstCoreKind || isInbound == isOutbound {
+				return false
+			}
+			s.network.scheduleDelivery(sent, map[bool]time.Duration{true: inboundDelay, false: outboundDelay}[isInbound])
+			return true
+		}
+		for ; inboundDelay < time.Second; inboundDelay += 20 * time.Millisecond {
+			s.runFor(50 * time.Millisecond)
+		}
+		outboundDelay = time.Second
+		s.runFor(3 * time.Second)
+		require.Zero(t, s.invariants.expulsionCount)
+	})
 }
 
 // Its renewals wait behind the same queue as its data, from before that has caused a demotion (M14).

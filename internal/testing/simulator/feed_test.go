@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -121,7 +122,8 @@ func TestFeedNamesHolderThatIsPaused(t *testing.T) {
 // F2: the write has a time within the first round, but no voter has it when that round begins.
 func TestRaceWriteIsInFlightWhileRoundBegins(t *testing.T) {
 	runOnHealthyCluster(t, withLongRetention(newStaticSettings(5)), func(s *script) {
-		writer := s.listOthers()[0]
+		voters := s.listVoters("key")
+		writer := s.shuffleNodes(func(n *node) bool { return slices.Contains(voters, n) })[0]
 		token := s.acquireAndIncrement(writer, "key")
 		r := s.openFeed(s.findLeader())
 		s.schedule(s.settings.leaseDuration/4, s.network.addCut(&cut{sources: s.nodes, targets: s.nodes, kind: replication.KindWriteRequest, isDelay: true}))
@@ -233,10 +235,16 @@ func TestDeletionStaysInFeedForRetention(t *testing.T) {
 
 // F7
 func TestCursorOutlastsRestartOfAllNodesUnlessWritesMayBeLost(t *testing.T) {
+	for _, version := range []uint32{6, wire.Version} {
+		t.Run(fmt.Sprint("format ", version), func(t *testing.T) { checkCursorAfterRestartOfAllNodes(t, version) })
+	}
+}
+
+func checkCursorAfterRestartOfAllNodes(t *testing.T, version uint32) {
 	for _, hasMemoryDurability := range []bool{false, true} {
 		t.Run(fmt.Sprint("memory durability: ", hasMemoryDurability), func(t *testing.T) {
 			chosen := withLongRetention(newStaticSettings(3))
-			chosen.memoryDurability = hasMemoryDurability
+			chosen.memoryDurability, chosen.config.Membership.MaxFormatVersion = hasMemoryDurability, version
 			runOnHealthyCluster(t, chosen, func(s *script) {
 				r := s.openFeed(s.nodes[0])
 				s.acquireAndIncrement(s.nodes[1], "key")
@@ -256,7 +264,11 @@ func TestCursorOutlastsRestartOfAllNodesUnlessWritesMayBeLost(t *testing.T) {
 
 // F7
 func TestAcceptedDataLossIsGap(t *testing.T) {
-	runWithPlainVoters(t, withLongRetention(newStaticSettings(9)), func(s *script, key string, voters []*node) {
+	runInFormats(t, []uint32{6, wire.Version}, checkAcceptedDataLossIsGap)
+}
+
+func checkAcceptedDataLossIsGap(t *testing.T, chosen settings) {
+	runWithPlainVoters(t, withLongRetention(chosen), func(s *script, key string, voters []*node) {
 		r := s.openFeed(s.findLeader())
 		s.requireNoCommitAfterDeclaration(voters, key, s.execute(voters[0].process, &operation{key: key, action: actionAcquire}).token)
 		require.ErrorIs(t, r.readRound(), feed.ErrGap)

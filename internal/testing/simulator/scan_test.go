@@ -1,11 +1,13 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -92,8 +94,17 @@ func TestScanReturnsRecordWhoseScannedDeadlineHasPassed(t *testing.T) {
 }
 
 // A repair spreads a write that a load has missed, while its write-back is only in a log.
+// From format 7 on, the mark of an unconfirmed copy also sends the scan to the owner (F8).
 func TestRaceScanFollowsRepairAndPrecedesFlushOfWriteBack(t *testing.T) {
-	runLogScript(t, newPurgingLogSettings(), func(s *logScript) {
+	for _, version := range []uint32{6, wire.Version} {
+		t.Run(fmt.Sprint("format ", version), func(t *testing.T) { checkScanBetweenRepairAndFlush(t, version) })
+	}
+}
+
+func checkScanBetweenRepairAndFlush(t *testing.T, version uint32) {
+	chosen := newPurgingLogSettings()
+	chosen.config.Membership.MaxFormatVersion = version
+	runLogScript(t, chosen, func(s *logScript) {
 		former, scanner := s.successors[0], s.successors[1]
 		token := s.acquireAndIncrement(former, s.key)
 		s.awaitTruncation()
