@@ -252,6 +252,21 @@ func TestNewLeaderOutvotesOneWrongEstimate(t *testing.T) {
 	c.runWithTimeError(time.Second, 0, timeTolerance)
 }
 
+// T4: most Raft voters answer first, but they are a minority of the members, and their only synchronized estimate is wrong.
+func TestLeaderAwaitsEstimatesOfMostMembers(t *testing.T) {
+	c := startSynchronizedCluster(t, 7)
+	leader, unsynchronized, wrong := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
+	leader.wallError, unsynchronized.wallError = time.Minute, time.Minute
+	wrong.clockOffset, wrong.wallError = wrong.clockOffset+time.Hour, time.Hour
+	c.shouldDrop = func(sent *packet) bool {
+		return sent.kind == messages.LeaseRequestKind && !slices.Contains([]*testNode{leader, unsynchronized, wrong}, sent.from)
+	}
+	c.run(250 * time.Millisecond)
+	c.heal()
+	c.run(time.Second)
+	c.runWithTimeError(time.Second, 0, timeTolerance)
+}
+
 // T4: renewals from before the leader's jump would set the time back.
 func TestRaceOldRenewalsReachUnsynchronizedLeader(t *testing.T) {
 	c := startSynchronizedCluster(t, 2)

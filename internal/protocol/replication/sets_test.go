@@ -256,9 +256,13 @@ func returnAfterPurge(t *testing.T) *testCluster {
 	c.write("abd", "key", makeTombstone(1, 2))
 	c.copySets()
 	c.requireHeld("abd", "key", makeTombstone(1, 2))
+	returning := c.getNode("c")
+	returning.voter.store = fullStore{returning.store} // The backlog delays the discard of its stale data.
 	c.copySets()
 	c.requireHeld("abd", "key", noCopy)
 	c.switchSet("abc")
+	returning.voter.store = returning.store
+	c.requireHeld("c", "key", makeCopy(1, 1, "deleted"))
 	return c
 }
 

@@ -18,10 +18,11 @@ import (
 
 // createAgain empties the data directories of the stopped nodes at indexes, and creates the cluster with the same credentials.
 func createAgain(t *testing.T, cluster *testcluster.Cluster, indexes ...int) {
+	const partitionCount = 16 // The default of testcluster.Start, so that only the creation ids differ.
 	for _, index := range indexes {
 		require.NoError(t, os.RemoveAll(cluster.Config(index).DataDir))
 	}
-	options := roamkv.ClusterOptions{Coordinators: cluster.ListFirstCoordinators(), Partitions: 8}
+	options := roamkv.ClusterOptions{Coordinators: cluster.ListFirstCoordinators(), Partitions: partitionCount}
 	require.NoError(t, roamkv.CreateCluster(cluster.Config(0), options))
 }
 

@@ -73,7 +73,7 @@ var timeMutations = []mutation{
 		forceTrue("protocol/clustertime", "s.findSample(name).IsSynchronized"),
 	},
 	{
-		"T4 the first synchronized estimate decides", "membership.TestNewLeaderOutvotesOneWrongEstimate",
+		"T4 the first synchronized estimate decides", "membership.TestLeaderAwaitsEstimatesOfMostMembers",
 		forceTrue("protocol/clustertime", "len(answers) > missingCount"),
 	},
 	{
