@@ -164,6 +164,7 @@ Each file `bugs/kN-TITLE.md` has one bug that was known at 54dce99 or found late
 - [Pauses of the test binary expose intermittent failures](design/intermittent-failures.md)
 - [How the benchmark generates load and checks it](design/benchmark.md)
 - [The benchmark at 500,000 devices per node](design/dense-benchmark.md)
+- [A benchmark whose balancer asks the real probe](design/real-probe-benchmark.md)
 - [Refusals, locks and request ids need a cause in the history](design/benchmark-can-fail.md)
 - [The targets for one machine, and what was measured](measurements/measurements.md)
 - [Where the time goes in the dense fleet's crash](measurements/where-the-time-goes.md)

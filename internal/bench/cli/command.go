@@ -78,6 +78,7 @@ func (o *benchOptions) addFlags(command *cobra.Command, defaultTarget string) {
 	flags.StringVar(&config.LogDirectory, "log-dir", "", "keep the workers' logs in this `directory`")
 	flags.StringVar(&config.ProfileDirectory, "profile-dir", "", "write a CPU and a heap profile of each worker to this `directory`")
 	flags.IntVar(&config.WorkerThreads, "gomaxprocs", 0, "GOMAXPROCS of each worker (default: an even share of the cores)")
+	flags.BoolVar(&config.UnsetsWorkerThreads, "unset-gomaxprocs", false, "do not set GOMAXPROCS for the workers, so that each may use all cores")
 	flags.DurationVar(&config.Timeout, "timeout", 10*time.Minute, "the limit of each phase other than the traffic")
 
 	flags.StringSliceVar(&config.Machines, "machines", nil, "run on many machines: the `host:port` of each, in the same order everywhere")

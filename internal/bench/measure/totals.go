@@ -34,6 +34,8 @@ type Totals struct {
 	LostHandleCounts []int64
 	Service          Service
 	Cluster          Cluster
+	// MaxScheduleDelay is the most by which a machine wrote a part of its schedule late, with real_probe.
+	MaxScheduleDelay time.Duration
 	// Failure is nil unless the run ended early.
 	Failure *Failure
 	// Machines is empty in a run on one machine.
@@ -278,6 +280,7 @@ func (t *Totals) Merge(other *Totals) {
 	}
 	t.UntimedCount += other.UntimedCount
 	t.ErrorCount += other.ErrorCount
+	t.MaxScheduleDelay = max(t.MaxScheduleDelay, other.MaxScheduleDelay)
 	t.StaleWrites.merge(other.StaleWrites)
 	for node, count := range other.LostHandleCounts {
 		*growTo(&t.LostHandleCounts, node) += count

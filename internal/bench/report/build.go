@@ -43,7 +43,7 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 		DiskMBPerNode: computeRatio(cluster.DiskBytes, load.CountAllNodes()) / bytesPerMB,
 		PeakRSSMB:     computeRatio(cluster.PeakResidentBytes, bytesPerMB),
 
-		Steady: b.buildSteady(), Hot: b.buildHot(), Events: []Event{}, Timeline: b.buildTimeline(),
+		Balancer: b.buildBalancer(), Steady: b.buildSteady(), Hot: b.buildHot(), Events: []Event{}, Timeline: b.buildTimeline(),
 		Restarts: buildTraffic(&totals.Restarts, totals.Takeovers.GetSummary(workload.Restarting), b.measureWindow(workload.Restarting)),
 	}
 	for node, count := range totals.LostHandleCounts {

@@ -108,6 +108,9 @@ type Report struct {
 	DiskMBPerNode Figure `json:"disk_mb_per_node"`
 	PeakRSSMB     Figure `json:"peak_rss_mb"`
 
+	// Balancer is nil unless the workload has real_probe.
+	Balancer *Balancer `json:"balancer,omitempty"`
+
 	Steady Steady `json:"steady"`
 	// Restarts covers the 2 s after each restart of a node, outside the windows of events.
 	Restarts Traffic    `json:"restarts,omitzero"`

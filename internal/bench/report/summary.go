@@ -38,6 +38,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		r.Name, r.Workload.Nodes, r.Workload.Records, r.Workload.Duration, r.Target, r.Interface, r.Durability)
 	r.writeSteady(&text)
 	r.writeEvents(&text)
+	if r.Balancer != nil {
+		r.Balancer.writeSummary(&text)
+	}
 	r.writeChecks(&text)
 	_, err := io.WriteString(output, text.String())
 	return err

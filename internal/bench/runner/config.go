@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -33,6 +34,8 @@ type Config struct {
 	ProfileDirectory string
 	// WorkerThreads is the GOMAXPROCS of workers. If 0, they share the cores evenly.
 	WorkerThreads int
+	// UnsetsWorkerThreads leaves GOMAXPROCS to the runtime of each worker instead.
+	UnsetsWorkerThreads bool
 	// Timeout limits each phase other than the traffic.
 	Timeout time.Duration
 
@@ -69,6 +72,8 @@ func (c *Config) Validate() error {
 	switch {
 	case c.WorkerThreads < 0:
 		return fmt.Errorf("--gomaxprocs is %d, expected at least 0", c.WorkerThreads)
+	case c.WorkerThreads > 0 && c.UnsetsWorkerThreads:
+		return errors.New("--gomaxprocs cannot be combined with --unset-gomaxprocs")
 	case c.Timeout <= 0 || c.ClockUncertainty < 0:
 		return fmt.Errorf("--timeout is %v and --clock-uncertainty is %v, expected positive durations", c.Timeout, c.ClockUncertainty)
 	case c.MachineIndex < 0 || c.MachineIndex >= max(1, len(c.Machines)):
@@ -111,9 +116,10 @@ func parseMachines(addresses []string) ([]target.Machine, error) {
 	return machines, nil
 }
 
-func (c *Config) getWorkerThreads(localNodeCount int) int {
-	if c.WorkerThreads > 0 {
-		return c.WorkerThreads
+// formatWorkerThreads returns the workers' value of GOMAXPROCS. An empty one counts as unset.
+func (c *Config) formatWorkerThreads(localNodeCount int) string {
+	if c.UnsetsWorkerThreads {
+		return ""
 	}
-	return max(1, runtime.GOMAXPROCS(0)/localNodeCount)
+	return strconv.Itoa(cmp.Or(c.WorkerThreads, max(1, runtime.GOMAXPROCS(0)/localNodeCount)))
 }

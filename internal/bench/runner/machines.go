@@ -21,7 +21,7 @@ import (
 // event may have destroyed. Each machine's last phases take at most this long, unless it is overloaded.
 const absenceTimeout = worker.GracePeriod + redundancyTimeout + 5*time.Second
 
-const finishedItem = "finished"
+const finishedItem, deletedKeysItem = "finished", "deleted-keys"
 
 // finalState is the state of the machines after the traffic.
 type finalState struct {
@@ -35,6 +35,8 @@ type finalState struct {
 	LastDepartures map[int]time.Duration
 	// KeyCount is the highest of the machines' schedules, which differ only after a failure.
 	KeyCount uint32
+	// KeyCountMachine is a machine whose schedule has KeyCount.
+	KeyCountMachine int
 }
 
 // runBarrier has every machine contribute a value, the leader combines
@@ -158,6 +160,8 @@ func (r *runner) agreeOnFinalState(ctx context.Context) (err error) {
 			own.MissingNodes = append(own.MissingNodes, s.node)
 		}
 	}
+	deletedKeys := r.schedule.DeletedKeys
+	r.exchange.PublishCurrentValue(deletedKeysItem, func() any { return deletedKeys })
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
 	gatherCtx, cancel := r.withAbsenceTimeout(ctx, min(absenceTimeout, r.config.Timeout/2), 0, workload.Forever)
@@ -169,8 +173,12 @@ func (r *runner) agreeOnFinalState(ctx context.Context) (err error) {
 		awaitLateMachines(lateCtx, r.exchange, finishedItem, parts, cmp.Or(r.config.SilenceTimeout, defaultSilenceTimeout)/4)
 		return r.combineFinalStates(parts)
 	})
-	r.schedule.KeyCount = r.finalState.KeyCount
-	return err
+	if err != nil || r.schedule.KeyCount == r.finalState.KeyCount {
+		return err
+	}
+	// Each further key has replaced one that another machine may have deleted.
+	r.schedule.KeyCount, r.schedule.DeletedKeys = r.finalState.KeyCount, nil
+	return r.exchange.ReadValue(ctx, r.finalState.KeyCountMachine, deletedKeysItem, &r.schedule.DeletedKeys)
 }
 
 func (r *runner) combineFinalStates(parts []exchange.Contribution[finalState]) (finalState, error) {
@@ -188,7 +196,9 @@ func (r *runner) combineFinalStates(parts []exchange.Contribution[finalState]) (
 		combined.Machines = append(combined.Machines, part.Machine)
 		combined.RunningNodes = append(combined.RunningNodes, part.Value.RunningNodes...)
 		combined.MissingNodes = append(combined.MissingNodes, part.Value.MissingNodes...)
-		combined.KeyCount = max(combined.KeyCount, part.Value.KeyCount)
+		if part.Value.KeyCount > combined.KeyCount {
+			combined.KeyCount, combined.KeyCountMachine = part.Value.KeyCount, part.Machine
+		}
 		maps.Copy(combined.LastDepartures, part.Value.LastDepartures)
 		for index, homes := range part.Value.Homes {
 			if combined.Homes[index] == nil {

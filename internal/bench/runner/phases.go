@@ -2,13 +2,16 @@ package runner
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/bench/exchange"
 	"github.com/roamkv/roamkv/internal/bench/measure"
 	"github.com/roamkv/roamkv/internal/bench/schedule"
+	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/worker"
 	"github.com/roamkv/roamkv/internal/bench/workload"
 )
@@ -31,8 +34,8 @@ func (r *runner) writeSchedules(context.Context) (err error) {
 	if r.scheduleWriter, err = schedule.CreateWriter(r.load, paths); err != nil {
 		return err
 	}
-	if indexes := r.listRoleEvents(); len(indexes) > 0 {
-		return r.scheduleWriter.WriteUntil(r.load.Events[indexes[0]].At.Duration()) // extendSchedule continues
+	if end := r.getPrecomputedEnd(); end != workload.Forever {
+		return r.scheduleWriter.WriteUntil(end) // extendSchedule continues
 	}
 	r.schedule, err = r.scheduleWriter.WriteRest()
 	return err
@@ -55,6 +58,9 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 			return err
 		}
 		r.deployment = deployment
+		if _, hasProbe := deployment.(target.Prober); r.load.RealProbe && !hasProbe {
+			return fmt.Errorf("the workload has real_probe, but the target %s has no probe", r.plan.Target)
+		}
 		return r.forEachNode(ctx, func(ctx context.Context, s *supervisor) error {
 			defer readyCount.Add(1)
 			if !s.isInitial() {
@@ -156,6 +162,9 @@ func (r *runner) runTraffic(ctx context.Context) error {
 			})
 		}
 		startTask(r.extendSchedule)
+		if r.load.RealProbe && r.plan.MachineIndex == exchange.Leader {
+			startTask(r.runBalancer)
+		}
 		for _, s := range r.supervisors {
 			startTask(s.runTraffic)
 		}
@@ -208,6 +217,7 @@ func (r *runner) recordHomes(ctx context.Context, eventIndex int) {
 func (r *runner) waitForRedundancy(ctx context.Context) error {
 	defer func() {
 		r.totals = r.monitor.close()
+		r.totals.MaxScheduleDelay = r.maxScheduleDelay
 		r.totals.Cluster.DiskBytes = measureDirectory(r.plan.DataDirectory)
 	}()
 	const fullCopyCount = 3

@@ -36,35 +36,59 @@ func (r *runner) listRoleEvents() []int {
 	return indexes
 }
 
-// extendSchedule selects the node of each event with a role, and writes the
-// schedule from there to the next such event.
+// extendSchedule writes the part of the schedule that depends on the run. Before
+// each event with a role, it selects the node.
 func (r *runner) extendSchedule(ctx context.Context) (err error) {
-	indexes := r.listRoleEvents()
-	for position, eventIndex := range indexes {
-		from, until := r.load.Events[eventIndex].At.Duration(), r.load.Duration.Duration()
-		if position+1 < len(indexes) {
-			until = r.load.Events[indexes[position+1]].At.Duration()
+	if r.schedule != nil {
+		return nil
+	}
+	writePart := r.writeScheduleAhead
+	if r.load.RealProbe {
+		writePart = r.writeProbedSchedule
+	}
+	from := r.getPrecomputedEnd()
+	for _, eventIndex := range r.listRoleEvents() {
+		at := r.load.Events[eventIndex].At.Duration()
+		if err := writePart(ctx, from, at); err != nil {
+			return err
 		}
-		selectedAt := r.start + from - selectionLeadTime
-		if err := r.clock.SleepUntil(ctx, selectedAt); err != nil {
+		if err := r.clock.SleepUntil(ctx, r.start+at-selectionLeadTime); err != nil {
 			return err
 		}
 		if err := r.selectNode(ctx, eventIndex); err != nil {
 			return fmt.Errorf("events[%d]: %w", eventIndex, err)
 		}
-		for at := from; at < until; at += worker.SampleInterval {
-			if err := r.clock.SleepUntil(ctx, selectedAt+(at-from)/generationSpeed); err != nil {
-				return err
-			}
-			if err := r.scheduleWriter.WriteUntil(min(at+worker.SampleInterval, until)); err != nil {
-				return err
-			}
+		from = at
+	}
+	if err := writePart(ctx, from, r.load.Duration.Duration()); err != nil {
+		return err
+	}
+	r.schedule, err = r.scheduleWriter.WriteRest()
+	return err
+}
+
+// getPrecomputedEnd returns the time up to which the schedule is known before the traffic, or workload.Forever.
+func (r *runner) getPrecomputedEnd() time.Duration {
+	if r.load.RealProbe {
+		return 0
+	}
+	if indexes := r.listRoleEvents(); len(indexes) > 0 {
+		return r.load.Events[indexes[0]].At.Duration()
+	}
+	return workload.Forever
+}
+
+// writeScheduleAhead writes the schedule from an event with a role up to the time until.
+func (r *runner) writeScheduleAhead(ctx context.Context, from, until time.Duration) error {
+	for at := from; at < until; at += worker.SampleInterval {
+		if err := r.clock.SleepUntil(ctx, r.start+from-selectionLeadTime+(at-from)/generationSpeed); err != nil {
+			return err
+		}
+		if err := r.scheduleWriter.WriteUntil(min(at+worker.SampleInterval, until)); err != nil {
+			return err
 		}
 	}
-	if len(indexes) > 0 {
-		r.schedule, err = r.scheduleWriter.WriteRest()
-	}
-	return err
+	return nil
 }
 
 // candidate is a node that has an event's role in its view of the given epoch.

@@ -49,7 +49,9 @@ type runner struct {
 	clock          worker.Clock
 	clockOffset    time.Duration
 	scheduleWriter *schedule.Writer
-	// schedule is nil until every event has its nodes.
+	// maxScheduleDelay is this machine's part of measure.Totals.MaxScheduleDelay.
+	maxScheduleDelay time.Duration
+	// schedule is nil until it is complete.
 	schedule    *schedule.Summary
 	deployment  target.Deployment
 	monitor     *monitor

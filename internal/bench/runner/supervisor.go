@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -100,7 +99,7 @@ func (s *supervisor) startWorker(from time.Duration) error {
 			nextStop, config.Until = next.event, next.event.GetEnd()
 		}
 	}
-	environment := []string{"GOMAXPROCS=" + strconv.Itoa(s.config.getWorkerThreads(len(s.supervisors)))}
+	environment := []string{"GOMAXPROCS=" + s.config.formatWorkerThreads(len(s.supervisors))}
 	started, err := startProcess(s.config.WorkerCommand, environment, config,
 		s.workspace.getLogPath(s.node, startNumber), s.monitor.addProcess(s.node), s.reportFailure)
 	if err != nil {

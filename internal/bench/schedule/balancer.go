@@ -10,15 +10,15 @@ import (
 // leastConnections is the state of workload.LeastConnections. Its slices are indexed by node.
 type leastConnections struct {
 	deviceCounts []int
-	// isRefusing is set for a node that keeps its devices, but accepts no new ones.
+	// isRefusing is set for a node that keeps its devices, but accepts no new ones. real_probe replaces it.
 	isRefusing []bool
 	// lastIndex is that of the last selection among the candidates. Ties go to the next one.
 	lastIndex int
 }
 
-// moveDevice returns the next node of a device on source, which is source only if no other
+// chooseNode returns the next node of a device on source, which is source only if no other
 // node is a candidate. A refusing node gets the device only if all others refuse too.
-func (b *leastConnections) moveDevice(source uint16, candidates []uint16) uint16 {
+func (b *leastConnections) chooseNode(source uint16, candidates []uint16) uint16 {
 	isBetter := func(node, best uint16) bool {
 		if b.isRefusing[node] != b.isRefusing[best] {
 			return b.isRefusing[best]
@@ -32,8 +32,6 @@ func (b *leastConnections) moveDevice(source uint16, candidates []uint16) uint16
 			best, b.lastIndex = node, index
 		}
 	}
-	b.deviceCounts[source]--
-	b.deviceCounts[best]++
 	return best
 }
 
@@ -45,15 +43,18 @@ func (g *generator) planBalancer() {
 	for _, connected := range g.devices {
 		g.balancer.deviceCounts[connected.node]++
 	}
+	if g.load.RealProbe {
+		return
+	}
 	for index := range g.load.Events {
 		period := g.load.GetRefusalPeriod(&g.load.Events[index])
 		for _, at := range []time.Duration{period.Start, period.End} {
-			g.addTimer(timer{at: at, run: (*generator).updateProbes})
+			g.addTimer(timer{at: at, run: (*generator).updateRefusals})
 		}
 	}
 }
 
-func (g *generator) updateProbes(timer) {
+func (g *generator) updateRefusals(timer) {
 	for node := range g.balancer.isRefusing {
 		g.balancer.isRefusing[node] = slices.ContainsFunc(g.load.Events, func(event workload.Event) bool {
 			return event.HasNode(node) && g.load.GetRefusalPeriod(&event).Contains(g.now)
@@ -63,8 +64,23 @@ func (g *generator) updateProbes(timer) {
 
 // selectDestination returns the next node of a device that leaves source.
 func (g *generator) selectDestination(source uint16) uint16 {
+	return g.routeConnection(source, g.chooseNode(source, g.availableNodes))
+}
+
+// chooseNode applies the workload's balancer to the sorted candidates.
+func (g *generator) chooseNode(source uint16, candidates []uint16) uint16 {
 	if g.balancer == nil {
-		return g.drawOtherNode(source)
+		return g.drawOtherNode(source, candidates)
 	}
-	return g.balancer.moveDevice(source, g.availableNodes)
+	return g.balancer.chooseNode(source, candidates)
+}
+
+// routeConnection returns the node that gets a device which leaves source for destination, and counts it there.
+func (g *generator) routeConnection(source, destination uint16) uint16 {
+	destination = g.applyProbes(source, destination)
+	if g.balancer != nil {
+		g.balancer.deviceCounts[source]--
+		g.balancer.deviceCounts[destination]++
+	}
+	return destination
 }

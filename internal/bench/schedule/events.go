@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -55,6 +56,10 @@ func (g *generator) announceRate(timer) {
 }
 
 func (g *generator) updateAvailability(timer) {
+	if g.probes != nil {
+		g.addProbeTimes()
+		defer g.updateEligibleNodes()
+	}
 	g.availableNodes = g.availableNodes[:0]
 	for node, outages := range g.outages {
 		isAvailable := !slices.ContainsFunc(outages, func(outage workload.Outage) bool { return outage.Contains(g.now) })
@@ -78,24 +83,35 @@ func (g *generator) beginFault(due timer) {
 		g.planOutageEnds()
 	}
 	g.updateAvailability(due)
-	isHit := make([]bool, len(g.isAvailable))
-	for _, node := range event.ListNodes() {
-		isHit[node] = true
-	}
 	reconnectStart, canReconnect := g.findAvailableTime()
-	for rank := range g.devices {
+	for rank := range g.listConnectedRanks(event.ListNodes()) {
 		hit := &g.devices[rank]
-		if !isHit[hit.node] || hit.isDisplaced {
-			continue
-		}
 		g.summary.EventKeys[due.eventIndex] = append(g.summary.EventKeys[due.eventIndex], hit.key)
 		hit.isDisplaced = event.DisplacesDevices()
 		if hit.isDisplaced && canReconnect {
-			g.planReconnect(uint32(rank), reconnectStart)
+			g.planReconnect(rank, reconnectStart)
 		}
 		if event.DevicesWrite {
 			hit.awaitsWrite = true
-			g.addTimer(timer{at: g.drawTime(event.GetEnd(), g.load.ReconnectSpread), rank: uint32(rank), run: (*generator).issueWrite})
+			g.addTimer(timer{at: g.drawTime(event.GetEnd(), g.load.ReconnectSpread), rank: rank, run: (*generator).issueWrite})
+		}
+	}
+}
+
+// listConnectedRanks yields the ranks of the devices that are connected to nodes.
+func (g *generator) listConnectedRanks(nodes []int) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		if len(nodes) == 0 {
+			return
+		}
+		isListed := make([]bool, len(g.isAvailable))
+		for _, node := range nodes {
+			isListed[node] = true
+		}
+		for rank, candidate := range g.devices {
+			if isListed[candidate.node] && !candidate.isDisplaced && !yield(uint32(rank)) {
+				return
+			}
 		}
 	}
 }

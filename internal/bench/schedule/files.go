@@ -10,7 +10,8 @@ import (
 )
 
 // Writer generates a schedule into files. It can do so in parts while workers
-// read the files, because what follows an event with a role depends on its node.
+// read the files, because what follows an event with a role depends on its node,
+// and with real_probe every step depends on the nodes' answers.
 type Writer struct {
 	generator *generator
 	files     []*os.File
@@ -50,6 +51,9 @@ func (w *Writer) flushWith(step Step) (err error) {
 	}
 	return err
 }
+
+// SetProbeStates sets the state of every node for the steps that have not been written. The workload must have real_probe.
+func (w *Writer) SetProbeStates(states []workload.ProbeState) { w.generator.setProbeStates(states) }
 
 // WriteUntil lets workers run up to the time end, which must not be before that of
 // the previous call or after duration_s. The events before end must have their nodes.

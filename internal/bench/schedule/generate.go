@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -19,6 +18,8 @@ type Summary struct {
 	EventKeys [][]uint32
 	// DeletedKeys is sorted.
 	DeletedKeys []uint32
+	// Probes is nil unless the workload has real_probe.
+	Probes *ProbeSummary
 }
 
 // device is the state of the device that currently has a rank.
@@ -33,17 +34,6 @@ type device struct {
 	churnCount uint16
 }
 
-// timer is an action at a time that is known in advance.
-type timer struct {
-	at   time.Duration
-	rank uint32
-	// eventIndex is the event that requires the timer.
-	eventIndex int32
-	// sequence orders the timers of one time.
-	sequence int
-	run      func(*generator, timer)
-}
-
 type generator struct {
 	load    *workload.Workload
 	emit    func(node int, step Step)
@@ -53,6 +43,8 @@ type generator struct {
 	summary Summary
 	// balancer is nil if devices connect to random nodes.
 	balancer *leastConnections
+	// probes is nil unless the workload has real_probe.
+	probes *probeRouter
 
 	now        time.Duration
 	devices    []device
@@ -62,10 +54,7 @@ type generator struct {
 	// availableNodes lists the nodes that have no outage now, in order.
 	availableNodes []uint16
 	isAvailable    []bool
-	// timers is sorted by time unless needsSort is set.
-	timers     []timer
-	needsSort  bool
-	timerCount int
+	timerQueue
 }
 
 // newGenerator returns a generator that calls emit with every step of the schedule of load, in
@@ -88,6 +77,7 @@ func newGenerator(load *workload.Workload, emit func(node int, step Step)) *gene
 	for node := range load.Nodes {
 		g.isAvailable[node] = true
 	}
+	g.planProbes()
 	g.updateAvailability(timer{})
 	g.planEvents()
 	g.planChurn()
@@ -109,13 +99,10 @@ func (g *generator) buildSummary() *Summary {
 func (g *generator) runUntil(end time.Duration) {
 	totalRate := g.load.MovesPerSecond + g.load.GetRemoteRate() + g.load.DisconnectsPerSecond
 	for {
-		if g.needsSort {
-			slices.SortFunc(g.timers, func(a, b timer) int { return cmp.Or(cmp.Compare(a.at, b.at), a.sequence-b.sequence) })
-			g.needsSort = false
-		}
+		next, hasTimer := g.peekFirst()
 		limit := min(end, g.load.Duration.Duration())
-		if len(g.timers) > 0 {
-			limit = min(limit, g.timers[0].at)
+		if hasTimer {
+			limit = min(limit, next.at)
 		}
 		// Every change of rate has a timer, so the rate holds until limit.
 		rate := totalRate * g.load.GetRateFactor(g.now)
@@ -129,12 +116,12 @@ func (g *generator) runUntil(end time.Duration) {
 				g.issueRemoteOperation(rank)
 			}
 		}
-		if len(g.timers) == 0 || g.timers[0].at >= end {
+		if !hasTimer || next.at >= end {
 			g.now = limit
 			return
 		}
-		next := g.timers[0]
-		g.timers, g.now = g.timers[1:], next.at
+		g.removeFirst()
+		g.now = next.at
 		next.run(g, next)
 	}
 }
@@ -149,17 +136,11 @@ func DrawArrival(random *rand.Rand, now time.Duration, rate float64) time.Durati
 	return workload.Forever
 }
 
-func (g *generator) addTimer(added timer) {
-	added.sequence = g.timerCount
-	g.timerCount++
-	g.timers, g.needsSort = append(g.timers, added), true
-}
-
-// drawOtherNode returns a random available node other than excluded, or
+// drawOtherNode returns a random one of the sorted candidates other than excluded, or
 // excluded if there is none.
-func (g *generator) drawOtherNode(excluded uint16) uint16 {
-	excludedIndex, isListed := slices.BinarySearch(g.availableNodes, excluded)
-	count := len(g.availableNodes)
+func (g *generator) drawOtherNode(excluded uint16, candidates []uint16) uint16 {
+	excludedIndex, isListed := slices.BinarySearch(candidates, excluded)
+	count := len(candidates)
 	if isListed {
 		count--
 	}
@@ -170,7 +151,7 @@ func (g *generator) drawOtherNode(excluded uint16) uint16 {
 	if isListed && index >= excludedIndex {
 		index++
 	}
-	return g.availableNodes[index]
+	return candidates[index]
 }
 
 func (g *generator) moveDevice(rank uint32) {
@@ -180,9 +161,9 @@ func (g *generator) moveDevice(rank uint32) {
 	}
 	destination := moved.previousNode
 	if g.balancer != nil || g.random.Float64() >= g.load.MoveBackFraction || destination == moved.node || !g.isAvailable[destination] {
-		destination = g.selectDestination(moved.node)
+		destination = g.chooseNode(moved.node, g.availableNodes)
 	}
-	g.connectDevice(rank, destination)
+	g.connectDevice(rank, g.routeConnection(moved.node, destination))
 }
 
 func (g *generator) connectDevice(rank uint32, destination uint16) {
@@ -234,7 +215,7 @@ func (g *generator) issueRemoteOperation(rank uint32) {
 	if used.isDisplaced {
 		return
 	}
-	origin := g.drawOtherNode(used.node)
+	origin := g.drawOtherNode(used.node, g.availableNodes)
 	kind := g.load.DrawKind(g.random)
 	if used.churnCount > 0 {
 		// A delayed write by key could legitimately recreate the deleted record,

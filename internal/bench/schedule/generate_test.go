@@ -38,12 +38,18 @@ const mixedEvents = `
 // replaySchedule checks that each device has one connection, on an available node.
 func replaySchedule(t *testing.T, load *workload.Workload, visit func(node int, step Step)) *Summary {
 	t.Helper()
+	return replayWith(t, load, visit, func(*generator) {})
+}
+
+// replayWith is replaySchedule in which runFirstPart generates the beginning.
+func replayWith(t *testing.T, load *workload.Workload, visit func(node int, step Step), runFirstPart func(*generator)) *Summary {
+	t.Helper()
 	locations, generations, outages := map[uint32]int{}, map[uint32]uint32{}, load.ListOutages()
 	for key := range load.Records {
 		locations[uint32(key)] = load.StableNodes + key%load.CountDeviceNodes()
 	}
 	var now time.Duration
-	summary := generateSchedule(load, func(node int, step Step) {
+	g := newGenerator(load, func(node int, step Step) {
 		require.GreaterOrEqual(t, step.At, now)
 		now = step.At
 		switch step.Action {
@@ -63,8 +69,10 @@ func replaySchedule(t *testing.T, load *workload.Workload, visit func(node int, 
 		}
 		visit(node, step)
 	})
+	runFirstPart(g)
+	g.runUntil(workload.Forever)
 	require.Len(t, locations, load.Records)
-	return summary
+	return g.buildSummary()
 }
 
 func TestScheduleFollowsRatesAndEvents(t *testing.T) {

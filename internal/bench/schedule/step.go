@@ -4,7 +4,7 @@
 // They are a few percent of the traffic. Each worker draws the operations of
 // its connected devices by itself, so it needs state only for those devices.
 // A workload and its seed determine the schedule, so separate machines compute
-// the same one without communicating.
+// the same one. They share only the nodes of roles and the states of real probes.
 package schedule
 
 import (

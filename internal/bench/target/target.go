@@ -51,6 +51,21 @@ type Deployment interface {
 	Close() error
 }
 
+// Prober is a Deployment whose nodes answer a load balancer's checks if the workload has real_probe.
+type Prober interface {
+	// CheckProbe makes one check, and returns workload.ProbeDown if it fails. It is safe for concurrent use.
+	CheckProbe(ctx context.Context, request ProbeRequest) workload.ProbeState
+}
+
+// ProbeRequest describes one check of Node.
+type ProbeRequest struct {
+	Node int
+	// AcceptingCount is the number of nodes that the balancer sees as workload.ProbeAccepting.
+	AcceptingCount int
+	// ConnectTimeout includes the TLS handshake, and AnswerTimeout follows it.
+	ConnectTimeout, AnswerTimeout time.Duration
+}
+
 // Client is a worker's access to the store. It is safe for concurrent use, as
 // are its records and handles.
 type Client interface {

@@ -12,6 +12,18 @@ const (
 	LeastConnections Balancer = "leastconn"
 )
 
+// ProbeState is a balancer's view of a node, or the result of one check.
+type ProbeState uint8
+
+// The states, from the best to the worst.
+const (
+	ProbeAccepting ProbeState = iota
+	// ProbeKeeping keeps the node's devices, and sends it others only if no node accepts.
+	ProbeKeeping
+	// ProbeDown closes the node's connections.
+	ProbeDown
+)
+
 // probeDelay is how long a fault must last before a balancer's probe shows it.
 const probeDelay = time.Second
 

@@ -66,8 +66,8 @@ func (w *Workload) validate() error {
 	if *w.WriteMix == (WriteMix{}) {
 		problems = append(problems, errors.New("write_mix has no positive weight"))
 	}
-	if w.ClosedLoopCallers > 0 && (w.MovesPerSecond > 0 || w.ChurnPerSecond > 0 || w.DisconnectsPerSecond > 0 || len(w.Events) > 0) {
-		problems = append(problems, errors.New("closed_loop_callers cannot be combined with moves_per_s, churn_per_s, disconnects_per_s or events"))
+	if w.ClosedLoopCallers > 0 && (w.MovesPerSecond > 0 || w.ChurnPerSecond > 0 || w.DisconnectsPerSecond > 0 || len(w.Events) > 0 || w.RealProbe) {
+		problems = append(problems, errors.New("closed_loop_callers cannot be combined with moves_per_s, churn_per_s, disconnects_per_s or events, or with real_probe"))
 	}
 	if w.StableNodes == 1 || w.StableNodes > 0 && (w.ClosedLoopCallers > 0 || w.HotKeys != HotKeys{}) {
 		problems = append(problems, errors.New("stable_nodes must be at least 2, and cannot be combined with closed_loop_callers or hot_keys"))

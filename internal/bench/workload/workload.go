@@ -55,6 +55,8 @@ type Workload struct {
 	IdleRelease Seconds `json:"idle_release_s,omitempty"`
 	// Balancer selects the node of each connection. LeastConnections ignores MoveBackFraction.
 	Balancer Balancer `json:"balancer,omitempty"`
+	// RealProbe makes the balancer check each node's probe during the traffic, and obey it as deploy/haproxy/haproxy.cfg does.
+	RealProbe bool `json:"real_probe,omitempty"`
 	// SeparateTakeoverCalls makes a takeover's acquire, read and write three calls.
 	SeparateTakeoverCalls bool `json:"separate_takeover_calls,omitempty"`
 	// RequestIDFraction is the share of increments that have a request id and are repeated.

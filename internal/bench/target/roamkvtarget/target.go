@@ -4,6 +4,7 @@ package roamkvtarget
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,7 +15,9 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/workload"
+	"github.com/roamkv/roamkv/internal/command/daemon"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
 )
 
 // The offsets of a node's ports.
@@ -22,6 +25,7 @@ const (
 	peerPortOffset = iota
 	respPortOffset
 	adminPortOffset
+	probePortOffset
 )
 
 // The names of the parts of a record.
@@ -30,6 +34,9 @@ const (
 	countField   = "count"
 	lockName     = "session"
 )
+
+// scalingOption makes each worker fit GOMAXPROCS to its load, as 'roamkv serve' does. It needs --unset-gomaxprocs.
+const scalingOption = "scale-processors"
 
 // Target implements target.Target.
 type Target struct{}
@@ -40,8 +47,13 @@ func (Target) Deploy(_ context.Context, plan *target.Plan) (target.Deployment, e
 	if err != nil {
 		return nil, err
 	}
+	loaded, err := credentials.Load(plan.CredentialsDirectory)
+	if err != nil {
+		return nil, err
+	}
+	deployed := deployment{plan: plan, tlsConfig: loaded.NewTLSConfig()}
 	if plan.FindMachine(0) != plan.MachineIndex || plan.IsResumed {
-		return deployment{}, nil
+		return deployed, nil
 	}
 	config := buildConfig(plan, 0)
 	config.Logger = slog.New(slog.DiscardHandler)
@@ -51,15 +63,18 @@ func (Target) Deploy(_ context.Context, plan *target.Plan) (target.Deployment, e
 	if err := roamkv.CreateCluster(config, options); err != nil {
 		return nil, fmt.Errorf("create the cluster: %w", err)
 	}
-	return deployment{}, nil
+	return deployed, nil
 }
 
 func buildClusterOptions(plan *target.Plan) (roamkv.ClusterOptions, error) {
 	options := roamkv.ClusterOptions{Nodes: plan.Workload.CountStableNodes(), Durability: roamkv.Durability(plan.Durability)}
 	for name, value := range plan.Options {
+		if name == scalingOption && value == "true" {
+			continue
+		}
 		var err error
 		if options.NodesPerVoter, err = strconv.Atoi(value); err != nil || name != "nodes-per-voter" {
-			return options, fmt.Errorf("--target-option is %s=%s, but the target roamkv has only nodes-per-voter=INTEGER", name, value)
+			return options, fmt.Errorf("--target-option is %s=%s, but the target roamkv has only nodes-per-voter=INTEGER and %s=true", name, value, scalingOption)
 		}
 	}
 	return options, nil
@@ -70,6 +85,17 @@ func (Target) Connect(plan *target.Plan, node int) (target.Client, error) {
 	public, err := roamkv.Start(buildConfig(plan, node))
 	if err != nil {
 		return nil, err
+	}
+	if plan.Options[scalingOption] != "" {
+		if os.Getenv("GOMAXPROCS") != "" {
+			return nil, errors.Join(fmt.Errorf("--target-option %s requires --unset-gomaxprocs", scalingOption), public.Close())
+		}
+		go daemon.ScaleProcessors(context.Background())
+	}
+	if plan.Workload.RealProbe {
+		if err := serveProbe(plan, node, public); err != nil {
+			return nil, errors.Join(err, public.Close())
+		}
 	}
 	poller, err := startStatusPoller(plan, node, public)
 	if err != nil {
@@ -114,8 +140,11 @@ func buildConfig(plan *target.Plan, node int) roamkv.Config {
 	return config
 }
 
-// deployment is empty because every node lives inside a worker.
-type deployment struct{}
+// deployment has no servers, because every node lives inside a worker.
+type deployment struct {
+	plan      *target.Plan
+	tlsConfig *tls.Config
+}
 
 func (deployment) ListServerProcesses() []int            { return nil }
 func (deployment) BeginFault(*workload.Event, int) error { return nil }
