@@ -36,6 +36,7 @@ func (m *Meter) addEventLatencies(key uint32, eventIndex int) {
 		}
 		if !isHomeHit {
 			totals.Unaffected.addLatency(op.latency, fineDigits)
+			growTo(&totals.UnaffectedByNode, int(op.Node)).addLatency(op.latency, coarseDigits)
 		}
 		if event.IsFault() {
 			second := growTo(&totals.Unowned, int((op.scheduledAt-event.At.Duration())/time.Second))

@@ -115,6 +115,8 @@ func (w *Window) merge(other *Window) {
 type Event struct {
 	Window     Window
 	Unaffected Histogram
+	// UnaffectedByNode has the same operations by their caller's node.
+	UnaffectedByNode []Histogram
 	// ResumeTimes covers the displaced devices that had a write acknowledged.
 	ResumeTimes Histogram
 	// Resumptions has the same devices by the node of that write.
@@ -154,6 +156,9 @@ type Slice struct{ UsedCount, StalledCount int64 }
 func (e *Event) merge(other *Event) {
 	e.Window.merge(&other.Window)
 	e.Unaffected.Merge(&other.Unaffected)
+	for node := range other.UnaffectedByNode {
+		growTo(&e.UnaffectedByNode, node).Merge(&other.UnaffectedByNode[node])
+	}
 	e.ResumeTimes.Merge(&other.ResumeTimes)
 	for node, resumption := range other.Resumptions {
 		growTo(&e.Resumptions, node).merge(resumption)

@@ -55,6 +55,7 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 	report.SupersededOps = report.Steady.SupersededOps + report.Restarts.SupersededOps
 	for index := range load.Events {
 		built := b.buildEvent(index)
+		built.ByMachine, built.LowStealUnaffectedP99 = buildMachineEffects(&totals.Events[index], report.MachineSpeeds)
 		report.UnfinishedOps += built.FailedOps
 		report.SupersededOps += built.SupersededOps
 		if load.Events[index].At <= load.Duration {

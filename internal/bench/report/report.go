@@ -264,6 +264,10 @@ type Event struct {
 	// UnaffectedP99 covers the records whose owner and home had no fault, without hot keys.
 	// In a storm, it covers those that did not move.
 	UnaffectedP99 Figure `json:"unaffected_p99_us"`
+	// LowStealUnaffectedP99 is the same for the callers on machines whose hypervisor withheld under a fifth of their time
+	// during the traffic. It and ByMachine are set in a run on several machines.
+	LowStealUnaffectedP99 Figure          `json:"low_steal_unaffected_p99_us,omitempty"`
+	ByMachine             []MachineEffect `json:"by_machine,omitempty"`
 	// RedundancyRestoredSeconds ends when every partition has three live copies again, for
 	// which the run waits up to 30 s. Of several kills of all machines, only the last has one.
 	RedundancyRestoredSeconds Figure `json:"redundancy_restored_s"`
@@ -296,6 +300,14 @@ type NodeResumption struct {
 	Node          int    `json:"node"`
 	Devices       int64  `json:"devices"`
 	ResumeSeconds Figure `json:"resume_s"`
+}
+
+// MachineEffect has the figures of an Event for the callers on one machine.
+type MachineEffect struct {
+	Index          int    `json:"machine_index"`
+	ResumedDevices int64  `json:"resumed_devices"`
+	ResumeSeconds  Figure `json:"resume_s"`
+	UnaffectedP99  Figure `json:"unaffected_p99_us"`
 }
 
 // Unowned describes the records that the nodes of an event did not own.
