@@ -178,6 +178,11 @@ func (p *Patch) RestoreCopy(base *Copy, trimmed Copy) (Copy, error) {
 // ApplyEdits applies a chain to base, oldest first, and requires the result to
 // have checksum. It copies each byte once, however long the chain is.
 func ApplyEdits(base string, chain []Edits, checksum uint32) (string, error) {
+	return ApplyEditsInto(nil, base, chain, checksum)
+}
+
+// ApplyEditsInto is ApplyEdits, except that a result that fits in buffer refers to it. No argument may overlap buffer.
+func ApplyEditsInto(buffer []byte, base string, chain []Edits, checksum uint32) (string, error) {
 	const typicalPieceCount = 8
 	current, next := append(make(pieceList, 0, typicalPieceCount), base), make(pieceList, 0, typicalPieceCount)
 	for _, edits := range chain {
@@ -187,7 +192,7 @@ func ApplyEdits(base string, chain []Edits, checksum uint32) (string, error) {
 		}
 		current, next = next, current
 	}
-	value := strings.Join(current, "")
+	value := current.join(buffer)
 	if ComputeChecksum(value) != checksum {
 		return "", ErrPatchMismatch
 	}
@@ -196,6 +201,17 @@ func ApplyEdits(base string, chain []Edits, checksum uint32) (string, error) {
 
 // pieceList is a value as the concatenation of substrings of a base and of edits.
 type pieceList []string
+
+func (pieces pieceList) join(buffer []byte) string {
+	length := 0
+	for _, piece := range pieces {
+		if length += len(piece); length > len(buffer) {
+			return strings.Join(pieces, "")
+		}
+		copy(buffer[length-len(piece):], piece)
+	}
+	return unsafe.String(unsafe.SliceData(buffer), length)
+}
 
 // appendEdited appends the pieces that edits produce from base, which it overwrites.
 func appendEdited(result, base pieceList, edits Edits) (pieceList, bool) {

@@ -48,8 +48,9 @@ type voterBatch struct {
 	headers  [maxVoterBatch]wire.Header
 	messages [maxVoterBatch]wire.Message
 	keys     [maxVoterBatch]string
-	// writes are reused, since a Voter retains none.
+	// writes and loads are reused, since a Voter retains none.
 	writes [maxVoterBatch]replication.WriteRequest
+	loads  [maxVoterBatch]replication.LoadRequest
 }
 
 var voterBatches = sync.Pool{New: func() any { return new(voterBatch) }}
@@ -96,7 +97,8 @@ func (b *voterBatch) decodeRequest(frame []byte, installed *view) (_ wire.Header
 			return header, write, write.Key
 		}
 	case replication.KindLoadRequest:
-		if load := new(replication.LoadRequest); header.Decode(body, load) == nil {
+		load := &b.loads[b.count]
+		if *load = (replication.LoadRequest{}); header.Decode(body, load) == nil {
 			return header, load, load.Key
 		}
 	}

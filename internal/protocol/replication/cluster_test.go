@@ -393,7 +393,7 @@ func (n *testNode) sync() {
 func (n *testNode) beginRead() (complete func()) {
 	read := n.voter.TakeRead()
 	require.NotNil(n.cluster.t, read)
-	copied, found, err := n.store.Get(read.Partition, read.Key)
+	copied, found, err := n.store.GetInto(read.Buffer, read.Partition, read.Key)
 	return func() {
 		if !n.crashed && !n.isOnlyOwner {
 			n.voter.OnRead(read, copied, found, err)

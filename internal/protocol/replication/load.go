@@ -126,7 +126,7 @@ func (c *Client) awaitsOtherNode(load *request) bool {
 
 // handleLoad answers with every accepted write, synced or not (R1). It runs again
 // with readCopy set once the value has been read, and once more if a write has
-// replaced that copy. So the checks and the reply are always one step.
+// replaced that copy. So the checks and the reply are always one step. It retains only the key of message.
 func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, readCopy *versioned.Copy) {
 	partition := v.clusterMap.HashKey(message.Key)
 	configuration := v.checkConfigNumber(from, partition, message.ConfigNumber)
@@ -143,18 +143,17 @@ func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, re
 	switch {
 	case !v.checkSequence(from, message.Claim, held):
 	case !found || message.OmitsValue || held.Version == message.Kept:
-		v.host.Send(from, wire.DataLane, &LoadReply{LoadRequest: *message, Found: found, Copy: versioned.Copy{Header: held}, Marks: v.getMarks(partition)})
+		v.loadReply = LoadReply{LoadRequest: *message, Found: found, Copy: versioned.Copy{Header: held}, Marks: v.getMarks(partition)}
+		v.host.Send(from, wire.DataLane, &v.loadReply)
 	case readCopy != nil && readCopy.Version == held.Version:
-		v.host.Send(from, wire.DataLane, &LoadReply{LoadRequest: *message, Found: true, Copy: *readCopy, Marks: v.getMarks(partition)})
+		v.loadReply = LoadReply{LoadRequest: *message, Found: true, Copy: *readCopy, Marks: v.getMarks(partition)}
+		v.host.Send(from, wire.DataLane, &v.loadReply)
+		v.loadReply.Copy = versioned.Copy{}
 	default:
-		queuedAt := v.host.Now().Monotonic
 		v.queueRead(&Read{
 			Partition: uint32(partition), Key: message.Key,
 			request: requestID{from: from, kind: KindLoadRequest, claim: message.Claim},
-			resume: func(copied *versioned.Copy) {
-				v.copies.pace.recordLoadRead(held, v.host.Now().Monotonic-queuedAt, v.config.voterShard)
-				v.handleLoad(from, message, copied)
-			},
+			load:    *message, held: held, queuedAt: v.host.Now().Monotonic,
 		})
 	}
 }

@@ -51,7 +51,7 @@ func (v *Voter) advancePage(page *pageBuilder, isOverdue bool) {
 			return
 		}
 		if page.needsValue(header) {
-			v.queueRead(&Read{Partition: partition, Key: key, request: page.request, resume: func(copied *versioned.Copy) { v.resumePage(page, copied) }})
+			v.queueRead(&Read{Partition: partition, Key: key, request: page.request, page: page})
 			return
 		}
 		page.addCopy(versioned.Copy{Header: header})

@@ -1,9 +1,12 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // A Voter never waits for the disk. A request that needs a value queues a Read,
@@ -15,11 +18,19 @@ import (
 type Read struct {
 	Partition uint32
 	Key       string
+	// Buffer, which may be nil, is memory to which the copy may refer. The Voter reuses both it and the Read after OnRead.
+	Buffer []byte
 
 	request requestID
-	// resume continues the request. Its argument is nil if the key has no copy.
-	resume func(*versioned.Copy)
+	// page is nil for the read of a load, which has the other fields.
+	page     *pageBuilder
+	load     LoadRequest
+	held     versioned.Header
+	queuedAt time.Duration
 }
+
+// readBuffer holds the entries and the result of a chain whose value has a few KiB.
+type readBuffer [8 << 10]byte
 
 // requestID is the same for a request and its retransmissions.
 type requestID struct {
@@ -42,6 +53,9 @@ type readClass struct {
 type readQueue struct {
 	loads, pages readClass
 	wasLastLoad  bool
+	free         collections.FreeList[Read]
+	// freeBuffers has at most one for each read that the node has had in progress at once.
+	freeBuffers []*readBuffer
 }
 
 func (v *Voter) getReadClass(request *requestID) (class *readClass, maxPending int) {
@@ -52,9 +66,9 @@ func (v *Voter) getReadClass(request *requestID) (class *readClass, maxPending i
 }
 
 // queueRead drops the request if it is already being served, or too many are.
-func (v *Voter) queueRead(read *Read) {
-	switch class, maxPending := v.getReadClass(&read.request); {
-	case class.pending[read.request] != nil:
+func (v *Voter) queueRead(fields *Read) {
+	switch class, maxPending := v.getReadClass(&fields.request); {
+	case class.pending[fields.request] != nil:
 		v.stats.MergedReads++
 	case len(class.pending) >= maxPending:
 		v.stats.DroppedReads++
@@ -62,7 +76,8 @@ func (v *Voter) queueRead(read *Read) {
 		if class.pending == nil {
 			class.pending = make(map[requestID]*Read)
 		}
-		class.pending[read.request] = read
+		read := v.reads.free.Take()
+		*read, class.pending[fields.request] = *fields, read
 		class.queued = append(class.queued, read)
 	}
 }
@@ -81,9 +96,22 @@ func (v *Voter) TakeRead() *Read {
 		class = &reads.pages
 	}
 	reads.wasLastLoad = class == &reads.loads
-	read := class.queued[0]
-	class.queued[0], class.queued = nil, class.queued[1:]
+	read := collections.TakeFirst(&class.queued)
+	// A load's copy is encoded within OnRead, while a page keeps its copies.
+	if reads.wasLastLoad {
+		read.Buffer = reads.takeBuffer()[:]
+	}
 	return read
+}
+
+func (q *readQueue) takeBuffer() *readBuffer {
+	last := len(q.freeBuffers) - 1
+	if last < 0 {
+		return new(readBuffer)
+	}
+	buffer := q.freeBuffers[last]
+	q.freeBuffers = q.freeBuffers[:last]
+	return buffer
 }
 
 // OnRead completes read with a copy that its key had at some time since TakeRead.
@@ -94,11 +122,20 @@ func (v *Voter) OnRead(read *Read, copied versioned.Copy, found bool, err error)
 		return
 	}
 	delete(class.pending, read.request)
+	var readCopy *versioned.Copy
+	if found {
+		readCopy = &copied
+	}
 	switch {
 	case err != nil || !v.clusterMap.IsMember(read.request.from):
-	case found:
-		read.resume(&copied)
+	case read.page != nil:
+		v.resumePage(read.page, readCopy)
 	default:
-		read.resume(nil)
+		v.copies.pace.recordLoadRead(read.held, v.host.Now().Monotonic-read.queuedAt, v.config.voterShard)
+		v.handleLoad(read.request.from, &read.load, readCopy)
 	}
+	if read.Buffer != nil {
+		v.reads.freeBuffers = append(v.reads.freeBuffers, (*readBuffer)(read.Buffer))
+	}
+	v.reads.free.Put(read)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -154,4 +155,22 @@ func TestCopyFinishesFromSlowDisks(t *testing.T) {
 	for index := range keyCount {
 		c.requireHeld("d", fmt.Sprint(index), stored)
 	}
+}
+
+// silentHost drops the messages of a Voter without encoding them.
+type silentHost struct{ VoterHost }
+
+func (silentHost) Send(clustermap.Incarnation, wire.Lane, wire.Message) {}
+
+func TestVoterAllocatesNothingForLoad(t *testing.T) {
+	c, voterNode := newClusterWithKey(t, DefaultConfig())
+	voter, from := voterNode.voter, c.getNode("p").member.Incarnation
+	request := requestMakers["load"](c.getMap().Partitions[0].ConfigNumber)
+	voter.host = silentHost{voter.host}
+	require.Zero(t, testing.AllocsPerRun(10, func() {
+		voter.Receive(from, request)
+		read := voter.TakeRead()
+		copied, found, err := voterNode.store.GetInto(read.Buffer, read.Partition, read.Key)
+		voter.OnRead(read, copied, found, err)
+	}))
 }

@@ -91,7 +91,7 @@ func (n *Node) serveReads(pool *readerPool) {
 			pool.nextWakeAt.Store(int64(startedAt + slowReadTime))
 		}
 		isSlow = n.watchdog.TimeRead(startedAt, func() {
-			result.Copy, result.Found, result.Err = n.replicas.Get(result.Read.Partition, result.Read.Key)
+			result.Copy, result.Found, result.Err = n.replicas.GetInto(result.Read.Buffer, result.Read.Partition, result.Read.Key)
 		}) >= slowReadTime
 	}
 }

@@ -24,7 +24,7 @@ var diskMutations = []mutation{
 	},
 	{
 		"R2 a load's number is not checked after its read", "replication.TestRaceNumberChangesDuringRead",
-		replaceText("protocol/replication", "v.handleLoad(from, message, copied)", "message.ConfigNumber = v.clusterMap.Partitions[partition].ConfigNumber; v.handleLoad(from, message, copied)"),
+		replaceText("protocol/replication", "v.handleLoad(read.request.from, &read.load, readCopy)", "read.load.ConfigNumber = v.clusterMap.Partitions[read.Partition].ConfigNumber; v.handleLoad(read.request.from, &read.load, readCopy)"),
 	},
 	{
 		"R2 a page's number is not checked after a read", "replication.TestRaceNumberChangesDuringRead",

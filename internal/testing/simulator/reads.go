@@ -37,7 +37,7 @@ func (p *process) startReads() {
 	for p.readers.busyCount < readerCount && p.core.GetReadingShards() != 0 {
 		shardIndex := p.readers.chooseShard(p.core.GetReadingShards())
 		read := p.core.ExchangeReads(shardIndex, nil, make([]*replication.Read, 1))[0]
-		copied, found, err := p.disk.replicas.Get(read.Partition, read.Key)
+		copied, found, err := p.disk.replicas.GetInto(read.Buffer, read.Partition, read.Key)
 		if p.cluster.drawChance(p.readers.failureRate) {
 			copied.Value, err = "", errDisk
 		}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -88,6 +89,15 @@ func (s *Store) Get(partition uint32, key string) (versioned.Copy, bool, error) 
 	}
 	copied, found := s.copies[partition][key]
 	return copied, found, nil
+}
+
+// GetInto is Get, except that a value that fits refers to buffer. A test thus notices a copy that outlives its buffer.
+func (s *Store) GetInto(buffer []byte, partition uint32, key string) (versioned.Copy, bool, error) {
+	copied, found, err := s.Get(partition, key)
+	if len(copied.Value) <= len(buffer) {
+		copied.Value = unsafe.String(unsafe.SliceData(buffer), copy(buffer, copied.Value))
+	}
+	return copied, found, err
 }
 
 // Put implements replication.Store.
