@@ -148,6 +148,7 @@ func (p *ownerPlane) handleDelivery(received *delivery) {
 	} else if p.core.acceptsFrame(p, received.header, p.Now()) {
 		p.handleMessage(clustermap.Incarnation(received.header.From), received.message)
 	}
+	recycleMessage(received.message)
 }
 
 // IsBusy reports whether the shards have so much work that it is cheaper in batches, on their own goroutines. It takes no lock.

@@ -74,7 +74,7 @@ func (h *Home) InstallMap(next *clustermap.Map, changed []clustermap.PartitionID
 	}
 }
 
-// Receive handles a lookup.Request, TransferAnswer, Report, Reclaim or Disown from a current member.
+// Receive handles a lookup.Request, TransferAnswer, Report, Reclaim or Disown from a current member. It does not retain a *lookup.Request.
 func (h *Home) Receive(from clustermap.Incarnation, message wire.Message, now time.Duration) {
 	h.now = now
 	switch message := message.(type) {

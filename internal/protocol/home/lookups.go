@@ -58,6 +58,7 @@ func (h *Home) enqueueLookup(d *directory, request waitingLookup) {
 		return
 	}
 	h.queuedBytes += request.estimateSize()
+	request.message = new(*request.message)
 	queue := h.getQueue(d, request.message.Key)
 	isLocate := request.message.Purpose == lookup.PurposeLocate
 	index := slices.IndexFunc(queue.waiting, func(w waitingLookup) bool {

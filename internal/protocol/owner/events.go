@@ -59,7 +59,9 @@ func (s *sessionEditor) updateEvents(p *pipeline) {
 	if isChanged {
 		s.storeEvents(p)
 	}
-	s.resetEventTimer(p)
+	if len(events.List) > 0 || !p.isReplacingToken() {
+		s.resetEventTimer(p)
+	}
 }
 
 // chooseAdoptionDelay leaves time for the acknowledgements of what the owner before a handover has sent.

@@ -55,8 +55,7 @@ func (s *sessionEditor) expireToken(p *pipeline) {
 		}
 		s.startGracePeriod(p)
 	}
-	// An acquire is about to replace the token. If it is refused, the voters still hint (N5).
-	if session.IsAttached(p.latest.holder) && !p.hasAcquirer() {
+	if session.IsAttached(p.latest.holder) && !p.isReplacingToken() {
 		s.resetEventTimer(p)
 		s.finishPreload(p)
 	}
@@ -66,6 +65,12 @@ func (s *sessionEditor) expireToken(p *pipeline) {
 	if s.restartPeriods(p); p.latest.getEndTime() <= s.now.UnixMilli() {
 		s.endToken(p, clientapi.Expired)
 	}
+}
+
+// isReplacingToken reports whether an acquire is about to replace the attached token, which then needs no timer.
+// If the acquire is refused, the voters still hint (N5).
+func (p *pipeline) isReplacingToken() bool {
+	return session.IsAttached(p.latest.holder) && !p.hasHolder() && p.hasAcquirer()
 }
 
 func (s *state) getEndTime() int64 { return s.getToken().GetEndTime(s.record) }

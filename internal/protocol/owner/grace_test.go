@@ -207,3 +207,11 @@ func TestReportAwaitsProcessForLimitOfItsToken(t *testing.T) {
 	c.runFor(2 * time.Second)
 	require.Empty(t, c.nodes[nodeB].tokenReporter.backlogs)
 }
+
+func TestTakeoverAfterCrashSetsNoEventTimer(t *testing.T) {
+	c := newTestCluster(t)
+	c.acquire(nodeA)
+	c.expel(nodeA)
+	c.acquire(nodeB)
+	require.Empty(t, c.nodes[nodeB].sessions.timers.queue)
+}

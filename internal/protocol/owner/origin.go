@@ -69,6 +69,10 @@ type originTable struct {
 	// ticked has the origins that need ticks, which leaves out most that wait in a queue.
 	ticked     collections.IndexedSet[*origin]
 	tickTimers collections.TimerQueue[*origin]
+	// removed has the origins that have left byKey since the last tick. The callers of advance may still use them,
+	// so only the tick makes them free.
+	removed []*origin
+	free    collections.FreeList[origin]
 }
 
 // localOwner is what the origins need of the owner on their own node.
@@ -91,7 +95,8 @@ type localOwner interface {
 func (origins *originTable) get(key string) *origin {
 	o := origins.byKey[key]
 	if o == nil {
-		o = &origin{key: strings.Clone(key)}
+		o = origins.free.Take()
+		o.key = strings.Clone(key)
 		origins.byKey[o.key], o.queue, o.slot.Partition = o, o.queueBuffer[:0], origins.clusterMap.HashKey(key)
 	}
 	return o
@@ -119,7 +124,7 @@ func (origins *originTable) advance(o *origin) {
 	}
 	if len(o.queue) == 0 {
 		o.slot.Release()
-		delete(origins.byKey, o.key)
+		origins.remove(o)
 		return
 	}
 	if origins.owner.awaitResume(o) || origins.findPartition(o.key).Home == 0 || origins.lacksCreationTime(o.queue[0].request) {
@@ -130,6 +135,24 @@ func (origins *originTable) advance(o *origin) {
 	if request := o.queue[0].request; request.GetTurn() == clientapi.EndTurn || origins.admitter.admitLookup(o, request.getLookupClass()) {
 		origins.startLookup(o)
 	}
+}
+
+func (origins *originTable) remove(o *origin) {
+	if origins.byKey[o.key] == o {
+		delete(origins.byKey, o.key)
+		origins.removed = append(origins.removed, o)
+	}
+}
+
+func (origins *originTable) freeRemoved() {
+	for _, o := range origins.removed {
+		if o.slot.IsHeld() || o.slot.IsWaiting() || o.isTicked || len(o.queue) > 0 {
+			panic("owner: a removed origin is in use")
+		}
+		origins.free.Put(o)
+	}
+	clear(origins.removed)
+	origins.removed = origins.removed[:0]
 }
 
 func (r *Request) getLookupClass() admission.Class {
@@ -317,6 +340,7 @@ func (origins *originTable) restartLookups(hasRemovals bool) {
 }
 
 func (origins *originTable) tick() {
+	origins.freeRemoved()
 	origins.admitter.scheduler.Unblock(origins.admitter.isStillBlocked)
 	budget := origins.config.MaxRetriesPerTick
 	for o := range origins.tickTimers.TakeAllDue(origins.now.Monotonic) {

@@ -65,8 +65,9 @@ type repeatedReport struct {
 // reportBacklog has the reports for a process that was absent. After expiresAt its
 // absence exceeds the limits of their tokens, so it would resume those handles at once (H17).
 type reportBacklog struct {
-	process           clustermap.Incarnation
-	reports           []tokenReport
+	process clustermap.Incarnation
+	// Each of pages is sent in one tick. A single slice would be copied again and again during a recovery.
+	pages             [][]tokenReport
 	sentAt, expiresAt time.Duration
 }
 
@@ -79,8 +80,18 @@ func (r *tokenReporter) reportToken(p *pipeline) {
 	if !r.sendReport(e, process) {
 		backlog := r.getBacklog(process)
 		backlog.expiresAt = max(backlog.expiresAt, r.now.Monotonic+r.config.addDrift(p.unreportedLimit))
-		backlog.reports = append(backlog.reports, makeTokenReport(e))
+		backlog.addReport(makeTokenReport(e), r.config.MaxKeysPerMessage)
 	}
+}
+
+func (b *reportBacklog) addReport(report tokenReport, pageLength int) {
+	if len(b.pages) == 0 {
+		b.pages = append(b.pages, nil)
+	} else if len(b.pages[len(b.pages)-1]) >= pageLength {
+		b.pages = append(b.pages, make([]tokenReport, 0, pageLength))
+	}
+	last := &b.pages[len(b.pages)-1]
+	*last = append(*last, report)
 }
 
 // sendReport returns false if process is absent.
@@ -137,11 +148,11 @@ func (r *tokenReporter) advanceBacklog(b *reportBacklog) (isFinished bool) {
 	}
 	if r.host.HasConsumed(member.Incarnation, b.sentAt) {
 		b.sentAt = r.now.Monotonic
-		for range min(len(b.reports), r.config.MaxKeysPerMessage) {
-			r.send(member.Incarnation, collections.TakeFirst(&b.reports))
+		for _, report := range collections.TakeFirst(&b.pages) {
+			r.send(member.Incarnation, report)
 		}
 	}
-	return len(b.reports) == 0
+	return len(b.pages) == 0
 }
 
 // handleTokenReport is the holder's side. A lower token is from before the handle's acquire.

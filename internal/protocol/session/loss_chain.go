@@ -31,17 +31,20 @@ func (e *RequestedEvents) codeLoss(c *wire.Codec) {
 	wire.Int(c, &e.GracePeriod)
 }
 
-func (t *Token) getLossChain() (chain lossChain) {
-	if t.ShadowedLosses != "" {
-		_ = wire.DecodeString(t.ShadowedLosses, &chain) // setLossChain has encoded it.
+// getLossChain and setLossChain allocate only for a token that has a chain.
+func (t *Token) getLossChain() lossChain {
+	if t.ShadowedLosses == "" {
+		return lossChain{}
 	}
-	return chain
+	chain := new(lossChain)
+	_ = wire.DecodeString(t.ShadowedLosses, chain) // setLossChain has encoded it.
+	return *chain
 }
 
 func (t *Token) setLossChain(chain lossChain) {
 	if t.ShadowedLosses = ""; len(chain.losses) > 0 || chain.process != 0 {
 		chain.losses = chain.losses[max(0, len(chain.losses)-maxShadowedLosses):]
-		t.ShadowedLosses = string(wire.Append(nil, &chain))
+		t.ShadowedLosses = string(wire.Append(nil, new(chain)))
 	}
 }
 
