@@ -1,6 +1,6 @@
 # K1470: retries with short deadlines keep a node overloaded after a burst
 
-State: open
+State: fixed
 
 - **Found by** a model, while it [measured this release](../measurements/fifth-release-figures.md).
 - **Symptom.** `dense-overload-3` offers five times the capacity, to callers with deadlines of 1 s who retry until they succeed. All six runs left 4.2 to 6.9 million operations unfinished.

@@ -8,8 +8,6 @@ import (
 // callerCounts counts the goroutines in Execute.
 type callerCounts struct {
 	acquireCount atomic.Int32
-	// shortTimeoutCount has those that began with at most maxUnwatchedTimeout left.
-	shortTimeoutCount atomic.Int32
 	// noDeadlineCount has those that began in a backlog, with the default timeout.
 	noDeadlineCount atomic.Int32
 }

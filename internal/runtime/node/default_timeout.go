@@ -24,11 +24,11 @@ func scaleTimeout(configured time.Duration, callerCount, processorCount int) tim
 // extendDefaultTimeout reports whether it has counted the caller in callerCounts.noDeadlineCount. It may then have set request.Timeout.
 func (n *Node) extendDefaultTimeout(request *owner.Request) (isCounted bool) {
 	// The client of a conditional acquire needs the rest of its grace period for another node.
-	if acquire := request.AsAcquire(); request.Timeout != 0 || !n.failures.isBacklogged() || acquire != nil && acquire.Condition.Token != 0 {
+	if acquire := request.AsAcquire(); request.Timeout != 0 || acquire != nil && acquire.Condition.Token != 0 {
 		return false
 	}
 	timeout := scaleTimeout(n.timeout, int(n.callers.noDeadlineCount.Add(1)), initialProcessorCount)
-	if timeout > n.timeout && n.failures.isOverloaded() {
+	if timeout > n.timeout {
 		request.Timeout = timeout
 	}
 	return true

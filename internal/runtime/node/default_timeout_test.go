@@ -1,9 +1,7 @@
 package node
 
 import (
-	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,45 +12,25 @@ import (
 
 func TestDefaultTimeoutGrowsWithWaitingCallersInOverload(t *testing.T) {
 	const configured = 5 * time.Second
-	clock := newSystemClock()
 	for name, test := range map[string]struct {
 		// backlogSeconds times the permitted rate of timeouts is the number of callers.
-		backlogSeconds        int
-		isOutage, hasDeadline bool
-		request               owner.Request
+		backlogSeconds int
+		request        owner.Request
 		// expected is 0 for the configured timeout.
 		expected time.Duration
 	}{
 		"few callers":         {backlogSeconds: 5},
 		"many callers":        {backlogSeconds: 12, expected: 12 * time.Second},
 		"beyond the limit":    {backlogSeconds: 100, expected: maxTimeoutFactor * configured},
-		"outage":              {backlogSeconds: 12, isOutage: true},
-		"deadline":            {backlogSeconds: 12, hasDeadline: true, expected: 2 * time.Second},
 		"own timeout":         {backlogSeconds: 12, request: owner.Request{Timeout: time.Second}, expected: time.Second},
 		"acquire":             {backlogSeconds: 12, request: owner.Request{Payload: new(owner.Acquire)}, expected: 12 * time.Second},
 		"conditional acquire": {backlogSeconds: 12, request: owner.Request{Payload: &owner.Acquire{Condition: clientapi.Condition{Token: 1}}}},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			n := &Node{timeout: configured, clock: clock, failures: newFailurePacer(func() bool { return true })}
-			otherCount := int32(test.backlogSeconds*timeoutsPerProcessor*initialProcessorCount - 1)
-			if n.callers.noDeadlineCount.Store(otherCount); !test.isOutage {
-				n.failures.recordSuccess()
-			}
-			ctx, request := t.Context(), &test.request
-			if test.hasDeadline {
-				var cancel context.CancelFunc
-				ctx, cancel = context.WithTimeout(ctx, test.expected)
-				defer cancel()
-			}
-			if request.Payload == nil {
-				request.Payload = new(owner.Execute)
-			}
+		n, request := &Node{timeout: configured}, &test.request
+		n.callers.noDeadlineCount.Store(int32(test.backlogSeconds*timeoutsPerProcessor*initialProcessorCount - 1))
 
-			waiter := n.beginCall(ctx, request)
+		n.extendDefaultTimeout(request)
 
-			require.Equal(t, test.expected, request.Timeout, name)
-			n.endCall(request, waiter)
-			require.Equal(t, otherCount, n.callers.noDeadlineCount.Load(), name)
-		})
+		require.Equal(t, test.expected, request.Timeout, name)
 	}
 }

@@ -2,15 +2,11 @@ package node
 
 import (
 	"context"
-	"errors"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/owner"
-	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
 
 // ReadLocal returns the record if this node owns it and may answer from memory.
@@ -30,7 +26,7 @@ func (n *Node) Submit(request *owner.Request) { n.postCommand(command{request: r
 // Cancel fails a submitted request, unless it completes first. The cancellation waits behind
 // earlier submissions, so the caller must not reuse request. Like Submit, it needs a Flush.
 func (n *Node) Cancel(request *owner.Request) {
-	n.postCommand(command{request: request, cancelled: new(completion)})
+	n.postCommand(command{request: request, isCancellation: true})
 }
 
 // Detach ends a handle at once, and leaves its token valid for the grace period.
@@ -41,61 +37,11 @@ func (n *Node) Detach(key string, token uint64) (hadHandle bool) { return n.core
 // Like Submit, it needs a Flush.
 func (n *Node) DiscardHandle(key string, token uint64) { n.core.DiscardHandle(key, token) }
 
+// Work that has begun may take 1/finishTimeoutDivisor of its timeout more, up to maxFinishTimeout.
 const (
-	// From floodCallerCount callers in Execute, those with at most maxUnwatchedTimeout left do not
-	// watch their contexts. The core times them out, so a failure wakes its caller once and not twice (B7).
-	floodCallerCount    = 4096
-	maxUnwatchedTimeout = time.Second
-	// Work that has begun may take 1/finishTimeoutDivisor of its timeout more, up to maxFinishTimeout.
 	finishTimeoutDivisor = 4
 	maxFinishTimeout     = time.Second
 )
-
-// completion lets a goroutine wait for a request without allocating.
-type completion struct {
-	// done is raised once stepCount is 0, and earlier by the cancellationPoller.
-	done   wakeup.Signal
-	onDone func(*owner.Request)
-	// stepCount is 1 for the request, plus 1 for a cancellation that refers to it.
-	stepCount atomic.Int32
-	// callCount counts the calls that have ended without watching their contexts.
-	callCount atomic.Uint32
-	callState
-}
-
-// callState is the part of a completion that belongs to one call of Execute.
-type callState struct {
-	// pacer is nil unless the caller waits for done alone. It then raises done after a retryable failure.
-	pacer *failurePacer
-	ctx   context.Context
-	// batch is the one that has held the failure, or nil.
-	batch *failureBatch
-	// hasShortTimeout is set if the caller counts in callerCounts.shortTimeoutCount.
-	hasShortTimeout bool
-	// hasNoDeadline is the same for callerCounts.noDeadlineCount.
-	hasNoDeadline bool
-	ticket        *owner.Ticket
-	// contextDone is the channel that the caller watches, or nil.
-	contextDone <-chan struct{}
-}
-
-var completions = sync.Pool{New: func() any {
-	created := &completion{done: wakeup.NewSignal()}
-	created.onDone = created.handleDone
-	return created
-}}
-
-func (c *completion) handleDone(request *owner.Request) {
-	if c.pacer == nil || !isRetryable(request.Err) || !c.pacer.deferWakeup(c) {
-		c.finishStep()
-	}
-}
-
-func (c *completion) finishStep() {
-	if c.stepCount.Add(-1) == 0 {
-		c.done.Raise()
-	}
-}
 
 // Execute runs request to completion and returns its error. It overwrites request.Done,
 // request.Unordered and request.Deadline, and request.Timeout if ctx has a deadline.
@@ -110,44 +56,44 @@ func (n *Node) Execute(ctx context.Context, request *owner.Request) error {
 	}
 	waiter := n.beginCall(ctx, request)
 	n.postCall(request, waiter)
-	isPaced := waiter.pacer != nil
-	if !n.waitForResult(waiter) {
-		isPaced = n.abandonCall(ctx, request, waiter)
+	for waiter.waitForSignal(); !waiter.isFinished.Load(); waiter.waitForSignal() {
+		if ctx.Err() != nil {
+			n.abandonCall(request, waiter)
+		}
 	}
 	if n.endCall(request, waiter); request.Err == nil {
-		n.failures.recordSuccess()
 		return nil
 	}
-	return n.reportFailure(ctx, request.Err, isPaced)
+	return addContextError(ctx, request.Err)
 }
 
 // beginCall prepares request, and returns what its caller waits on.
 func (n *Node) beginCall(ctx context.Context, request *owner.Request) *completion {
-	waiter := completions.Get().(*completion)
+	waiter, isBacklogged := completions.Get().(*completion), n.core.IsBacklogged()
 	waiter.stepCount.Store(1)
+	waiter.pacer, waiter.ctx, waiter.maxDelay = n.failures, ctx, maxFailureDelay
 	request.Done, request.Unordered, request.Deadline = waiter.onDone, true, 0
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		// A Timeout of 0 would select the default.
 		request.Timeout = max(time.Until(deadline), time.Nanosecond)
 		request.FinishTimeout = min(request.Timeout/finishTimeoutDivisor, maxFinishTimeout)
-		waiter.hasShortTimeout = request.Timeout <= maxUnwatchedTimeout
-	} else {
+	} else if isBacklogged {
 		waiter.hasNoDeadline = n.extendDefaultTimeout(request)
 	}
-	if waiter.hasShortTimeout && n.callers.shortTimeoutCount.Add(1) >= floodCallerCount {
-		waiter.pacer, waiter.ctx = n.failures, ctx
-		n.cancellations.addCall(waiter)
+	// A select costs twice as much as a receive, and most contexts allocate their channel on demand.
+	if waiter.isPolled = isBacklogged || n.core.IsBusy() || n.failures.isDelaying.Load(); waiter.isPolled {
+		poller.addCall(waiter)
 	} else {
 		waiter.contextDone = ctx.Done()
 	}
 	if acquire := request.AsAcquire(); acquire != nil {
-		acquire.SubmittedAt = n.ReadMonotonicTime()
+		acquire.SubmittedAt, acquire.IsCancelled = n.ReadMonotonicTime(), waiter.isCancelled // H23
 		n.callers.acquireCount.Add(1)
 		if acquire.Trace = clientapi.FindTrace(ctx); acquire.Trace != nil {
 			acquire.Trace.BeginCall(n.clock.getElapsed())
 		}
-		if waiter.pacer != nil {
-			acquire.IsCancelled = func() bool { return isCancelled(ctx) } // H23
+		if acquire.Condition.Token != 0 {
+			waiter.maxDelay = maxConditionalFailureDelay
 		}
 	}
 	waiter.ticket = request.IssueTicket()
@@ -155,82 +101,52 @@ func (n *Node) beginCall(ctx context.Context, request *owner.Request) *completio
 }
 
 func (n *Node) postCall(request *owner.Request, waiter *completion) {
-	if n.postCommand(command{request: request, ticket: waiter.ticket, contextDone: waiter.contextDone}) {
+	if n.postCommand(command{request: request, ticket: waiter.ticket}) {
 		n.flushSoon()
 		n.expediteControl()
 	}
 }
 
-// waitForResult returns false if the watched context ends first, or the unwatched one is cancelled.
-func (n *Node) waitForResult(waiter *completion) bool {
-	for {
-		if waiter.contextDone == nil {
-			<-waiter.done
-		} else {
-			select {
-			case <-waiter.done:
-			case <-n.sharedContexts.choose(waiter.contextDone):
-				return false
-			}
-		}
-		if isDone := waiter.stepCount.Load() == 0; isDone || waiter.ctx != nil && isCancelled(waiter.ctx) {
-			return isDone
+// abandonCall makes the call finish, because its context has ended.
+func (n *Node) abandonCall(request *owner.Request, waiter *completion) {
+	if !waiter.isAbandoned {
+		waiter.isAbandoned = true
+		if err := waiter.ticket.Withdraw(); err != nil {
+			failRequest(request, err)
+		} else if waiter.stepCount.CompareAndSwap(1, 2) && n.postCommand(command{request: request, isCancellation: true, waiter: waiter}) {
+			n.flushSoon()
 		}
 	}
-}
-
-// abandonCall returns once the node no longer refers to request. It reports whether a failure has had its permit (B7).
-func (n *Node) abandonCall(ctx context.Context, request *owner.Request, waiter *completion) (isPaced bool) {
-	if err := waiter.ticket.Withdraw(); err != nil {
-		request.Err = err
-		return false
+	if isCancelled(waiter.ctx) && n.failures.cancelDelay(waiter) {
+		waiter.wake()
 	}
-	// Meanwhile the core finishes the request or times it out, which saves the cancellation.
-	n.failures.waitForPermit(ctx)
-	if waiter.stepCount.CompareAndSwap(1, 2) && n.postCommand(command{request: request, cancelled: waiter}) {
-		n.flushSoon()
-	}
-	for waiter.stepCount.Load() != 0 {
-		<-waiter.done
-	}
-	return true
 }
 
 // endCall undoes beginCall.
 func (n *Node) endCall(request *owner.Request, waiter *completion) {
-	if waiter.batch != nil {
-		waiter.batch.callers.Done()
+	if waiter.round != nil {
+		waiter.round.Done()
 	}
-	if waiter.pacer != nil {
-		waiter.callCount.Add(1)
-	}
-	if waiter.hasShortTimeout {
-		n.callers.shortTimeoutCount.Add(-1)
+	if waiter.isPolled {
+		poller.removeCall(waiter)
 	}
 	if waiter.hasNoDeadline {
 		n.callers.noDeadlineCount.Add(-1)
 		request.Timeout = 0
 	}
 	if acquire := request.AsAcquire(); acquire != nil {
+		acquire.IsCancelled = nil
 		if n.callers.acquireCount.Add(-1); acquire.Trace != nil {
 			acquire.Trace.EndCall(n.clock.getElapsed())
 		}
 	}
-	waiter.callState = callState{}
-	completions.Put(waiter)
+	waiter.recycle()
 }
 
-func isRetryable(err error) bool {
-	return errors.Is(err, clientapi.ErrUnavailable) || errors.Is(err, clientapi.ErrOutcomeUnknown)
-}
-
-// reportFailure paces a retryable err, and adds the error of ctx to it.
-func (n *Node) reportFailure(ctx context.Context, err error, isPaced bool) error {
+// addContextError adds the error of ctx to a retryable err.
+func addContextError(ctx context.Context, err error) error {
 	if !isRetryable(err) {
 		return err
-	}
-	if !isPaced {
-		n.failures.waitForPermit(ctx)
 	}
 	if cause := ctx.Err(); cause != nil {
 		return clientapi.JoinCause(err, cause)

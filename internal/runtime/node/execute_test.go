@@ -91,6 +91,7 @@ func TestCancelledCallInFloodIsWithdrawn(t *testing.T) {
 	const callerCount = 4200
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
 	unblock := blockCore(cluster.Internal(0), "key")
+	cluster.Internal(0).PollAllContexts()
 	ctx, cancel := context.WithCancel(t.Context())
 	failures, startedCount := make(chan error, callerCount), new(atomic.Int32)
 	for range callerCount {

@@ -40,3 +40,6 @@ func (n *Node) GetReadDelay() time.Duration { return n.core.GetLinkMonitor().Get
 
 // LacksMembers is lacksMembers.
 func LacksMembers(n *Node) bool { return lacksMembers(n) }
+
+// PollAllContexts keeps further calls from watching their contexts, as on a busy node. It also keeps delayed failures from returning.
+func (n *Node) PollAllContexts() { n.failures.isDelaying.Store(true) }

@@ -1,183 +1,156 @@
 package node
 
 import (
-	"context"
-	"errors"
+	"cmp"
+	"math"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 const (
-	// Failures return at once up to unthrottledFailureRate a second, or in a burst that
-	// covers every device of a server.
-	unthrottledFailureRate  = 2000
-	unthrottledFailureBurst = 1 << 15
-	// For overloadTime after a call has succeeded in a backlog, the cause is overload and
-	// not an outage. Such a burst would then displace useful work, so it is smaller.
-	overloadFailureBurst = 1 << 11
-	overloadTime         = time.Second
-	// Beyond that they return in batches of failuresPerProcessor.
-	failuresPerProcessor = 64
-	// batchInterval lets the node's own goroutines run between two batches. Without it they get no work done.
-	batchInterval = time.Millisecond
-	// The processors can return maxTimelyBatches in a quarter of a second, so several go at once.
-	// Once an overload has exceeded that, calls are late in any case. Until none waits, batches then go
-	// singly, because each hop of a commit waits for a whole round.
-	maxTimelyBatches      = 240
-	timelyBatchesPerRound = 18
-	// A late round takes one more batch for each lateBatchesPerExtraBatch that wait, so that callers cannot pile up.
-	lateBatchesPerExtraBatch = 2 * maxTimelyBatches
+	// failuresPerProcessor in each second take 3% to 10% of it, with their retries.
+	failuresPerProcessor = 2000
+	burstPerProcessor    = 2 * failuresPerProcessor
+	// A round of roundSizePerProcessor runs for under roundInterval, which follows it. So rounds take under half of the time.
+	roundSizePerProcessor = 64
+	roundInterval         = time.Millisecond
+	// maxFailureDelay bounds the callers of an application that does not retry, and so gains nothing from the delay.
+	maxFailureDelay = 20 * time.Second
+	// The client of a conditional acquire needs the rest of its grace period for another node.
+	maxConditionalFailureDelay = time.Second
+	// A waiting caller has about callerBytes of stack, context and request. The delayed ones get 1/delayedMemoryDivisor of the memory.
+	callerBytes          = 6 << 10
+	delayedMemoryDivisor = 4
+	// Each round takes one sample of the load, which is smoothed over loadSampleCount.
+	loadSampleCount = 64
 )
 
-// failurePacer limits the share of the processors that failed calls and their
-// retries take (B7). Tens of thousands of callers with short deadlines would
-// otherwise keep the node's own goroutines from running, and so fail for ever.
-//
-// A batch must have run before the next begins, which keeps the run queue short.
-// See journal/design/deadlines.md.
+// failurePacer delays retryable failures while their retries would displace other work (B7).
+// N callers with the deadline D would otherwise fail N/D times a second, which can take all processors.
+// See journal/design/delayed-failures.md.
 type failurePacer struct {
 	origin time.Time
-	// refilledAt is the time since origin at which a whole burst is allowed again.
-	refilledAt atomic.Int64
-	// overloadedUntil is a time since origin too.
-	overloadedUntil atomic.Int64
-	isBacklogged    func() bool
+	// hasSpareCapacity reports whether the node has time for a round of retries.
+	hasSpareCapacity func() bool
+	maxDelayedCount  int
+	// isDelaying is set while releaseRounds runs.
+	isDelaying atomic.Bool
+	// round counts the callers that releaseRounds has woken, and that have yet to run.
+	round sync.WaitGroup
 
 	mutex sync.Mutex
-	// batches is not empty while releaseBatches runs.
-	batches []*failureBatch
-	// isLate is set from when batches exceeds maxTimelyBatches until it is empty.
-	isLate bool
+	// delayed is ordered by the latest time of return, since origin.
+	delayed      collections.TimerQueue[*completion]
+	delayedCount int
+	// creditCount failures may return whatever the load. It was last refilled at refilledAt.
+	creditCount    float64
+	refilledAt     time.Duration
+	processorCount int
 }
 
-type failureBatch struct {
-	freeCount int
-	released  chan struct{}
-	// waiters are the callers that do not wait for released.
-	waiters []*completion
-	callers sync.WaitGroup
-}
-
-func newFailurePacer(isBacklogged func() bool) *failurePacer {
-	return &failurePacer{origin: time.Now(), isBacklogged: isBacklogged}
-}
-
-func (p *failurePacer) recordSuccess() {
-	if !p.isBacklogged() {
-		return
-	}
-	// Truncation keeps concurrent callers from writing one cache line.
-	if until := int64(time.Since(p.origin).Truncate(tickInterval) + overloadTime); until > p.overloadedUntil.Load() {
-		p.overloadedUntil.Store(until)
+// newFailurePacer takes an availableBytes of 0 as unlimited.
+func newFailurePacer(hasSpareCapacity func() bool, availableBytes int64) *failurePacer {
+	return &failurePacer{
+		origin: time.Now(), hasSpareCapacity: hasSpareCapacity, processorCount: initialProcessorCount, creditCount: float64(burstPerProcessor * initialProcessorCount),
+		maxDelayedCount: int(cmp.Or(availableBytes, math.MaxInt64) / delayedMemoryDivisor / callerBytes),
 	}
 }
 
-// waitForPermit returns when the caller may report its failure. A cancelled call needs
-// no permit, because it is not retried.
-func (p *failurePacer) waitForPermit(ctx context.Context) {
-	if isCancelled(ctx) || p.takeCredit() {
-		return
+// delayFailure reports whether a round will wake waiter. A cancelled call is not delayed, because it is not retried.
+func (p *failurePacer) delayFailure(waiter *completion) (isDelayed bool) {
+	now := time.Since(p.origin)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.delayedCount == 0 && p.takeCredit(now) || isCancelled(waiter.ctx) {
+		return false
 	}
-	batch := p.joinBatch(nil)
-	select {
-	case <-batch.released:
-	case <-ctx.Done():
-		if !isCancelled(ctx) {
-			<-batch.released
-		}
+	p.delayed.Set(&waiter.delay, waiter, now+waiter.maxDelay, now)
+	if p.delayedCount++; !p.isDelaying.Load() {
+		p.isDelaying.Store(true)
+		go p.releaseRounds()
 	}
-	batch.callers.Done()
+	return true
 }
 
-// deferWakeup is waitForPermit for a caller that is still asleep. It reports whether a batch will wake it.
-func (p *failurePacer) deferWakeup(waiter *completion) bool {
-	return !isCancelled(waiter.ctx) && !p.takeCredit() && p.joinBatch(waiter) != nil
+// cancelDelay reports whether the failure of waiter was delayed. No round wakes it then.
+func (p *failurePacer) cancelDelay(waiter *completion) (wasDelayed bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if wasDelayed = waiter.delay.IsSet(); wasDelayed {
+		waiter.delay.Stop()
+		p.delayedCount--
+	}
+	return wasDelayed
 }
-
-func isCancelled(ctx context.Context) bool { return errors.Is(ctx.Err(), context.Canceled) }
 
 // takeCredit is a token bucket. The frames of rate.Limiter doubled the stack of
 // every caller that had failed once (journal/design/back-pressure.md).
-func (p *failurePacer) takeCredit() bool {
-	const interval = int64(time.Second / unthrottledFailureRate)
-	now, burst := int64(time.Since(p.origin)), int64(unthrottledFailureBurst)
-	if now < p.overloadedUntil.Load() {
-		burst = overloadFailureBurst
+func (p *failurePacer) takeCredit(now time.Duration) (hasCredit bool) {
+	if now > p.refilledAt {
+		p.creditCount = min(p.creditCount+(now-p.refilledAt).Seconds()*float64(failuresPerProcessor*p.processorCount), float64(burstPerProcessor*p.processorCount))
+		p.refilledAt = now
 	}
-	for {
-		previous := p.refilledAt.Load()
-		next := max(previous, now) + interval
-		if next-now > burst*interval {
-			return false
-		}
-		if p.refilledAt.CompareAndSwap(previous, next) {
-			return true
-		}
+	if hasCredit = p.creditCount >= 1; hasCredit {
+		p.creditCount--
 	}
+	return hasCredit
 }
 
-func (p *failurePacer) joinBatch(waiter *completion) *failureBatch {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(p.batches) == 0 {
-		go p.releaseBatches()
-	}
-	if len(p.batches) == 0 || p.batches[len(p.batches)-1].freeCount == 0 {
-		p.batches = append(p.batches, &failureBatch{freeCount: failuresPerProcessor * runtime.GOMAXPROCS(0), released: make(chan struct{})})
-	}
-	last := p.batches[len(p.batches)-1]
-	last.freeCount--
-	last.callers.Add(1)
-	if waiter != nil {
-		waiter.batch, last.waiters = last, append(last.waiters, waiter)
-	}
-	return last
-}
-
-// releaseBatches waits until each batch has run, so it slows down on a starved host.
-func (p *failurePacer) releaseBatches() {
+// releaseRounds waits until each round has run, so it keeps the run queue short, and slows down on a starved host.
+func (p *failurePacer) releaseRounds() {
+	var waiters []*completion
 	for hasMore := true; hasMore; {
-		// In an outage, the interval only keeps a few callers from spinning on instant refusals.
-		isOverloaded := p.isOverloaded()
-		if isOverloaded || !p.hasFullBatch() {
-			time.Sleep(batchInterval)
+		time.Sleep(roundInterval)
+		waiters = p.takeRound(waiters[:0], p.hasSpareCapacity())
+		p.round.Add(len(waiters))
+		for _, waiter := range waiters {
+			waiter.round = &p.round
+			waiter.wake()
 		}
-		var released []*failureBatch
-		released, hasMore = p.takeBatches(isOverloaded)
-		for _, batch := range released {
-			close(batch.released)
-			for _, waiter := range batch.waiters {
-				waiter.finishStep()
-			}
-		}
-		for _, batch := range released {
-			batch.callers.Wait()
-		}
+		p.round.Wait()
+		p.mutex.Lock()
+		hasMore = p.delayedCount > 0
+		p.isDelaying.Store(hasMore)
+		p.mutex.Unlock()
 	}
 }
 
-func (p *failurePacer) takeBatches(isOverloaded bool) (taken []*failureBatch, hasMore bool) {
+// takeRound appends the callers that may return to waiters.
+func (p *failurePacer) takeRound(waiters []*completion, hasSpareCapacity bool) []*completion {
+	now := time.Since(p.origin)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	count, isLate := min(timelyBatchesPerRound, len(p.batches)), p.isLate || len(p.batches) > maxTimelyBatches
-	if isLate && isOverloaded {
-		count = min(count, 1+len(p.batches)/lateBatchesPerExtraBatch)
+	for ; p.delayedCount > 0 && len(waiters) < roundSizePerProcessor*p.processorCount; p.delayedCount-- {
+		oldest := p.delayed.FindFirst()
+		if !p.takeCredit(now) && !hasSpareCapacity && now < oldest.delay.GetDueAt() && p.delayedCount <= p.maxDelayedCount {
+			break
+		}
+		oldest.delay.Stop()
+		waiters = append(waiters, oldest)
 	}
-	taken, p.batches = p.batches[:count], p.batches[count:]
-	hasMore = len(p.batches) > 0
-	p.isLate = isLate && hasMore
-	return taken, hasMore
+	return waiters
 }
 
-func (p *failurePacer) hasFullBatch() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.batches[0].freeCount == 0
+// processorLoad estimates the share of the processors that goroutines other than the sampler occupy.
+type processorLoad struct {
+	samples [2]metrics.Sample
+	// mean is smoothed, because a saturated node too has idle moments while it waits for a peer.
+	mean float64
 }
 
-// isOverloaded is false in an outage, which has no useful work to displace.
-func (p *failurePacer) isOverloaded() bool {
-	return p.isBacklogged() && int64(time.Since(p.origin)) < p.overloadedUntil.Load()
+func newProcessorLoad() *processorLoad {
+	return &processorLoad{samples: [...]metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}}
+}
+
+// sampleIdleness reports whether over half of the processors have been idle in the recent samples.
+func (l *processorLoad) sampleIdleness() (isIdle bool) {
+	metrics.Read(l.samples[:])
+	otherCount := float64(l.samples[0].Value.Uint64()+l.samples[1].Value.Uint64()) - 1
+	l.mean += (min(otherCount/float64(runtime.GOMAXPROCS(0)), 1) - l.mean) / loadSampleCount
+	return l.mean < 0.5
 }

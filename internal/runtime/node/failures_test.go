@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -11,132 +10,147 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/support/wakeup"
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
-// newExhaustedPacer returns the pacer of a backlogged node, after its burst.
-func newExhaustedPacer(t *testing.T) *failurePacer {
-	pacer, start := newFailurePacer(func() bool { return true }), time.Now()
-	for range unthrottledFailureBurst {
-		pacer.waitForPermit(t.Context())
-	}
-	require.Zero(t, time.Since(start))
+// newExhaustedPacer returns the pacer of a node with one processor, after its burst.
+func newExhaustedPacer(hasSpareCapacity bool) *failurePacer {
+	pacer := newFailurePacer(func() bool { return hasSpareCapacity }, 1<<40)
+	pacer.processorCount, pacer.creditCount = 1, 0
 	return pacer
 }
 
+// finishCall completes a request with err, and returns what its caller would wait on.
+func finishCall(ctx context.Context, pacer *failurePacer, err error, maxDelay time.Duration) *completion {
+	waiter := newCompletion()
+	waiter.callState = callState{pacer: pacer, ctx: ctx, maxDelay: maxDelay}
+	waiter.stepCount.Store(1)
+	waiter.handleDone(&Request{Err: err})
+	return waiter
+}
+
+// waitForReturn acts as the caller of waiter, which needs the processor for runTime.
+func waitForReturn(waiter *completion, runTime time.Duration) {
+	<-waiter.done
+	if time.Sleep(runTime); waiter.round != nil {
+		waiter.round.Done()
+	}
+}
+
+// measureFailures returns the time in which failureCount simultaneous failures return. One simulated processor runs their callers.
+func measureFailures(ctx context.Context, pacer *failurePacer, failureCount int, runTime time.Duration) time.Duration {
+	start, waiters := time.Now(), make([]*completion, failureCount)
+	for index := range waiters {
+		waiters[index] = finishCall(ctx, pacer, clientapi.ErrUnavailable, maxFailureDelay)
+	}
+	for _, waiter := range waiters {
+		waitForReturn(waiter, runTime)
+	}
+	return time.Since(start)
+}
+
 func TestFailuresArePacedAfterABurst(t *testing.T) {
-	const timelyRoundCount = (maxTimelyBatches + timelyBatchesPerRound - 1) / timelyBatchesPerRound
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	for name, test := range map[string]struct {
-		hasSuccess             bool
-		batchCount, pauseCount int
-	}{
-		"timely overload": {hasSuccess: true, batchCount: maxTimelyBatches, pauseCount: timelyRoundCount},
-		"late overload":   {hasSuccess: true, batchCount: maxTimelyBatches + 1, pauseCount: maxTimelyBatches + 1},
-		"outage":          {batchCount: maxTimelyBatches + 1, pauseCount: 1},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			pacer, start := newExhaustedPacer(t), time.Now()
-			if test.hasSuccess {
-				pacer.recordSuccess()
-			}
-			var callers sync.WaitGroup
-			for range test.batchCount * failuresPerProcessor * runtime.GOMAXPROCS(0) {
-				callers.Go(func() { pacer.waitForPermit(t.Context()) })
-				synctest.Wait()
-			}
-			callers.Wait()
-			require.Equal(t, time.Duration(test.pauseCount)*batchInterval, time.Since(start), name)
-		})
-	}
-}
-
-func TestLateRoundsGrowWithTheirBacklogAndEndWithIt(t *testing.T) {
-	pacer := &failurePacer{batches: make([]*failureBatch, 2*lateBatchesPerExtraBatch)}
-	taken, hasMore := pacer.takeBatches(true)
-	require.Len(t, taken, 3)
-	for hasMore {
-		taken, hasMore = pacer.takeBatches(true)
-	}
-	require.Len(t, taken, 1)
-
-	pacer.batches = make([]*failureBatch, maxTimelyBatches)
-	taken, _ = pacer.takeBatches(true)
-	require.Len(t, taken, timelyBatchesPerRound)
-}
-
-func TestCancellationEndsWaitForPermit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pacer, start := newExhaustedPacer(t), time.Now()
-		ctx, cancel := context.WithCancel(t.Context())
-		time.AfterFunc(time.Microsecond, cancel)
+		pacer := newFailurePacer(func() bool { return false }, 1<<40)
+		require.Zero(t, measureFailures(t.Context(), pacer, burstPerProcessor*initialProcessorCount, 0))
 
-		pacer.waitForPermit(ctx)
+		pacer.processorCount = 2
+		elapsed := measureFailures(t.Context(), pacer, 6*failuresPerProcessor, 0)
 
-		require.Equal(t, time.Microsecond, time.Since(start))
-		time.Sleep(batchInterval) // releaseBatches ends
+		require.InDelta(t, 3*time.Second, elapsed, float64(2*roundInterval))
 	})
 }
 
-func TestBatchWakesSleepingCallers(t *testing.T) {
+func TestSpareCapacityReturnsFailuresInRounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pacer, start := newExhaustedPacer(t), time.Now()
-		cancelled, cancel := context.WithCancel(t.Context())
-		cancel()
-		finish := func(ctx context.Context, err error) time.Duration {
-			waiter := &completion{done: wakeup.NewSignal(), callState: callState{pacer: pacer, ctx: ctx}}
-			waiter.stepCount.Store(1)
-			waiter.handleDone(&Request{Err: err})
-			if <-waiter.done; waiter.batch != nil {
-				waiter.batch.callers.Done()
-			}
-			return time.Since(start)
-		}
-
-		require.Zero(t, finish(t.Context(), nil))
-		require.Zero(t, finish(cancelled, clientapi.ErrUnavailable))
-		require.Equal(t, batchInterval, finish(t.Context(), clientapi.ErrUnavailable))
+		require.Equal(t, 100*roundInterval, measureFailures(t.Context(), newExhaustedPacer(true), 100*roundSizePerProcessor, 0))
 	})
 }
 
-func TestBurstOfFailuresIsSmallerInOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pacer := newFailurePacer(func() bool { return true })
-		pacer.recordSuccess()
-		for range overloadFailureBurst {
-			require.True(t, pacer.takeCredit())
-		}
-		require.False(t, pacer.takeCredit())
-
-		time.Sleep(overloadTime)
-
-		for range unthrottledFailureBurst - overloadFailureBurst {
-			require.True(t, pacer.takeCredit())
-		}
-	})
-}
-
-// One simulated processor runs the failed calls, and the node's own goroutines get only the remaining time.
+// K1470: the node's own goroutines get only the remaining time. No call succeeds, as in a long collection.
 func TestFailuresLeaveBackloggedNodeHalfOfItsTime(t *testing.T) {
 	const failureCount, failureCost = 100_000, 20 * time.Microsecond
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	var elapsed time.Duration
 	synctest.Test(t, func(t *testing.T) {
-		pacer, start := newExhaustedPacer(t), time.Now()
-		pacer.recordSuccess()
-		batches := make([]*failureBatch, failureCount)
-		for index := range batches {
-			batches[index] = pacer.joinBatch(nil)
-		}
-		for _, batch := range batches {
-			<-batch.released
-			time.Sleep(failureCost)
-			batch.callers.Done()
-		}
-		elapsed = time.Since(start)
+		elapsed := measureFailures(t.Context(), newExhaustedPacer(false), failureCount, failureCost)
+
+		require.LessOrEqual(t, float64(failureCount*failureCost)/float64(elapsed), 0.1, "the failures' share of the time")
 	})
-	knownissue.ExpectFailure(t, "K1470", func(t knownissue.T) {
-		require.LessOrEqual(t, float64(failureCount*failureCost)/float64(elapsed), 0.5, "the failures' share of the time")
+}
+
+func TestRoundWaitsForItsCallers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, waiters := newExhaustedPacer(true), make([]*completion, roundSizePerProcessor+1)
+		for index := range waiters {
+			waiters[index] = finishCall(t.Context(), pacer, clientapi.ErrUnavailable, maxFailureDelay)
+		}
+
+		time.Sleep(time.Second)
+
+		require.False(t, waiters[roundSizePerProcessor].isFinished.Load())
+		for _, waiter := range waiters {
+			waitForReturn(waiter, 0)
+		}
+	})
+}
+
+func TestDelayOfFailureIsBounded(t *testing.T) {
+	const failureCount = 5 * failuresPerProcessor
+	synctest.Test(t, func(t *testing.T) {
+		pacer, start := newExhaustedPacer(false), time.Now()
+		var callers sync.WaitGroup
+		for range failureCount {
+			waiter := finishCall(t.Context(), pacer, clientapi.ErrUnavailable, time.Second)
+			callers.Go(func() { waitForReturn(waiter, 0) })
+		}
+
+		waitForReturn(finishCall(t.Context(), pacer, clientapi.ErrUnavailable, time.Second/2), 0)
+
+		require.Equal(t, roundInterval, time.Since(start), "the failure that is due first returns first")
+		callers.Wait()
+		require.LessOrEqual(t, time.Since(start), time.Second+failureCount/roundSizePerProcessor*roundInterval)
+	})
+}
+
+func TestDelayedFailuresAreLimitedByMemory(t *testing.T) {
+	const limit = 10 * failuresPerProcessor
+	synctest.Test(t, func(t *testing.T) {
+		pacer := newFailurePacer(func() bool { return false }, limit*callerBytes*delayedMemoryDivisor)
+		pacer.processorCount, pacer.creditCount = 1, 0
+
+		elapsed := measureFailures(t.Context(), pacer, limit+10*failuresPerProcessor, 0)
+
+		require.InDelta(t, limit/failuresPerProcessor, elapsed.Seconds(), 1.5)
+	})
+}
+
+func TestOnlyFailuresThatMayBeRetriedAreDelayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := newExhaustedPacer(false)
+		cancelled, cancel := context.WithCancel(t.Context())
+		cancel()
+
+		require.True(t, finishCall(t.Context(), pacer, nil, maxFailureDelay).isFinished.Load())
+		require.True(t, finishCall(t.Context(), pacer, clientapi.ErrFenced, maxFailureDelay).isFinished.Load())
+		require.True(t, finishCall(cancelled, pacer, clientapi.ErrUnavailable, maxFailureDelay).isFinished.Load())
+		for _, err := range []error{clientapi.ErrUnavailable, clientapi.ErrOutcomeUnknown} {
+			waiter := finishCall(t.Context(), newExhaustedPacer(false), err, maxFailureDelay)
+			require.False(t, waiter.isFinished.Load())
+			waitForReturn(waiter, 0)
+		}
+	})
+}
+
+func TestCancellationEndsDelayOfFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &Node{failures: newExhaustedPacer(false)}
+		ctx, cancel := context.WithCancel(t.Context())
+		waiter := finishCall(ctx, n.failures, clientapi.ErrUnavailable, maxFailureDelay)
+
+		cancel()
+		n.abandonCall(new(Request), waiter)
+
+		require.True(t, waiter.isFinished.Load())
+		time.Sleep(2 * roundInterval)
+		require.False(t, n.failures.isDelaying.Load())
+		require.Nil(t, waiter.round)
 	})
 }

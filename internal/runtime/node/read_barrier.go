@@ -63,7 +63,7 @@ func (n *Node) ReadAfterRound(ctx context.Context, target owner.Reference) (reco
 		}
 		select {
 		case <-round:
-		case <-n.sharedContexts.choose(ctx.Done()):
+		case <-n.sharedContexts.chooseOrAdd(ctx.Done(), n.closed):
 			return "", false
 		}
 		if current, isRead := n.core.ReadConfirmed(target, ticket); isRead {

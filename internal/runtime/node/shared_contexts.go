@@ -8,18 +8,31 @@ import (
 const (
 	maxSharedContexts = 4
 	copiesPerContext  = 64
+	// One in sampleInterval channels without copies is sampled.
+	sampleInterval = 256
 )
 
-// sharedContexts has copies of the Done channels that many callers watch at once, such as that of a
+// sharedContexts has copies of the Done channels that many reads watch at once, such as that of a
 // server's context. A select locks each of its channels twice, so one channel would serialize all callers.
 type sharedContexts struct {
 	slots [maxSharedContexts]atomic.Pointer[doneCopies]
+	// lastSample is a channel. One that is sampled twice in a row is shared.
+	lastSample atomic.Value
 }
 
 // doneCopies are closed right after original.
 type doneCopies struct {
 	original <-chan struct{}
 	copies   [copiesPerContext]chan struct{}
+}
+
+// chooseOrAdd is choose, and makes copies of a channel that it sees often.
+func (s *sharedContexts) chooseOrAdd(original, closed <-chan struct{}) <-chan struct{} {
+	chosen := s.choose(original)
+	if chosen == original && rand.IntN(sampleInterval) == 0 && s.lastSample.Swap(original) == original {
+		s.add(original, closed)
+	}
+	return chosen
 }
 
 // choose returns original, or a channel that is closed when that is.

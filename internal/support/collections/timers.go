@@ -74,6 +74,23 @@ func (q *TimerQueue[T]) getBucket(dueAt time.Duration) *Timer[T] {
 	return q.latest
 }
 
+// FindFirst returns an element of the earliest bucket, or the zero value if no timer is set.
+// Another may be due earlier, by up to 1/128 of the time for which it was set.
+func (q *TimerQueue[T]) FindFirst() (element T) {
+	for len(q.buckets) > 0 {
+		if bucket := q.buckets[0]; bucket.next != bucket {
+			return bucket.next.element
+		}
+		q.removeFirstBucket()
+	}
+	return element
+}
+
+func (q *TimerQueue[T]) removeFirstBucket() {
+	delete(q.byDueAt, heap.Pop(&q.buckets).(*Timer[T]).dueAt)
+	q.latest = nil
+}
+
 // TakeAllDue stops each timer that is due at now, and yields its element. The loop may set and stop
 // timers. One that it sets to now or earlier is yielded again.
 func (q *TimerQueue[T]) TakeAllDue(now time.Duration) iter.Seq[T] {
@@ -81,9 +98,7 @@ func (q *TimerQueue[T]) TakeAllDue(now time.Duration) iter.Seq[T] {
 		for len(q.buckets) > 0 && q.buckets[0].dueAt <= now {
 			switch bucket, first := q.buckets[0], q.buckets[0].next; {
 			case first == bucket:
-				heap.Pop(&q.buckets)
-				delete(q.byDueAt, bucket.dueAt)
-				q.latest = nil
+				q.removeFirstBucket()
 			case first.dueAt > now:
 				q.Set(first, first.element, first.dueAt, now)
 			default:

@@ -100,11 +100,23 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B7 failures return at once", "node.TestFailuresArePacedAfterABurst",
-		forceTrue("runtime/node#waitForPermit", "p.takeCredit()"),
+		forceFalse("runtime/node", "c.pacer.delayFailure(c)"),
 	},
 	{
-		"B7 failures take all of the time in an overload", "node.TestFailuresArePacedAfterABurst",
-		forceFalse("runtime/node", "p.isOverloaded()"),
+		"B7 failures take all of the time in an overload", "node.TestFailuresLeaveBackloggedNodeHalfOfItsTime",
+		forceTrue("runtime/node", "p.hasSpareCapacity()"),
+	},
+	{
+		"B7 failures are delayed while the node is idle", "node.TestSpareCapacityReturnsFailuresInRounds",
+		forceFalse("runtime/node", "p.hasSpareCapacity()"),
+	},
+	{
+		"B7 a failure is delayed for any time", "node.TestDelayOfFailureIsBounded",
+		forceTrue("runtime/node", "now < oldest.delay.GetDueAt()"),
+	},
+	{
+		"B7 any number of failures are delayed", "node.TestDelayedFailuresAreLimitedByMemory",
+		forceTrue("runtime/node", "p.delayedCount <= p.maxDelayedCount"),
 	},
 	{
 		"B8 a node scans its own voter on the data lane", "node.TestScanOfOwnVoterBypassesDataLane",

@@ -83,11 +83,11 @@ var intakeMutations = []mutation{
 		forceFalse("protocol/admission", "c.memberCount >= c.limit"),
 	},
 	{
-		"B7 failures of sleeping callers return at once", "node.TestBatchWakesSleepingCallers",
-		forceFalse("runtime/node", "c.pacer.deferWakeup(c)"),
+		"B7 a cancelled call waits for its round", "node.TestCancellationEndsDelayOfFailure",
+		forceFalse("runtime/node", "n.failures.cancelDelay(waiter)"),
 	},
 	{
 		"B7 a cancellation in a flood wakes nobody", "node.TestCancelledCallInFloodIsWithdrawn",
-		skipStatement("runtime/node", "n.cancellations.addCall(waiter)"),
+		skipStatement("runtime/node", "poller.addCall(waiter)"),
 	},
 }
