@@ -25,6 +25,9 @@ func (a Assignment) MakeID(serial uint64) uint64 {
 	return serial*uint64(a.GetCount()) + uint64(a.Index)
 }
 
+// GetSerial is the inverse of MakeID.
+func (a Assignment) GetSerial(id uint64) uint64 { return id / uint64(a.GetCount()) }
+
 // DivideLimit returns the shard's share of a limit of the node, rounded up.
 func (a Assignment) DivideLimit(limit int) int { return (limit-1)/a.GetCount() + 1 }
 

@@ -28,6 +28,13 @@ func (r *route) findIndexOfPartition(partition clustermap.PartitionID) int {
 
 func (r *route) findIndexOfID(id uint64) int { return sharding.FindIndex(id, len(r.core.shards)) }
 
+func (r *route) findIndexOfWrite(acknowledgement *replication.Acknowledgement) int {
+	if acknowledgement.Written != nil {
+		return r.findIndexOfKey(acknowledgement.Written.Key)
+	}
+	return r.findIndexOfID(acknowledgement.ID.Index)
+}
+
 // findIndex returns the shard of a message that has one item, or false for any other.
 func (r *route) findIndex() (index int, isSingle bool) {
 	switch message := r.message.(type) {
@@ -74,7 +81,7 @@ func (r *route) split() {
 	findIndexOfClaim := func(claim *lookup.Claim) int { return r.findIndexOfKey(claim.Key) }
 	switch message := r.message.(type) {
 	case *replication.WriteReply:
-		splitItems(r, message.Acknowledgements, func(item *replication.Acknowledgement) int { return r.findIndexOfKey(item.Key) },
+		splitItems(r, message.Acknowledgements, r.findIndexOfWrite,
 			func(part []replication.Acknowledgement) wire.Message {
 				return &replication.WriteReply{Acknowledgements: part}
 			})

@@ -31,16 +31,45 @@ func TestWriteCommitsAfterTwoSyncs(t *testing.T) {
 }
 
 func TestAcknowledgementOfReplacedWriteDoesNotCount(t *testing.T) {
+	for _, format := range []uint32{6, wire.Format7} {
+		c := newCluster(t, DefaultConfig())
+		c.frameFormat = format
+		owner := c.getNode("o")
+		owner.client.Write("key", makeCopy(1, 1, "first"))
+		c.deliver(allPackets)
+		owner.client.Write("key", makeCopy(1, 2, "second"))
+		c.takePackets()
+		c.runUntilIdle(allPackets)
+		require.Empty(t, owner.committed, "format %d", format)
+		c.runFor(time.Second, allPackets)
+		require.Equal(t, uint64(2), owner.committed["key"].Counter, "format %d", format)
+	}
+}
+
+func TestAcknowledgementOfAnotherKeyDoesNotCount(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	owner := c.getNode("o")
-	owner.client.Write("key", makeCopy(1, 1, "first"))
+	owner.client.Write("first", makeCopy(1, 1, "value"))
+	firstID := owner.client.writeRequest.ID
 	c.deliver(allPackets)
-	owner.client.Write("key", makeCopy(1, 2, "second"))
+	owner.client.Cancel("first")
+	owner.client.Write("second", makeCopy(1, 1, "value"))
+	require.Equal(t, firstID.Index, owner.client.writeRequest.ID.Index)
 	c.takePackets()
 	c.runUntilIdle(allPackets)
 	require.Empty(t, owner.committed)
-	c.runFor(time.Second, allPackets)
-	require.Equal(t, uint64(2), owner.committed["key"].Counter)
+}
+
+func TestWriteOfFormat6IsAcknowledgedInFormat7(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	c.frameFormat = 6
+	owner := c.getNode("o")
+	owner.client.Write("key", makeCopy(1, 1, "value"))
+	c.deliver(allPackets)
+	c.frameFormat = wire.Format7
+	c.runUntilIdle(allPackets)
+	require.Contains(t, owner.committed, "key")
+	require.Zero(t, owner.client.Stats().Retransmissions)
 }
 
 func TestAcknowledgementsAreBatchedPerOwner(t *testing.T) {
@@ -234,9 +263,10 @@ func TestClientWriteDoesNotAllocate(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	owner, copied := c.getNode("o"), makeCopy(1, 1, "value")
 	owner.client.sender = discardingSender{owner}
-	reply := &WriteReply{Acknowledgements: []Acknowledgement{{ConfigNumber: c.getMap().Partitions[0].ConfigNumber, KeyVersion: KeyVersion{"key", copied.Version}}}}
+	reply := &WriteReply{Acknowledgements: []Acknowledgement{{ConfigNumber: c.getMap().Partitions[0].ConfigNumber}}}
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		owner.client.Write("key", copied)
+		reply.Acknowledgements[0].ID = owner.client.writeRequest.ID
 		owner.client.Receive(1, reply)
 		owner.client.Receive(2, reply)
 	}))

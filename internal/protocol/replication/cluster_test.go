@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -33,6 +34,8 @@ type testCluster struct {
 	sentBytes  int
 	// lastSequence is that of the last tryLoad.
 	lastSequence uint64
+	// frameFormat, if not 0, replaces wire.Version in the frames.
+	frameFormat uint32
 }
 
 type packet struct {
@@ -342,10 +345,10 @@ func (c *testCluster) requireHeld(names, key string, expected versioned.Copy) {
 }
 
 func (p packet) decode() wire.Message {
-	_, body, err := wire.SplitFrame(p.frame)
+	header, body, err := wire.SplitFrame(p.frame)
 	message := NewMessage(p.kind)
 	if err == nil {
-		err = wire.Decode(body, message)
+		err = header.Decode(body, message)
 	}
 	require.NoError(p.to.cluster.t, err)
 	return message
@@ -413,7 +416,7 @@ func (n *testNode) Now() clock.Instant {
 
 func (n *testNode) Send(to clustermap.Incarnation, _ wire.Lane, message wire.Message) {
 	c := n.cluster
-	frame := wire.AppendFrame(nil, wire.Header{From: uint64(n.member.Incarnation), To: uint64(to), Epoch: n.clusterMap.Epoch, Version: wire.Version}, message)
+	frame := wire.AppendFrame(nil, wire.Header{From: uint64(n.member.Incarnation), To: uint64(to), Epoch: n.clusterMap.Epoch, Version: cmp.Or(c.frameFormat, wire.Version)}, message)
 	c.packets = append(c.packets, packet{from: n, to: c.nodes[to-1], kind: message.Kind(), frame: frame})
 	c.sentCounts[message.Kind()]++
 	c.sentBytes += len(frame)

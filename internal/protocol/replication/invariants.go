@@ -27,8 +27,8 @@ func assertEpochDoesNotFall(previous, next *clustermap.Map) {
 
 // assertIsQueued detects a request that is used after its return to the pool.
 func (c *Client) assertIsQueued(outstanding *request) {
-	if !c.requests.all.Contains(outstanding) {
-		panic(fmt.Sprintf("replication: a request is not at its index %d in a table of %d", outstanding.Index, len(c.requests.all)))
+	if c.requests.get(uint64(outstanding.index)) != outstanding {
+		panic(fmt.Sprintf("replication: a request is not at its index %d in a table of %d", outstanding.index, len(c.requests.all)))
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
-	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 type requestKind uint8
@@ -21,11 +20,19 @@ const (
 
 // request is one outstanding operation of a Client.
 type request struct {
-	collections.SetIndex
-	kind      requestKind
+	// An acknowledgement that completes no quorum needs only the fields up to key, which share a cache line.
+	// serial tells the request from the others that have had its index in the requestTable.
+	serial uint64
+	// number is the configuration number under which replies count (R2).
+	number    uint64
+	replied   tally
 	partition clustermap.PartitionID
+	kind      requestKind
+	options   WriteOptions
 	key       string
-	sequence  uint64
+
+	index    int
+	sequence uint64
 	// id identifies a confirmation or a scan.
 	id uint64
 	// copied is the copy to write or the highest one loaded so far.
@@ -35,17 +42,13 @@ type request struct {
 	// found is set once a load has a copy.
 	found bool
 	// patch, if not zero, is sent in place of copied.Value.
-	patch   versioned.Patch
-	options WriteOptions
+	patch versioned.Patch
 	// sentWhole has the replicas that get copied, because they have refused the patch or probably would.
 	sentWhole tally
 	// reloaded is the highest header in the replies to a reload.
 	reloaded versioned.Header
 	scan     *scan
 
-	// number is the configuration number under which replies count (R2).
-	number  uint64
-	replied tally
 	// sources has the nodes that have answered a load, a reload or a scan.
 	sources      []clustermap.Source
 	sourceBuffer [1]clustermap.Source
@@ -80,26 +83,47 @@ func (r *request) makeClaim() Claim {
 // requestTable has the outstanding requests. Nearly all complete before they are due, so it keeps no order:
 // a heap would move several others for each. A tick reads only dueAt, which takes under 1 ns for each request.
 type requestTable struct {
-	all collections.IndexedSet[*request]
-	// dueAt has the retransmitAt of each of all.
+	// all is nil at freeIndexes. A request keeps its index, by which its acknowledgements find it.
+	all         []*request
+	freeIndexes []int
+	// dueAt has the retransmitAt of each of all, and never at freeIndexes.
 	dueAt []time.Duration
 	// nextIndex is where the last search has ended, so that a limited tick delays no request for ever.
-	nextIndex int
+	nextIndex  int
+	lastSerial uint64
 }
 
+func (t *requestTable) countRequests() int { return len(t.all) - len(t.freeIndexes) }
+
+// add sets the index and the serial of added, which must be rescheduled next.
 func (t *requestTable) add(added *request) {
-	t.all.Add(added)
-	t.dueAt = append(t.dueAt, added.retransmitAt)
+	t.lastSerial++
+	added.serial = t.lastSerial
+	if last := len(t.freeIndexes) - 1; last >= 0 {
+		added.index, t.freeIndexes = t.freeIndexes[last], t.freeIndexes[:last]
+		t.all[added.index] = added
+	} else {
+		added.index, t.all, t.dueAt = len(t.all), append(t.all, added), append(t.dueAt, 0)
+	}
 }
 
 func (t *requestTable) remove(removed *request) {
-	last := len(t.dueAt) - 1
-	t.dueAt[removed.Index], t.dueAt = t.dueAt[last], t.dueAt[:last]
-	t.all.Remove(removed)
+	t.all[removed.index], t.dueAt[removed.index] = nil, never
+	if t.freeIndexes = append(t.freeIndexes, removed.index); t.countRequests() == 0 {
+		t.all, t.freeIndexes, t.dueAt = t.all[:0], t.freeIndexes[:0], t.dueAt[:0]
+	}
+}
+
+// get returns the request at index, or nil.
+func (t *requestTable) get(index uint64) *request {
+	if index >= uint64(len(t.all)) {
+		return nil
+	}
+	return t.all[index]
 }
 
 // reschedule follows a change of retransmitAt.
-func (t *requestTable) reschedule(changed *request) { t.dueAt[changed.Index] = changed.retransmitAt }
+func (t *requestTable) reschedule(changed *request) { t.dueAt[changed.index] = changed.retransmitAt }
 
 // findDue returns the next request whose retransmitAt has passed, or nil.
 func (t *requestTable) findDue(now time.Duration) *request {

@@ -34,7 +34,11 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R1 an acknowledgement of another version counts", "replication.TestAcknowledgementOfReplacedWriteDoesNotCount",
-		forceFalse("protocol/replication", "write.copied.Version != acknowledgement.Version"),
+		forceTrue("protocol/replication", "write.copied.Version == written.Version"),
+	},
+	{
+		"R1 an acknowledgement counts for a later write at its index", "replication.TestAcknowledgementOfReplacedWriteDoesNotCount replication.TestAcknowledgementOfAnotherKeyDoesNotCount",
+		forceTrue("protocol/replication", "write.serial == acknowledgement.ID.Serial"),
 	},
 	{
 		"R1 the log does not sync its writes", "storage.TestCrashKeepsPrefixThatCoversLastSync",

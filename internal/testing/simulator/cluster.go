@@ -51,6 +51,7 @@ type cluster struct {
 	network    network
 	invariants *invariants
 	appends    appendIndex
+	sentWrites writeIndex
 	// clients is nil while the cluster forms.
 	clients *workload
 	onEvent func(clientapi.Event)
@@ -68,7 +69,7 @@ type cluster struct {
 }
 
 func newCluster(seed uint64, trace io.Writer) *cluster {
-	c := &cluster{trace: trace, appends: newAppendIndex(), counters: map[string]uint64{}}
+	c := &cluster{trace: trace, appends: newAppendIndex(), sentWrites: writeIndex{}, counters: map[string]uint64{}}
 	c.random = rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15))
 	c.network = network{cluster: c, listeners: map[string]*node{}, replayable: map[stream][]*packet{}}
 	c.invariants = newInvariants(c)

@@ -116,6 +116,9 @@ func (r *quorumRules) recordRequest(s *step, sent *packet) {
 	switch message := sent.message.(type) {
 	case *replication.WriteRequest:
 		id.key, id.version = message.Key, message.Copy.Version
+		if !r.cluster.sentWrites.add(id.owner, message) {
+			r.failRule("R1", "used the id %+v for a second write, %+v", message.ID, id)
+		}
 	case *replication.ConfirmRequest:
 		id.key, id.id = message.Key, message.ID
 	case *replication.ScanRequest:
@@ -137,7 +140,8 @@ func (r *quorumRules) recordReplies(received *packet) {
 	owner, voter := received.getRecipient(), received.getSender()
 	switch message := received.message.(type) {
 	case *replication.WriteReply:
-		for _, acknowledgement := range message.Acknowledgements {
+		for _, received := range message.Acknowledgements {
+			acknowledgement := r.cluster.sentWrites.resolve(owner, received)
 			id := quorumRequestID{owner: owner, key: acknowledgement.Key, version: acknowledgement.Version}
 			reply := quorumReply{voter, acknowledgement.ConfigNumber}
 			if request := r.requests[id]; request != nil && acknowledgement.IsSynced {

@@ -15,7 +15,7 @@ type voterRules struct {
 	positions    map[replication.KeyVersion]uint64
 	wasRequested map[replication.Claim]bool
 	// acknowledged has the last acknowledgement of each key.
-	acknowledged map[string]replication.Acknowledgement
+	acknowledged map[string]namedAcknowledgement
 	// writtenUnder has the configuration number of each write that changed a copy, and
 	// loadSequences the highest load of each key that it has answered with a copy under its map.
 	writtenUnder  map[replication.KeyVersion]uint64
@@ -25,7 +25,7 @@ type voterRules struct {
 func newVoterRules(p *process) *voterRules {
 	return &voterRules{
 		process: p, positions: map[replication.KeyVersion]uint64{}, wasRequested: map[replication.Claim]bool{},
-		acknowledged: map[string]replication.Acknowledgement{}, writtenUnder: map[replication.KeyVersion]uint64{}, loadSequences: map[string]uint64{},
+		acknowledged: map[string]namedAcknowledgement{}, writtenUnder: map[replication.KeyVersion]uint64{}, loadSequences: map[string]uint64{},
 	}
 }
 
@@ -50,7 +50,7 @@ func (r *voterRules) checkStep(s *step) {
 		switch reply := sent.message.(type) {
 		case *replication.WriteReply:
 			for _, acknowledgement := range reply.Acknowledgements {
-				r.checkAcknowledgement(s, acknowledgement)
+				r.checkAcknowledgement(s, r.cluster.sentWrites.resolve(sent.getRecipient(), acknowledgement))
 			}
 		case *replication.ConfirmReply:
 			r.checkClaim(s, reply.Claim)
@@ -124,7 +124,7 @@ func (r *voterRules) isUnsynced(stored replication.KeyVersion) bool {
 	return r.positions[stored] > r.disk.replicas.Position()-uint64(r.disk.replicas.CountUnsynced())
 }
 
-func (r *voterRules) checkAcknowledgement(s *step, acknowledgement replication.Acknowledgement) {
+func (r *voterRules) checkAcknowledgement(s *step, acknowledgement namedAcknowledgement) {
 	c := r.cluster
 	configuration := c.invariants.configurations[configurationID{s.after.installed.HashKey(acknowledgement.Key), acknowledgement.ConfigNumber}]
 	needsSync := !c.settings.memoryDurability || len(configuration.Voters) < fullCopyCount || acknowledgement.IsSynced ||
