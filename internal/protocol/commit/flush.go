@@ -142,7 +142,8 @@ func (r *Router) OnCommitted(key string, version versioned.Version) {
 		r.releaseEntries(record, version)
 		record.notifyWaiters(version)
 		// The owner would only take cache misses to find that it knows of this commit.
-		if record.HasCommitted(version) && !record.isAwaited {
+		isKnown := record.HasCommitted(version) && !record.isAwaited
+		if r.recycleIfClean(record); isKnown {
 			return
 		}
 	}

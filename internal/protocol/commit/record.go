@@ -18,6 +18,11 @@ const (
 // dirtyRecord is a record whose voters may lack its last logged version (L4).
 type dirtyRecord struct {
 	ownerlog.Record
+	flushState
+}
+
+// flushState is what a dirtyRecord knows of its voters.
+type flushState struct {
 	// sent is the last copy that the voters were given.
 	sent versioned.Copy
 	// patch, if not zero, leads to the version patched.
@@ -50,9 +55,24 @@ func (d *dirtyRecord) notifyWaiters(flushed versioned.Version) {
 
 // addDirtyRecord precedes the first entry of key. The voters have been given sent.
 func (r *Router) addDirtyRecord(key string, sent versioned.Copy) *dirtyRecord {
-	record := &dirtyRecord{Record: ownerlog.Record{Key: key, Partition: r.clusterMap.HashKey(key)}, sent: sent}
+	var record *dirtyRecord
+	if last := len(r.freeRecords) - 1; last >= 0 {
+		record, r.freeRecords = r.freeRecords[last], r.freeRecords[:last]
+	} else {
+		record = new(dirtyRecord)
+	}
+	record.Key, record.Partition, record.sent = key, r.clusterMap.HashKey(key), sent
 	r.records[key] = record
 	return record
+}
+
+// recycleIfClean must be the last use of record. One that a flushGroup still lists is left to the collector.
+func (r *Router) recycleIfClean(record *dirtyRecord) {
+	const maxFreeRecords = 1024
+	if !record.HasEntries() && !record.isScheduled && len(r.freeRecords) < maxFreeRecords {
+		record.Reset()
+		record.flushState, r.freeRecords = flushState{}, append(r.freeRecords, record)
+	}
 }
 
 // findPatch returns the logged patch from sent to version, or the zero Patch. Most records have one write between two flushes.

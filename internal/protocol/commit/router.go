@@ -63,7 +63,9 @@ type Router struct {
 	blockedCheck       blockedCheck
 	// records has the dirty records.
 	records map[string]*dirtyRecord
-	flushes flushSchedule
+	// freeRecords are clean, and only the batches of their earlier entries refer to them.
+	freeRecords []*dirtyRecord
+	flushes     flushSchedule
 	// loads has the encoded entries of each load in progress that has any.
 	loads map[string]string
 	// confirmations has the outstanding confirmation of each key.

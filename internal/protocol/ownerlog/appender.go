@@ -10,6 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/support/prefetch"
 )
 
 // sentBatch is what the owner remembers of a batch. It keeps no payload: the writes
@@ -34,10 +35,15 @@ type sentBatch struct {
 }
 
 type loggedWrite struct {
-	record   *Record
-	version  versioned.Version
-	isRepeat bool
+	record *Record
+	// generation is that of record when the write was logged.
+	generation uint64
+	version    versioned.Version
+	isRepeat   bool
 }
+
+// isReleased reports whether record has been reset since. The voters then have the write.
+func (w *loggedWrite) isReleased() bool { return w.record.generation != w.generation }
 
 // ownedLog is one shard's state of one of the owner's logs.
 type ownedLog struct {
@@ -115,6 +121,8 @@ type Appender struct {
 	// open is nil unless entries or confirmations await a batch of current.
 	open    *sentBatch
 	payload []byte
+	// lastWriteCount is the size of the last batch, and so the first capacity of the next.
+	lastWriteCount int
 	// transmittedAt is when the last batch left.
 	transmittedAt time.Duration
 	// voterDelay is a multiple of the voters' prompt latency. It extends every timeout,
@@ -238,7 +246,7 @@ func (a *Appender) appendEntry(record *Record, patch *versioned.Patch, isRepeat 
 	entryBytes := len(a.payload) - open.byteCount
 	open.byteCount += entryBytes
 	a.current.addBytes(entryBytes)
-	open.writes = append(open.writes, loggedWrite{record, record.logged.Version, isRepeat})
+	open.writes = append(open.writes, loggedWrite{record, record.generation, record.logged.Version, isRepeat})
 	record.addEntry(open, entryBytes)
 	a.stats.Entries++
 	if len(a.payload) >= a.config.MaxMessageBytes {
@@ -252,6 +260,7 @@ func (a *Appender) joinBatch(now time.Duration) *sentBatch {
 	a.sequencer.recordEntry(a.config.Shard.Index, a.open == nil, now)
 	if a.open == nil {
 		a.open = a.newBatch()
+		a.open.writes = make([]loggedWrite, 0, a.lastWriteCount)
 	}
 	return a.open
 }
@@ -290,7 +299,7 @@ func (a *Appender) IsBusy() bool { return a.sequencer.isBusy.Load() }
 func (a *Appender) SendBatch(now time.Duration) {
 	a.sequencer.recordSend(a.config.Shard.Index, now)
 	batch := a.open
-	a.open = nil
+	a.open, a.lastWriteCount = nil, len(batch.writes)
 	a.transmit(batch, unsafe.String(unsafe.SliceData(a.payload), len(a.payload)), now)
 	a.payload = a.payload[:0]
 }
@@ -339,7 +348,14 @@ func (a *Appender) HandleReply(from clustermap.Incarnation, reply *AppendReply) 
 }
 
 func (a *Appender) commitBatch(committed *sentBatch) {
-	for _, write := range committed.writes {
+	const prefetchDistance = 2
+	for index, write := range committed.writes {
+		if ahead := index + prefetchDistance; ahead < len(committed.writes) {
+			prefetch.Head(committed.writes[ahead].record)
+		}
+		if write.isReleased() {
+			continue
+		}
 		if write.isRepeat {
 			write.record.releaseBefore(committed)
 		}
@@ -394,7 +410,7 @@ func (a *Appender) BypassBatches() {
 		}
 		batch.isBypassed = true
 		for _, write := range batch.writes {
-			if write.record.HasEntries() {
+			if !write.isReleased() && write.record.HasEntries() {
 				a.listener.BypassWrite(write.record.Key)
 			}
 		}

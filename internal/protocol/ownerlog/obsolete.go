@@ -29,7 +29,7 @@ func (a *Appender) RepeatOldEntries(now time.Duration) {
 					return
 				}
 				record := batch.writes[index].record
-				if len(record.entries) > 0 && record.entries[0].batch == batch && now >= record.repeatedAt+a.config.MaxTimeout {
+				if !batch.writes[index].isReleased() && len(record.entries) > 0 && record.entries[0].batch == batch && now >= record.repeatedAt+a.config.MaxTimeout {
 					record.repeatedAt = now
 					a.stats.Repeats++
 					budget -= a.appendEntry(record, &versioned.Patch{}, true, now)
@@ -125,7 +125,7 @@ func (a *Appender) listReachedPartitions(goal BarrierGoal, end uint64, partition
 // appendLivePartitions appends the partition of each record that may have a live entry in b.
 func (b *sentBatch) appendLivePartitions(partitions []clustermap.PartitionID) []clustermap.PartitionID {
 	for _, write := range b.writes {
-		if entries := write.record.entries; len(entries) > 0 && entries[0].batch.position <= b.position {
+		if entries := write.record.entries; !write.isReleased() && len(entries) > 0 && entries[0].batch.position <= b.position {
 			partitions = append(partitions, write.record.Partition)
 		}
 	}

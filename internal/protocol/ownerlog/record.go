@@ -10,8 +10,13 @@ import (
 
 // Record has the entries of one key that are not obsolete, committed or not (L4). It must not be copied once it has any.
 type Record struct {
+	// The commit of an entry needs only the fields up to committed, which share a cache line.
 	Key       string
 	Partition clustermap.PartitionID
+	// generation counts the calls of Reset.
+	generation uint64
+	// committed is the version in the last entry whose batch has committed.
+	committed versioned.Version
 	// entries is in order of position, in which their versions never fall.
 	entries     []liveEntry
 	entryBuffer [2]liveEntry
@@ -19,8 +24,6 @@ type Record struct {
 	// logged is the copy in the last entry.
 	logged     versioned.Copy
 	repeatedAt time.Duration
-	// committed is the version in the last entry whose batch has committed.
-	committed versioned.Version
 }
 
 type liveEntry struct {
@@ -28,6 +31,9 @@ type liveEntry struct {
 	version   versioned.Version
 	byteCount int
 }
+
+// Reset lets r, which must have no entries, serve another key. The batches that still refer to it then ignore it.
+func (r *Record) Reset() { *r = Record{generation: r.generation + 1} }
 
 // HasEntries reports whether r has an entry that is not obsolete.
 func (r *Record) HasEntries() bool { return len(r.entries) > 0 }
