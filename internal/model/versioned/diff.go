@@ -24,7 +24,7 @@ func DiffAligned(base, value string, baseOffset, valueOffset, maxBytes int) (Edi
 	encoded := make([]byte, 0, 128)
 	for valueStart, baseStart := valueOffset, baseOffset; value != ""; valueStart = 0 {
 		if valueStart == 0 {
-			valueStart, baseStart = findCommonRun(base, value)
+			valueStart, baseStart = findCommonRun(base, value, maxBytes-len(encoded))
 		}
 		if len(encoded)+valueStart > maxBytes {
 			return "", false
@@ -38,12 +38,14 @@ func DiffAligned(base, value string, baseOffset, valueOffset, maxBytes int) (Edi
 
 // findCommonRun returns where a run that both strings contain starts in each.
 // It tries anchors at doubling offsets of value, and lastly the common suffix,
-// which may be empty.
-func findCommonRun(base, value string) (valueStart, baseStart int) {
+// which may be empty. It ends at the first anchor beyond maxStart, since a run that starts by then includes that one.
+func findCommonRun(base, value string, maxStart int) (valueStart, baseStart int) {
 	valueStart, baseStart = len(value), len(base)
 	for offset := 0; offset+anchorBytes <= len(value); offset = 2*offset + anchorBytes {
 		if found := findAnchor(base, value, offset); found >= 0 {
 			valueStart, baseStart = offset, found
+			break
+		} else if offset > maxStart {
 			break
 		}
 	}

@@ -19,6 +19,8 @@ type flushSchedule struct {
 	byVoter map[clustermap.Incarnation]*flushGroup
 	// groups is in order of creation.
 	groups []*flushGroup
+	// newestVoters has the key of each partition under the current map, or 0 if that is not known yet.
+	newestVoters []clustermap.Incarnation
 }
 
 type flushGroup struct {
@@ -27,6 +29,17 @@ type flushGroup struct {
 	records []*dirtyRecord
 	// isAwaited is set once a barrier or the removal of a log waits for the group.
 	isAwaited bool
+}
+
+// findVoter saves the cache misses of reading the voters of partition.
+func (s *flushSchedule) findVoter(current *clustermap.Map, partition clustermap.PartitionID) clustermap.Incarnation {
+	if s.newestVoters == nil {
+		s.newestVoters = make([]clustermap.Incarnation, len(current.Partitions))
+	}
+	if s.newestVoters[partition] == 0 {
+		s.newestVoters[partition] = current.Partitions[partition].FindNewestVoter()
+	}
+	return s.newestVoters[partition]
 }
 
 func (s *flushSchedule) expediteAll() {
@@ -62,7 +75,7 @@ func (r *Router) scheduleFlush(record *dirtyRecord, now time.Duration) {
 	if record.isScheduled || record.state != notSending {
 		return
 	}
-	voter := r.clusterMap.Partitions[record.Partition].FindNewestVoter()
+	voter := r.flushes.findVoter(r.clusterMap, record.Partition)
 	group := r.flushes.byVoter[voter]
 	if group == nil {
 		group = &flushGroup{voter: voter, dueAt: r.shared.flushTimes.chooseTime(voter, now+r.logConfig.FlushInterval)}
@@ -104,9 +117,11 @@ func prefetchRecords(records []*dirtyRecord) {
 	if len(records) > valueDistance {
 		record := records[valueDistance]
 		logged := record.GetLogged()
-		texts := []string{record.Key, logged.Metadata, string(record.patch.Edits), record.sent.Value, logged.Value}
+		texts := []string{record.Key, logged.Metadata, string(record.patch.Edits), logged.Value, record.sent.Value}
 		if patch := record.findPatch(logged.Version); !patch.IsZero() {
 			texts = texts[:3]
+		} else if record.isRewritten {
+			texts = texts[:4]
 		}
 		for _, text := range texts {
 			prefetch.String(text, maxValueBytes)
@@ -131,6 +146,9 @@ func (r *Router) sendToVoters(record *dirtyRecord, copied *versioned.Copy, state
 	if record.state, record.sent = state, *copied; base.Version == copied.Version {
 		r.client.Expedite(record.Key)
 		return 0
+	}
+	if record.isRewritten {
+		base, record.isRewritten = versioned.Copy{}, false // A second comparison would only take cache misses.
 	}
 	return r.client.OverwriteWithPatch(record.Key, &base, copied, patch, options)
 }

@@ -31,6 +31,8 @@ type flushState struct {
 	state   sendState
 	// mayLackBase is set from a loss, which may have taken the log with the earlier entries, until the next entry (R24).
 	mayLackBase bool
+	// isRewritten is set if an entry since sent has changed too much for a patch.
+	isRewritten bool
 	// isScheduled is set while the record is in a flushGroup.
 	isScheduled bool
 	// isAwaited is set once Flush has promised a call of OnCommitted.

@@ -98,6 +98,7 @@ func (r *Router) InstallMap(clusterMap *clustermap.Map) {
 		}
 	}
 	r.clusterMap, r.zoneRule = clusterMap, clusterMap.GetZoneRule()
+	clear(r.flushes.newestVoters)
 	if r.appender.InstallLogs(clusterMap.ListLogs(r.self)) {
 		r.flushes.expediteAll()
 	}
@@ -156,6 +157,7 @@ func (r *Router) appendWrite(record *dirtyRecord, base, copied *versioned.Copy, 
 	var patch versioned.Patch
 	if mayPatch && !record.mayLackBase {
 		patch = versioned.MakePatch(base, copied, r.config.AlignValues, copied.CountBytes()/2)
+		record.isRewritten = record.isRewritten || patch.IsZero()
 	}
 	record.patch, record.patched, record.mayLackBase = patch, copied.Version, false
 	now := r.host.Now().Monotonic
