@@ -35,7 +35,11 @@ func TestOnlySmallRepeatedWritesOfPacedDataLinkWait(t *testing.T) {
 
 	small := newLink(wire.DataLane)
 	require.True(t, small.postponeWrite())
-	require.Same(t, small, owner.dirtyLinks[wire.DataLane].top.Load(), "the next poll flushes the link")
+	require.True(t, small.postponeWrite())
+	dueAt := small.writtenAt + time.Hour
+	require.Empty(t, owner.postponedLinks.takeDue(nil, dueAt-1))
+	require.Equal(t, []*link{small}, owner.postponedLinks.takeDue(nil, dueAt), "the first poll from then flushes the link")
+	require.Zero(t, owner.postponedLinks.firstDueAt.Load())
 	owner.pacer.isPacing.Store(false)
 	require.False(t, small.postponeWrite())
 }
