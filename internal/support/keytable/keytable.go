@@ -47,18 +47,19 @@ type Row []byte
 
 // Decode fills fields. Those beyond the stored ones are 0.
 func (r Row) Decode(fields []uint64) {
+	var field uint64
 	index, shift := 0, 0
-	clear(fields)
 	for _, part := range r {
+		if field |= uint64(part&0x7f) << (shift & 63); part >= 0x80 {
+			shift += 7
+			continue
+		}
 		if index == len(fields) {
 			return
 		}
-		if fields[index] |= uint64(part&0x7f) << (shift & 63); part < 0x80 {
-			index, shift = index+1, 0
-		} else {
-			shift += 7
-		}
+		fields[index], field, index, shift = field, 0, index+1, 0
 	}
+	clear(fields[index:])
 }
 
 var hashSeed = maphash.MakeSeed()
@@ -116,9 +117,15 @@ func (t *Table) LocateRow(key string) []byte {
 
 // Put sets the fields of key, of which there are at most MaxFieldCount. It copies key.
 func (t *Table) Put(key string, fields ...uint64) {
+	row, _ := t.Get(key)
+	t.Replace(key, row, fields...)
+}
+
+// Replace is Put without a second lookup. row is the result of Get for key, since which the table must not have changed.
+func (t *Table) Replace(key string, row Row, fields ...uint64) {
 	var buffer [MaxFieldCount * binary.MaxVarintLen64]byte
 	encoded := buffer[:encodeFields(buffer[:], fields)]
-	if row, found := t.Get(key); found {
+	if row != nil {
 		if len(encoded) <= len(row) {
 			clear(row[copy(row, encoded):])
 			return
