@@ -135,6 +135,10 @@ var ownerLogMutations = []mutation{
 		forceTrue("protocol/ownerlog", "entry.version.Compare(flushed) <= 0"),
 	},
 	{
+		"L4 a late batch commits the next key of a reused record", "commit.TestLateBatchDoesNotCommitNextKeyOfReusedRecord",
+		forceFalse("protocol/ownerlog#commitBatch", "write.isReleased()"),
+	},
+	{
 		"L4 a flush follows a higher version", "simulator.TestRaceFlushFollowsDirectDelete",
 		forceFalse("protocol/commit", "order < 0"),
 	},
