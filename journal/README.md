@@ -46,6 +46,7 @@ Decisions are in `design/`, series of measurements in `measurements/`, and bugs 
 - [How holders and subscribers are informed](design/notices.md): N1 to N8
 - [An isolated node fails, and a cursor reports its gaps](design/isolation.md): N9, N10
 - [Event delivery follows acknowledgements](design/event-delivery.md): N4, N11, N12
+- [Shares of wills and expiries](design/expiry-shares.md): H28
 - [Finding the key or the disk at fault](design/diagnosis.md)
 - [One set of changes, and a queue in the record](design/changes-and-queues.md)
 - [What outlasts a deletion, and full queues](design/queue-numbering.md): Q1 to Q4

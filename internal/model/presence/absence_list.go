@@ -140,5 +140,6 @@ func (t *Timeline) WithAbsences(list AbsenceList) *Timeline {
 		maps.DeleteFunc(acquirability.recoveredAt, func(_ clustermap.PartitionID, start int64) bool { return start == Never })
 	}
 	updated.revision++
+	updated.backdatedRevision = updated.revision
 	return &updated
 }

@@ -42,6 +42,8 @@ type Timeline struct {
 	acquirability availability
 	blockedLogs   []clustermap.LogID
 	revision      uint64
+	// backdatedRevision is the last revision that may have added a start before the previous grant.
+	backdatedRevision uint64
 }
 
 // NewTimeline returns the timeline of a process that has no map. More than maxGap
@@ -91,7 +93,18 @@ func (t *Timeline) WithGrant(grant Grant) *Timeline {
 	if hasNewAbsence || hasNewAvailability || hasNewAcquirability {
 		updated.revision++
 	}
+	if t.IsOutdated(grant.Time) || updated.acquirability.clusterSince != t.acquirability.clusterSince {
+		updated.backdatedRevision = updated.revision
+	}
 	return &updated
+}
+
+// GetEarliestNewStart returns a lower bound of the results of GetAbsentSince that have fallen since previous.
+func (t *Timeline) GetEarliestNewStart(previous *Timeline) int64 {
+	if t.backdatedRevision > previous.revision {
+		return 0
+	}
+	return min(previous.confirmedAt, t.confirmedAt)
 }
 
 // GetRevision returns a number that rises whenever a result of GetAbsentSince falls.

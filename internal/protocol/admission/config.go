@@ -22,6 +22,8 @@ const (
 	// Forwards are the other requests for records that are elsewhere.
 	Forwards
 	Locates
+	// Expiries are the hints of the node's voter, from the lookup to the commit.
+	Expiries
 	// Sweeps and Hints are the node's own calls, from their start to their end. They
 	// never wait here, and each of their stages needs a slot like a caller's.
 	Sweeps
@@ -59,6 +61,7 @@ var policies = [classCount]policy{
 	Acquires: {roundTripCount: 4},
 	Forwards: {roundTripCount: 4},
 	Locates:  {roundTripCount: 1},
+	Expiries: {roundTripCount: 4},
 	Hints:    {roundTripCount: 1},
 }
 

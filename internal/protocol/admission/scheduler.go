@@ -57,6 +57,9 @@ func (s *Scheduler) SetMemberCount(memberCount int) {
 	}
 }
 
+// SetLimit replaces the entry of class in Config.Limits.
+func (s *Scheduler) SetLimit(class Class, limit int) { s.classes[class].limit = limit }
+
 // CountFreeSlots returns how much new work of class may start without waiting.
 func (s *Scheduler) CountFreeSlots(class Class) int {
 	switch c := &s.classes[class]; {
@@ -193,7 +196,7 @@ func (s *Scheduler) ResetBackOff() {
 
 // ReleaseSlots frees the slots of the work for the partitions that match. That work continues.
 func (s *Scheduler) ReleaseSlots(matches func(clustermap.PartitionID) bool) {
-	for _, class := range [...]Class{Commits, Writes, Loads, Resumes, Acquires, Forwards} {
+	for _, class := range [...]Class{Commits, Writes, Loads, Resumes, Acquires, Forwards, Expiries} {
 		sentinel := &s.classes[class].sentinel
 		for held := sentinel.newer; held != sentinel; {
 			if held = held.newer; matches(held.older.Partition) {

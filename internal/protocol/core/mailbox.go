@@ -1,9 +1,6 @@
 package core
 
-import (
-	"slices"
-	"sync"
-)
+import "sync"
 
 // mailbox passes items to a layer whose mutex the sender must not take.
 type mailbox[T any] struct {
@@ -23,18 +20,11 @@ func (m *mailbox[T]) put(item T) bool {
 	return hasCapacity
 }
 
-// takeMatching removes and returns the first count items that match. matches must take no lock.
-func (m *mailbox[T]) takeMatching(count int, matches func(T) bool) (taken []T) {
+// setLimit changes how many items the mailbox accepts. It drops none.
+func (m *mailbox[T]) setLimit(limit int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.items = slices.DeleteFunc(m.items, func(item T) bool {
-		isTaken := len(taken) < count && matches(item)
-		if isTaken {
-			taken = append(taken, item)
-		}
-		return isTaken
-	})
-	return taken
+	m.limit = limit
 }
 
 // takeAll empties the mailbox and returns its items in order.

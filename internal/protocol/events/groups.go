@@ -14,9 +14,20 @@ import (
 // group has the events whose longest prefix, among those of all known subscribers, is the same.
 // Each subscriber may therefore take all of them or none, and they wait for no other group (N13).
 type group struct {
-	prefix   string
+	prefix string
+	// cohorts take turns, from nextIndex on. None is empty.
+	cohorts   []*cohort
+	nextIndex int
+	strays    []strayEvent
+}
+
+// maxCohorts bounds the cohorts of a group. Further events share that with the id 0.
+const maxCohorts = 64
+
+// cohort has the events with one cause, such as the wills of a crashed node. Its backlog delays no other's (H28).
+type cohort struct {
+	id       int64
 	schedule deliveryHeap
-	strays   []strayEvent
 }
 
 // strayEvent belongs to a record that is elsewhere. It is sent at most once, and not
@@ -26,17 +37,50 @@ type strayEvent struct {
 	expiresAt time.Duration
 }
 
-// findDue returns the delivery that has been due for longest, or nil.
+// findDue returns the delivery that has been due for longest in the next cohort that has one, or nil.
 func (g *group) findDue(now time.Duration) *Delivery {
-	if len(g.schedule) == 0 || g.schedule[0].dueAt > now {
-		return nil
+	for range g.cohorts {
+		g.nextIndex %= len(g.cohorts)
+		if first := g.cohorts[g.nextIndex].schedule[0]; first.dueAt <= now {
+			return first
+		}
+		g.nextIndex++
 	}
-	return g.schedule[0]
+	return nil
 }
 
 func (g *group) scheduleDelivery(d *Delivery) {
-	d.group = g
-	heap.Push(&g.schedule, d)
+	d.group, d.cohort = g, g.getCohort(d.cohortID)
+	heap.Push(&d.cohort.schedule, d)
+}
+
+// getCohort creates the cohort if there is none.
+func (g *group) getCohort(id int64) *cohort {
+	if index := slices.IndexFunc(g.cohorts, func(c *cohort) bool { return c.id == id }); index >= 0 {
+		return g.cohorts[index]
+	}
+	if id != 0 && len(g.cohorts) >= maxCohorts {
+		return g.getCohort(0)
+	}
+	g.cohorts = append(g.cohorts, &cohort{id: id})
+	return g.cohorts[len(g.cohorts)-1]
+}
+
+func (g *group) removeDelivery(d *Delivery) {
+	if heap.Remove(&d.cohort.schedule, d.heapIndex); len(d.cohort.schedule) == 0 {
+		g.cohorts = slices.DeleteFunc(g.cohorts, func(c *cohort) bool { return c == d.cohort })
+	}
+}
+
+// visitDeliveries iterates over the committed events of g.
+func (g *group) visitDeliveries(yield func(*Delivery) bool) {
+	for _, c := range g.cohorts {
+		for _, d := range c.schedule {
+			if !yield(d) {
+				return
+			}
+		}
+	}
 }
 
 // takeStray frees the event's data, because a caller of RemoveRecord may keep the delivery.
@@ -69,8 +113,8 @@ func (o *outbox) addGroups(scope clientapi.KeyScope) {
 		}
 		o.groups = append(o.groups, &group{prefix: prefix})
 		former := *parent
-		parent.schedule, parent.strays = nil, nil
-		for _, d := range former.schedule {
+		parent.cohorts, parent.strays = nil, nil
+		for d := range former.visitDeliveries {
 			o.findGroup(d.event.Key).scheduleDelivery(d)
 		}
 		for _, stray := range former.strays {

@@ -62,7 +62,7 @@ func (m *testMember) subscribe(capacity int, prefixes ...string) *testSink {
 func (m *testMember) addEvents(prefix string, count int) (keys []string) {
 	for index := range count {
 		key := prefix + strconv.Itoa(index)
-		m.AddEvent(clientapi.Event{Key: key}, m.cluster.now)
+		m.AddEvent(clientapi.Event{Key: key}, 0, m.cluster.now)
 		m.MarkCommitted(key)
 		keys = append(keys, key)
 	}
@@ -115,4 +115,20 @@ func TestBacklogOfOneScopeDelaysNoOther(t *testing.T) {
 		require.ElementsMatch(t, backlog, append(others.keys, full.keys...))
 		require.Equal(t, Stats{Pending: len(backlog) + len(expected), Created: uint64(len(backlog) + len(expected))}, owner.GetStats(c.now))
 	}
+}
+
+func TestBacklogOfEventsDelaysNoOtherCohort(t *testing.T) {
+	c := newTestCluster()
+	owner := c.members[1]
+	owner.addEvents("backlog", 4*MaxBatchLength)
+	c.now += time.Second
+	owner.AddEvent(clientapi.Event{Key: "unrelated"}, 1, c.now)
+	owner.MarkCommitted("unrelated")
+	sink := &testSink{capacity: MaxBatchLength}
+	owner.sinks[0].Sink = sink
+
+	owner.Tick(c.now)
+
+	require.Len(t, sink.keys, MaxBatchLength)
+	require.Contains(t, sink.keys, "unrelated")
 }

@@ -16,8 +16,10 @@ type Delivery struct {
 	dueAt, firstDueAt time.Duration
 	// recipient is the subscriber whose acknowledgement is awaited, or zero.
 	recipient subscriberID
-	// group is nil until the event has committed. Its schedule then has the delivery at heapIndex.
+	// group is nil until the event has committed. The schedule of cohort then has the delivery at heapIndex.
 	group     *group
+	cohort    *cohort
+	cohortID  int64
 	heapIndex int
 }
 
@@ -39,8 +41,8 @@ func (o *outbox) find(key string, id clientapi.EventID) *Delivery {
 }
 
 // add holds event back until the next markCommitted of its key.
-func (o *outbox) add(event clientapi.Event, dueAt time.Duration) {
-	o.byKey[event.Key] = append(o.byKey[event.Key], &Delivery{event: event, dueAt: dueAt, firstDueAt: dueAt})
+func (o *outbox) add(event clientapi.Event, cohortID int64, dueAt time.Duration) {
+	o.byKey[event.Key] = append(o.byKey[event.Key], &Delivery{event: event, cohortID: cohortID, dueAt: dueAt, firstDueAt: dueAt})
 }
 
 func (o *outbox) markCommitted(key string) {
@@ -53,7 +55,7 @@ func (o *outbox) markCommitted(key string) {
 
 func (o *outbox) remove(d *Delivery) {
 	if d.group != nil {
-		heap.Remove(&d.group.schedule, d.heapIndex)
+		d.group.removeDelivery(d)
 	}
 	key := d.event.Key
 	if o.byKey[key] = slices.DeleteFunc(o.byKey[key], func(other *Delivery) bool { return other == d }); len(o.byKey[key]) == 0 {
@@ -63,7 +65,7 @@ func (o *outbox) remove(d *Delivery) {
 
 func (o *outbox) markSent(d *Delivery, recipient subscriberID, repeatAt time.Duration) {
 	d.recipient, d.dueAt = recipient, repeatAt
-	heap.Fix(&d.group.schedule, d.heapIndex)
+	heap.Fix(&d.cohort.schedule, d.heapIndex)
 }
 
 // deliveryHeap implements heap.Interface.

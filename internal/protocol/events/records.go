@@ -9,19 +9,19 @@ import (
 
 // This file follows the events that the node's records store.
 
-// AddEvent holds a new event back until the next MarkCommitted of its key.
-func (r *Router) AddEvent(event clientapi.Event, now time.Duration) {
+// AddEvent holds a new event back until the next MarkCommitted of its key. Events with one cause have the same cohortID.
+func (r *Router) AddEvent(event clientapi.Event, cohortID int64, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.stats.Created++
-	r.outbox.add(event, now)
+	r.outbox.add(event, cohortID, now)
 }
 
 // AdoptEvent is AddEvent for the event of a former owner, which is due at dueAt.
 func (r *Router) AdoptEvent(event clientapi.Event, dueAt time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.outbox.add(event, dueAt)
+	r.outbox.add(event, 0, dueAt)
 }
 
 // HasEvent reports whether the event has been added or adopted, and is still pending.

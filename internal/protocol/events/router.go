@@ -234,6 +234,7 @@ func (r *Router) takeDueEvent(g *group, recipient subscriberID) clientapi.Event 
 		r.stats.Repeated++
 	}
 	r.outbox.markSent(d, recipient, r.now+r.config.RepeatInterval)
+	g.nextIndex++
 	return d.event
 }
 
@@ -293,9 +294,8 @@ func (r *Router) GetStats(now time.Duration) Stats {
 	defer r.mutex.Unlock()
 	stats := r.stats
 	for _, g := range r.outbox.groups {
-		stats.Pending += len(g.schedule)
-		for _, d := range g.schedule {
-			if now-d.firstDueAt > r.config.RepeatInterval {
+		for d := range g.visitDeliveries {
+			if stats.Pending++; now-d.firstDueAt > r.config.RepeatInterval {
 				stats.Overdue++
 			}
 		}

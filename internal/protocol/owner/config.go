@@ -77,7 +77,7 @@ type Config struct {
 	EventRetryInterval time.Duration
 	EventRetention     time.Duration
 	// MaxSweepResumes bounds the resumes in flight that no client waits for, and
-	// MaxHints the hints and detachments (H18).
+	// MaxHints the shard's own hints and detachments (H18), and likewise the hints of its voter (H28).
 	MaxSweepResumes int
 	MaxHints        int
 	// MaxReclaimedKeys bounds the keys for which a shard awaits the answers to its reclaims (H27). With 0 it sends none.

@@ -124,7 +124,7 @@ func (shard *Shard) startEventHints() {
 			shard.sessions.queueEventHint(hint.key, hint.deliveries)
 			continue
 		}
-		shard.startHint(&Request{Key: hint.key, Payload: &Execute{}}, func(err error) {
+		shard.hints.startHint(&Request{Key: hint.key, Payload: &Execute{}}, func(err error) {
 			if err != nil {
 				shard.sessions.queueEventHint(hint.key, hint.deliveries)
 			}

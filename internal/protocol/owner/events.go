@@ -32,7 +32,8 @@ func (s *sessionEditor) addEvent(p *pipeline, id clientapi.EventID, data string)
 	if dropped, hasDropped := p.latest.getEvents().Add(added); hasDropped {
 		s.router.RecordDrop(p.entry.key, dropped)
 	}
-	s.router.AddEvent(clientapi.Event{Key: p.entry.key, ID: id, Data: data}, s.now.Monotonic)
+	// The tokens of a crashed process share their deadline.
+	s.router.AddEvent(clientapi.Event{Key: p.entry.key, ID: id, Data: data}, p.latest.getToken().GraceDeadline, s.now.Monotonic)
 	s.storeEvents(p)
 }
 

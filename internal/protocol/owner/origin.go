@@ -161,6 +161,8 @@ func (r *Request) getLookupClass() admission.Class {
 		return admission.Resumes
 	case r.GetAction() == clientapi.Acquire:
 		return admission.Acquires
+	case r.isExpiryHint:
+		return admission.Expiries
 	}
 	return admission.Forwards
 }

@@ -40,6 +40,8 @@ type Request struct {
 	ticket *Ticket
 	// isInternal marks the shard's own requests, which end with it.
 	isInternal bool
+	// isExpiryHint marks those that run in the window of expiries (H28).
+	isExpiryHint bool
 }
 
 // GetAction returns how the request is routed.

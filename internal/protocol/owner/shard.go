@@ -77,6 +77,7 @@ type Shard struct {
 	locator   locator
 	admitter  admitter
 	scheduler *admission.Scheduler
+	hints     hinter
 
 	// Handles.
 	handles       handleTable
@@ -149,13 +150,14 @@ func (shard *Shard) connectParts(router *events.Router) {
 		timers: eventTimers{dueAt: map[string]int64{}, isHintQueued: map[string]bool{}}, stalls: stallTable{shardState: node},
 	}
 	shard.steps = stepRunner{shardState: node, memory: shard.memory, work: &shard.work, sessions: &shard.sessions}
-	shard.sweeper = sweeper{shardState: node, steps: &shard.steps, entries: &shard.entries, memory: shard.memory, replicator: shard.replicator, reporter: shard.reporter, sessions: &shard.sessions, owner: shard}
+	shard.sweeper = sweeper{shardState: node, steps: &shard.steps, entries: &shard.entries, memory: shard.memory, replicator: shard.replicator, reporter: shard.reporter, sessions: &shard.sessions, hints: &shard.hints, owner: shard}
 	shard.rewrites = rewriter{shardState: node, entries: &shard.entries, pipelines: &shard.pipelines, replicator: shard.replicator, owner: shard}
 	shard.tasks = taskTable{shardState: node, locates: map[uint64]*task{}, process: shard.process, stalls: &shard.sessions.stalls}
 	shard.tasks.acquireSum.total, shard.tasks.otherSum.total = &node.shared.pendingAcquireBytes, &node.shared.pendingOtherBytes
 	shard.admitter = admitter{shardState: node, scheduler: shard.scheduler, replicator: shard.replicator, entries: &shard.entries, unverified: &shard.process.unverified}
 	shard.locator = locator{shardState: node, tasks: &shard.tasks, scheduler: shard.scheduler, replicator: shard.replicator, verifiedMembers: map[clustermap.Incarnation]bool{}}
 	shard.origins = originTable{shardState: node, tasks: &shard.tasks, admitter: &shard.admitter, memory: shard.memory, handles: &shard.handles, owner: shard, byKey: map[string]*origin{}}
+	shard.hints = hinter{shardState: node, tasks: &shard.tasks, origins: &shard.origins, admitter: &shard.admitter, owner: shard}
 	shard.intake = intake{
 		shardState: node, tasks: &shard.tasks, admitter: &shard.admitter, origins: &shard.origins,
 		byKey: map[string]*waitingKey{}, unorderedAcquires: map[string]*waitingKey{},

@@ -77,7 +77,7 @@ func (s *sweeper) scheduleResultHint(e *entry) {
 	hints.queue = append(hints.queue, resultHint{e.key, s.now.Monotonic + logConfig.RetryWindow + logConfig.GetRepeatPeriod()})
 }
 
-// startResultHints leaves half of the slots to wills and expiries. The write-back of each load drops the expired results.
+// startResultHints leaves half of the slots to the other hints. The write-back of each load drops the expired results.
 func (s *sweeper) startResultHints() {
 	hints := &s.resultHints
 	for len(hints.queue) > 0 && hints.queue[0].dueAt <= s.now.Monotonic && s.owner.CountFreeHintSlots() > s.config.MaxHints/2 {
@@ -85,6 +85,6 @@ func (s *sweeper) startResultHints() {
 		if delete(hints.keys, key); len(hints.queue) == 0 {
 			*hints = resultHints{}
 		}
-		s.owner.ExpireRecord(key)
+		s.hints.startResultHint(key)
 	}
 }

@@ -17,6 +17,7 @@ type sweeper struct {
 	replicator Replicator
 	reporter   *home.Reporter
 	sessions   *sessionEditor
+	hints      *hinter
 	owner      sweptOwner
 
 	lastRunAt   time.Duration
@@ -28,7 +29,6 @@ type sweeper struct {
 type sweptOwner interface {
 	releaseEntry(*entry) lookup.Claim
 	CountFreeHintSlots() int
-	ExpireRecord(key string)
 	dropExpiredResults(*entry)
 	hasEventTimer(key string) bool
 }

@@ -16,6 +16,7 @@ func newScheduler(shard *Shard) *admission.Scheduler {
 			admission.Acquires:    config.MaxLookups,
 			admission.Forwards:    config.MaxLookups,
 			admission.Locates:     config.MaxLookups,
+			admission.Expiries:    config.MaxHints,
 			admission.Sweeps:      config.MaxSweepResumes,
 			admission.Hints:       config.MaxHints,
 		},
@@ -44,6 +45,8 @@ func (shard *Shard) startWork(work admission.Work, class admission.Class) {
 		shard.startCommit(work)
 	case *waitingKey:
 		shard.intake.start(work)
+	case *waitingHint:
+		shard.hints.startExpiryHint(work)
 	case *locateAttempt:
 		if shard.admitter.skipLateTask(work.task, class) {
 			work.slot.Release()

@@ -322,7 +322,7 @@ func (v *Voter) handleFetchReply(from clustermap.Incarnation, reply *FetchReply)
 			}
 		} else if v.needsCopy(task, fetched) {
 			v.putCopy(task.partition, entry.Key, entry.Copy)
-			v.trackExpiry(task.partition, entry.Copy.Header)
+			v.expiry.trackExpiry(task.partition, entry.Key, entry.Copy.Header)
 			v.trackStoredCopy(task.partition, entry.Key)
 			v.partitions[task.partition].recentChanges.add(entry.Key, entry.Copy.Time)
 			v.unsettled.recordSequence(task.partition, entry.Key, entry.Copy.Version.Sequence, !found)

@@ -127,7 +127,7 @@ func (v *Voter) eraseStaleData(partition clustermap.PartitionID) {
 	v.store.RemoveAll(uint32(partition))
 	v.store.SetSyncMark(uint32(partition), v.clusterMap.Partitions[partition].ConfigNumber|erasedFlag)
 	state.isStale = false
-	state.lowerCheckTime(0)
+	state.expiry.lowerCheckTime(0)
 }
 
 // reportEmptyDisk tells the leader if readers of partition count on this node's disk in vain (R8).

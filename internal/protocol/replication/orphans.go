@@ -205,17 +205,18 @@ func (v *Voter) recordUnconfirmedCopies(partition clustermap.PartitionID) (cost 
 	return cost
 }
 
-// hintAtOrphans takes the orphans in turn, and forgets those that a write has replaced. A new one waits behind the repeats.
-func (v *Voter) hintAtOrphans(now time.Duration) {
+// queueOrphanHints takes the orphans in turn, and forgets those that a write has replaced. A new one waits behind the repeats.
+func (v *Voter) queueOrphanHints(now time.Duration) {
+	id := cohortID{class: orphanClass}
 	for range v.config.MaxExpiryHintsPerTick {
-		if len(v.orphans) == 0 || v.orphans[0].nextHintAt > now {
+		if len(v.orphans) == 0 || v.orphans[0].nextHintAt > now || v.expiry.queue.findFullCohort(id) != nil {
 			return
 		}
 		next := v.orphans[0]
 		header, _ := v.store.GetHeader(uint32(v.clusterMap.HashKey(next.Key)), next.Key)
 		isStored := header.Version == next.Version
-		if isStored && !v.host.ExpireRecord(next.Key) {
-			return
+		if isStored {
+			v.expiry.queue.addKey(id, next.Key)
 		}
 		v.orphans = v.orphans[1:]
 		if next.hintCount++; isStored && next.hintCount < hintsPerOrphan {

@@ -96,7 +96,7 @@ func (v *Voter) storeWrite(from clustermap.Incarnation, partition clustermap.Par
 		v.host.Send(from, wire.DataLane, &BaseMissing{ConfigNumber: message.ConfigNumber, KeyVersion: refused})
 		return false
 	}
-	v.trackExpiry(partition, message.Copy.Header)
+	v.expiry.trackExpiry(partition, message.Key, message.Copy.Header)
 	v.trackStoredCopy(partition, message.Key)
 	v.partitions[partition].recentChanges.add(message.Key, message.Copy.Time)
 	return true

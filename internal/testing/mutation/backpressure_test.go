@@ -152,7 +152,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B12 hints ignore waiting acquires", "owner.TestWaitingAcquiresSlowHints",
-		forceFalse("protocol/owner", "shard.scheduler.CountWaiting(admission.Acquires)+shard.scheduler.CountWaiting(admission.Loads) > 0"),
+		forceFalse("protocol/owner", "a.scheduler.CountWaiting(admission.Acquires)+a.scheduler.CountWaiting(admission.Loads) > 0"),
 	},
 	{
 		"B13 an accept loop never waits", "node.TestWaitForCapacityWaitsOnlyWhileAcquiresAreQueued",

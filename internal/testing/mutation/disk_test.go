@@ -76,7 +76,7 @@ var diskMutations = []mutation{
 	},
 	{
 		"H12 a key beyond the upcoming ones gets no hint", "replication.TestSteadyExpiriesDoNotVisitAllRecordsInEachRound",
-		skipStatement("protocol/replication", "state.unlistedCheckAt = min(state.unlistedCheckAt, checkAt)"),
+		replaceText("protocol/replication", "s.unlistedCheckAt = min(s.unlistedCheckAt, checkAt)", "_ = checkAt"),
 	},
 	{
 		"S2 a voter stores the write of another shard", "replication.TestVoterIgnoresPartitionOfAnotherShard",

@@ -156,11 +156,11 @@ var handleMutations = []mutation{
 	},
 	{
 		"H12 only the first voter hints", "replication.TestOtherVotersHintIfFirstMissedWrite",
-		replaceText("protocol/replication", "return v.convertRounds(fallbackDelayRounds)", "return presence.Never"),
+		replaceText("protocol/replication", "return s.voter.convertRounds(fallbackDelayRounds)", "return presence.Never"),
 	},
 	{
 		"H12 no voter hints at a tombstone", "replication.TestTombstoneWithHolderIsHintedAndNotPurged simulator.TestSessionsOfAbsentNodeExpire",
-		replaceText("protocol/replication", "checkAt := v.getDetachTime", "if header.Tombstone { return presence.Never }; checkAt := v.getDetachTime"),
+		replaceText("protocol/replication", "checkAt := s.getDetachTime", "if header.Tombstone { return presence.Never }; checkAt := s.getDetachTime"),
 	},
 	{
 		"H13 a tombstone with a token is purged", "replication.TestTombstoneWithHolderIsHintedAndNotPurged",

@@ -57,6 +57,7 @@ var allMutations = slices.Concat(
 	queueMutations,
 	readBarrierMutations,
 	reclaimMutations,
+	hintMutations,
 	recoveryMutations,
 	replicaSetMutations,
 	replicationMutations,

@@ -1,44 +1,14 @@
 package simulator
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
-
-// The window of hints is narrow, so that a few records stand for a million.
-func TestMassExpiryDoesNotDelayWill(t *testing.T) {
-	skipLongSchedule(t)
-	const keyCount, timeToLive = 1200, 8 * time.Second
-	chosen := newStaticSettings(4)
-	chosen.skipsRules, chosen.partitionCount, chosen.config.Ownership.MaxHints = true, 16, 1
-	chosen.config.Ownership.GracePeriod = 4 * chosen.leaseDuration
-	runOnHealthyCluster(t, chosen, func(s *script) {
-		expiresAt := s.now + timeToLive
-		for index := range keyCount {
-			s.execute(s.nodes[0].process, &operation{key: fmt.Sprint(index), action: actionSetExpiring, timeToLive: expiresAt - s.now})
-		}
-		// The restart leaves the records without owners.
-		s.cutPower(s.nodes...)
-		s.startNodes()
-		s.awaitHealth()
-		require.Less(t, s.now, expiresAt)
-		s.runFor(expiresAt - s.now)
-		key := s.findKeyWhere(func(partition *clustermap.Partition) bool {
-			return partition == s.invariants.newest.Partitions[chosen.partitionCount-1]
-		})
-		lost, lostAt := s.loseHolder(s.listOthers()[0], key, true), s.now
-
-		s.await("the will", func() bool { return s.history.reportedAt[lost] != 0 })
-		knownissue.ExpectFailure(t, "K1554", func(t knownissue.T) { require.Less(t, s.now-lostAt, 2*chosen.config.Ownership.GracePeriod) })
-	})
-}
 
 func TestSlowOwnerIsNotExpelledInLoop(t *testing.T) {
 	skipLongSchedule(t)
