@@ -1,6 +1,6 @@
 // Package keytable is a hash table from a string to a few integers, for state
-// that a node keeps about every record. It has no pointers for the garbage
-// collector to follow, and takes about a third of the memory of a Go map.
+// that a node keeps about every record. Its rows have no pointers for the garbage
+// collector to follow, and it takes about a third of the memory of a Go map.
 package keytable
 
 import (
@@ -12,7 +12,7 @@ import (
 	"unsafe"
 )
 
-// Rows are consecutive in one array, and each is a multiple of rowAlignment.
+// Rows are consecutive in a block, and each is a multiple of rowAlignment.
 //
 //	+------------+-----+----------+----------------------+
 //	| key length | key | capacity | fields, then padding |
@@ -26,20 +26,32 @@ const (
 	deletedBit   = 0x80
 )
 
+// A table grows by extensions, which are blocks of an eighth of its first one. So it copies its rows
+// only once for each doubling, and leaves little space unused. A smaller table is copied for each eighth.
+const (
+	maxExtensionCount = 8
+	minExtendedBytes  = 4 << 10
+	// maxGrowthFactor covers the extensions with the allocator's rounding.
+	maxGrowthFactor = 3
+)
+
 // MaxFieldCount is the number of fields that always fit in a row.
 const MaxFieldCount = (deletedBit - rowAlignment) / binary.MaxVarintLen64
 
-// Table maps keys to fields, in at most 16 GiB. The zero value is an empty
+// Table maps keys to fields, in at most 5 GiB. The zero value is an empty
 // table. It is not safe for concurrent use.
 type Table struct {
 	// slots is probed linearly, and its length is a power of two. A slot is 0,
 	// or one more than the offset of a row in units of rowAlignment. The bits that
 	// no offset needs are from the key's hash, so a probe seldom reads another row.
 	slots []uint32
-	// The bytes of a key in rows never change, so strings may alias them.
-	rows         []byte
-	keyCount     int
-	deletedBytes int
+	// rows is the first block. The bytes of a key in a block never change, so strings may alias them.
+	rows []byte
+	// extensions may be nil. Those that exist have equal capacities, and their offsets follow the capacity of rows.
+	extensions *[maxExtensionCount][]byte
+	keyCount   uint32
+	// deletedSize is in units of rowAlignment.
+	deletedSize uint32
 }
 
 // Row is the encoded fields of one key. It is valid until the table changes.
@@ -65,10 +77,15 @@ func (r Row) Decode(fields []uint64) {
 var hashSeed = maphash.MakeSeed()
 
 // Len returns the number of keys.
-func (t *Table) Len() int { return t.keyCount }
+func (t *Table) Len() int { return int(t.keyCount) }
 
 // CountRowBytes returns the size of the rows, for Grow.
-func (t *Table) CountRowBytes() int { return len(t.rows) - t.deletedBytes }
+func (t *Table) CountRowBytes() (byteCount int) {
+	for _, block := range t.listBlocks() {
+		byteCount += len(block)
+	}
+	return byteCount - t.countDeletedBytes()
+}
 
 // Grow makes space for keyCount more keys, whose rows have rowBytes.
 func (t *Table) Grow(keyCount, rowBytes int) {
@@ -147,11 +164,11 @@ func (t *Table) Delete(key string) {
 	_, _, size := parseRow(t.getRowsFrom(slot))
 	tail[0] |= deletedBit
 	t.keyCount--
-	t.deletedBytes += size
+	t.deletedSize += uint32(size / rowAlignment)
 	t.clearSlot(slot)
 	if t.keyCount == 0 {
 		*t = Table{}
-	} else if t.deletedBytes > len(t.rows)/2 {
+	} else if t.countDeletedBytes() > len(t.rows)/2 {
 		t.rebuild(0, 0)
 	}
 }
@@ -160,12 +177,14 @@ func (t *Table) Delete(key string) {
 // may delete the current key. A key that it keeps pins the table's present memory.
 func (t *Table) All() iter.Seq2[string, Row] {
 	return func(yield func(string, Row) bool) {
-		for rest := t.rows; len(rest) > 0; {
-			key, tail, size := parseRow(rest)
-			if tail[0]&deletedBit == 0 && !yield(key, tail[1:]) {
-				return
+		for _, rest := range t.listBlocks() {
+			for len(rest) > 0 {
+				key, tail, size := parseRow(rest)
+				if tail[0]&deletedBit == 0 && !yield(key, tail[1:]) {
+					return
+				}
+				rest = rest[size:]
 			}
-			rest = rest[size:]
 		}
 	}
 }
@@ -189,10 +208,27 @@ func parseRow(rows []byte) (key string, tail []byte, size int) {
 	return unsafe.String(&rows[keyStart], keyLength), rows[keyEnd:size], size
 }
 
-func (t *Table) getOffsetMask() uint32 { return 1<<bits.Len(uint(cap(t.rows)/rowAlignment)) - 1 }
+func (t *Table) listBlocks() (blocks [1 + maxExtensionCount][]byte) {
+	if blocks[0] = t.rows; t.extensions != nil {
+		copy(blocks[1:], t.extensions[:])
+	}
+	return blocks
+}
+
+func (t *Table) countDeletedBytes() int { return int(t.deletedSize) * rowAlignment }
+
+func (t *Table) getOffsetMask() uint32 {
+	return 1<<bits.Len(uint(cap(t.rows)/rowAlignment*maxGrowthFactor)) - 1
+}
 
 func (t *Table) getRowsFrom(slot int) []byte {
-	return t.rows[int(t.slots[slot]&t.getOffsetMask()-1)*rowAlignment:]
+	offset := int(t.slots[slot]&t.getOffsetMask()-1) * rowAlignment
+	if offset < cap(t.rows) {
+		return t.rows[offset:]
+	}
+	offset -= cap(t.rows)
+	extensionBytes := cap(t.extensions[0])
+	return t.extensions[offset/extensionBytes][offset%extensionBytes:]
 }
 
 // hashKey returns the first slot to probe, and the bits of the hash that a slot holds.
@@ -242,29 +278,52 @@ func (t *Table) appendRow(key string, encoded []byte) {
 	keyLength := binary.AppendUvarint(buffer[:0], uint64(len(key)))
 	fieldsStart := len(keyLength) + len(key) + 1
 	size := (fieldsStart + len(encoded) + rowAlignment - 1) / rowAlignment * rowAlignment
-	if len(t.rows)+size > cap(t.rows) || t.keyCount >= len(t.slots)*3/4 {
-		t.rebuild(0, size)
-	}
-	offset := len(t.rows)
-	t.rows = append(append(t.rows, keyLength...), key...)
-	t.rows = append(append(t.rows, byte(size-fieldsStart)), encoded...)
-	t.rows = append(t.rows, make([]byte, offset+size-len(t.rows))...)
-	t.fillSlot(key, offset)
+	block, blockOffset := t.reserveRow(size)
+	rows := append(append(*block, keyLength...), key...)
+	rows = append(append(rows, byte(size-fieldsStart)), encoded...)
+	t.fillSlot(key, blockOffset+len(*block))
+	*block = rows[:len(*block)+size] // The padding is zeros, since no block is reused.
 	t.keyCount++
 }
 
-// rebuild moves the live rows to new arrays, with space for one more row, or else extraKeyCount,
+// reserveRow returns the last block, which then has space for size bytes, and the offset of its start.
+func (t *Table) reserveRow(size int) (block *[]byte, blockOffset int) {
+	block, extensionCount := &t.rows, 0
+	for ; t.extensions != nil && extensionCount < maxExtensionCount && t.extensions[extensionCount] != nil; extensionCount++ {
+		block, blockOffset = &t.extensions[extensionCount], blockOffset+cap(*block)
+	}
+	hasFreeSlot, extensionBytes := t.Len() < len(t.slots)*3/4, cap(t.rows)/8
+	if hasFreeSlot && len(*block)+size <= cap(*block) {
+		return block, blockOffset
+	}
+	if !hasFreeSlot || cap(t.rows) < minExtendedBytes || extensionCount == maxExtensionCount || size > extensionBytes/8 || t.countDeletedBytes() > extensionBytes {
+		t.rebuild(0, size)
+		return &t.rows, 0
+	}
+	if t.extensions == nil {
+		t.extensions = new([maxExtensionCount][]byte)
+	}
+	t.extensions[extensionCount] = allocateBlock(extensionBytes)
+	return &t.extensions[extensionCount], blockOffset + cap(*block)
+}
+
+// allocateBlock includes the allocator's rounding in the capacity, which is a multiple of rowAlignment.
+func allocateBlock(minBytes int) []byte { return slices.Grow([]byte(nil), minBytes) }
+
+// rebuild moves the live rows to one new block, with space for one more row, or else extraKeyCount,
 // of extraBytes. The rows can then grow by an eighth, where append would waste more.
 func (t *Table) rebuild(extraKeyCount, extraBytes int) {
-	rest, liveBytes := t.rows, len(t.rows)-t.deletedBytes
-	t.rows, t.deletedBytes = slices.Grow([]byte(nil), liveBytes+liveBytes/8+extraBytes), 0
-	t.slots = make([]uint32, 1<<bits.Len(uint((t.keyCount+extraKeyCount)*4/3+4)))
-	for len(rest) > 0 {
-		key, tail, size := parseRow(rest)
-		if tail[0]&deletedBit == 0 {
-			t.fillSlot(key, len(t.rows))
-			t.rows = append(t.rows, rest[:size]...)
+	blocks, liveBytes := t.listBlocks(), t.CountRowBytes()
+	t.rows, t.extensions, t.deletedSize = allocateBlock(liveBytes+liveBytes/8+extraBytes), nil, 0
+	t.slots = make([]uint32, 1<<bits.Len(uint((t.Len()+extraKeyCount)*4/3+4)))
+	for _, rest := range blocks {
+		for len(rest) > 0 {
+			key, tail, size := parseRow(rest)
+			if tail[0]&deletedBit == 0 {
+				t.fillSlot(key, len(t.rows))
+				t.rows = append(t.rows, rest[:size]...)
+			}
+			rest = rest[size:]
 		}
-		rest = rest[size:]
 	}
 }

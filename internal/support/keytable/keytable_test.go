@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,13 +29,18 @@ func collectRows(table *Table) map[string]fields {
 }
 
 func TestTableMatchesMap(t *testing.T) {
+	t.Run("long keys", func(t *testing.T) { requireMatchWithMap(t, 500, 64) })
+	t.Run("extensions", func(t *testing.T) { requireMatchWithMap(t, 3000, 4) })
+}
+
+func requireMatchWithMap(t *testing.T, keyCount, repeatLimit int) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var table Table
 	expected := map[string]fields{}
 	for step := range 200_000 {
 		// Key 0 is empty, and the longest have a length of two bytes.
-		number := random.IntN(500)
-		key := strings.Repeat(strconv.Itoa(number), number%64)
+		number := random.IntN(keyCount)
+		key := strings.Repeat(strconv.Itoa(number), number%repeatLimit)
 		row, found := table.Get(key)
 		expectedFields, isExpected := expected[key]
 		require.Equal(t, isExpected, found)
@@ -96,4 +102,24 @@ func TestOverwriteDoesNotAllocate(t *testing.T) {
 		row, _ := table.Get("key")
 		decodeRow(row)
 	}))
+}
+
+func TestGrowthAllocatesFewCopies(t *testing.T) {
+	keys := make([]string, 10_000)
+	for number := range keys {
+		keys[number] = "device:" + strconv.Itoa(1_000_000+number)
+	}
+	var table Table
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for _, key := range keys {
+		table.Put(key, math.MaxUint64, math.MaxUint64)
+	}
+	runtime.ReadMemStats(&after)
+	capacityBytes := 0
+	for _, block := range table.listBlocks() {
+		capacityBytes += cap(block)
+	}
+	require.Less(t, capacityBytes, table.CountRowBytes()*9/8)
+	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), 4*table.CountRowBytes())
 }
