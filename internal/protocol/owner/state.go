@@ -85,7 +85,11 @@ func (shard *Shard) encodeState(p *pipeline) versioned.Copy {
 	if s.isDecoded || isTombstone || len(s.metadata) > maxUntrimmedBytes {
 		s.getMetadata().dropExpired(shard.now.UnixMilli())
 		shard.dropExpiredStamp(&s.decoded)
-		s.metadata = shard.encodeString(&s.decoded)
+		// Most writes only read the metadata, and keep the committed string. A loaded one may share a larger allocation.
+		shard.scratch = wire.Append(shard.scratch[:0], &s.decoded)
+		if s.metadata = p.entry.metadata; s.metadata != string(shard.scratch) {
+			s.metadata = string(shard.scratch)
+		}
 	}
 	copied := versioned.Copy{
 		Header:   versioned.Header{Version: s.version, Deadline: s.record.ExpiresAt(), Holder: s.holder, Tombstone: isTombstone},
