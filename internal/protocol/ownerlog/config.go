@@ -74,7 +74,7 @@ func (c *Config) getSequencer() *Sequencer {
 const (
 	// An entry is repeated once its record has missed repeatFlushCount flushes (L6).
 	repeatFlushCount = 5
-	// A Holder keeps a write buffer of up to retainedMessageCount times MaxMessageBytes.
+	// After a burst, a Holder keeps a write buffer of up to retainedMessageCount times MaxMessageBytes.
 	retainedMessageCount = 8
 	// A snapshot replaces a file of snapshotRatio times its size, so it adds at most a third to the writes.
 	snapshotRatio = 4

@@ -7,6 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // A Holder's state changes only by records, which it also queues for its file. A
@@ -81,6 +82,7 @@ type fileState struct {
 	// writeAt is the result of GetWriteTime.
 	writeAt         time.Duration
 	queued, writing []byte
+	bufferLimit     collections.BufferLimit
 	// isAwaited is set if someone waits for queued to be durable.
 	isAwaited bool
 	// hasFailed is set from a failed write until a snapshot succeeds.
@@ -99,6 +101,10 @@ type fileState struct {
 func (f *fileState) hasUnsyncedSeal() bool { return f.hasQueuedSeal || f.hasWritingSeal }
 
 func (f *fileState) queueRecord(record *fileRecord) {
+	// append would grow a large buffer by a quarter, and so copy it five times over.
+	if payloadBytes := len(record.Append.Batch.Payload); cap(f.queued)-len(f.queued) < payloadBytes {
+		f.queued = slices.Grow(f.queued, len(f.queued)+payloadBytes)
+	}
 	f.record = *record
 	f.queued = wire.Append(f.queued, &f.record)
 }
@@ -206,7 +212,7 @@ func (h *Holder) queueSnapshot(isContinuation bool) {
 // FinishWrite takes the result of the last write. If it has failed, its appends stay unanswered.
 func (h *Holder) FinishWrite(err error) {
 	f := &h.file
-	if cap(f.writing) > retainedMessageCount*h.config.MaxMessageBytes {
+	if cap(f.writing) > f.bufferLimit.RecordUse(len(f.writing), retainedMessageCount*h.config.MaxMessageBytes) {
 		f.writing = nil
 	}
 	if f.hasFailed = err != nil; f.hasFailed {

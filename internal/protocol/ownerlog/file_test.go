@@ -74,3 +74,29 @@ func TestContinuationsKeepLiveBatchesAndRepeatOnlyOldOnes(t *testing.T) {
 		require.Equal(t, expectsContinuations, continuationCount > 10, "format %d", formatVersion)
 	}
 }
+
+func TestLargeWritesReuseTheirBuffersUntilBurstEnds(t *testing.T) {
+	const self, batchesPerWrite = 1, 32
+	log := clustermap.Log{ID: clustermap.LogID{Owner: self}, Holders: []clustermap.Replica{{Incarnation: self, Name: "a"}}}
+	n, position := new(holderNode), uint64(0)
+	n.start(t, "a")
+	n.InstallMap(&clustermap.Map{Members: []clustermap.Member{{Incarnation: self, Name: "a"}}, Logs: []clustermap.Log{log}}, self)
+	writeBatches := func(payload string) (buffer []byte) {
+		for range batchesPerWrite {
+			position++
+			n.Receive(self, &Append{Log: log.ID, Start: position, Batch: Batch{Position: position, Payload: payload}})
+		}
+		defer n.FinishWrite(nil)
+		return n.TakeWrite().Data
+	}
+
+	large, buffers := strings.Repeat("x", 64<<10), map[*byte]bool{}
+	for range 20 {
+		buffers[&writeBatches(large)[0]] = true
+	}
+	require.LessOrEqual(t, len(buffers), 3)
+	for range 1000 {
+		writeBatches("entry")
+	}
+	require.LessOrEqual(t, cap(writeBatches("entry")), retainedMessageCount*DefaultConfig().MaxMessageBytes)
+}

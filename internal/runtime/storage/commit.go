@@ -6,12 +6,8 @@ import (
 	"time"
 )
 
-const (
-	// maxIdleBufferBytes limits the buffer that is kept after a burst.
-	maxIdleBufferBytes = 512 << 10
-	// peakDecayBatches is about the number of small batches that end a burst.
-	peakDecayBatches = 128
-)
+// maxIdleBufferBytes limits the buffer that is kept after a burst.
+const maxIdleBufferBytes = 512 << 10
 
 // batchBuffer is a batch in memory whose location is already fixed.
 type batchBuffer struct {
@@ -131,8 +127,7 @@ func (l *Log) writeBatch() error {
 	defer l.mutex.Unlock()
 	l.durableEnd.Store(uint64(batch.getEnd()))
 	l.writing.data = batch.data[:0]
-	l.peakBatchBytes = max(len(batch.data), l.peakBatchBytes-l.peakBatchBytes/peakDecayBatches)
-	if cap(batch.data) > max(maxIdleBufferBytes, 4*l.peakBatchBytes) {
+	if cap(batch.data) > l.bufferLimit.RecordUse(len(batch.data), maxIdleBufferBytes) {
 		l.writing.data = nil
 	}
 	l.counters.Syncs++

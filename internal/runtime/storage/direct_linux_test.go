@@ -32,7 +32,7 @@ func TestDirectWritesCompleteAndReportErrors(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "file")
 		file, err := OSFileSystem{}.OpenDirect(path)
 		require.NoError(t, err)
-		block := new(HolderLog).getBuffer(blockBytes)
+		block := new(alignedBuffer).take(blockBytes)
 		copy(block, "data")
 		require.NoError(t, writeAndSync(file, block, blockBytes))
 		require.ErrorIs(t, writeAndSync(file, block, math.MaxInt64&^(blockBytes-1)), syscall.EINVAL)

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"unsafe"
+
+	"github.com/roamkv/roamkv/internal/support/collections"
 )
 
 // The holder log stores a node's copies of owner logs. It has two files, which are
@@ -41,12 +43,12 @@ type HolderLog struct {
 	end    location
 	tag    uint64
 	marker endMarker
-	buffer []byte
+	buffer *alignedBuffer
 }
 
 // openHolderLog also returns the data of the last snapshot and the writes after it.
 func openHolderLog(fileSystem FileSystem, directory string) (_ *HolderLog, writes [][]byte, err error) {
-	h := &HolderLog{fileSystem: fileSystem, directory: directory}
+	h := &HolderLog{fileSystem: fileSystem, directory: directory, buffer: new(alignedBuffer)}
 	if err = h.marker.open(fileSystem, directory); err == nil {
 		writes, err = h.recoverWrites()
 	}
@@ -177,7 +179,7 @@ func (h *HolderLog) Write(data []byte, isSnapshot bool) error {
 	if start.getOffset()+int64(batchBytes) > h.sizes[index] {
 		writeBytes += holderGrowthBytes
 	}
-	buffer := h.getBuffer(writeBytes)
+	buffer := h.buffer.take(writeBytes)
 	clear(buffer[len(appendField(buffer[:batchHeaderBytes], data)):])
 	sealBatch(buffer[:batchBytes], tag, start)
 	if err := writeAndSync(h.files[index], buffer, start.getOffset()); err != nil {
@@ -205,17 +207,20 @@ func (h *HolderLog) openFile(index uint32) error {
 	return nil
 }
 
-// getBuffer returns byteCount bytes at an address that is a multiple of blockBytes.
-func (h *HolderLog) getBuffer(byteCount int) []byte {
-	if byteCount <= len(h.buffer) {
-		return h.buffer[:byteCount]
+// alignedBuffer is memory for direct I/O. The halves of a HolderStore share one, so that the idle half keeps none.
+type alignedBuffer struct {
+	bytes []byte
+	limit collections.BufferLimit
+}
+
+// take returns byteCount bytes at an address that is a multiple of blockBytes. They are valid until the next call.
+func (b *alignedBuffer) take(byteCount int) []byte {
+	if maxBytes := b.limit.RecordUse(byteCount, maxIdleBufferBytes); byteCount > len(b.bytes) || len(b.bytes) > maxBytes {
+		// The margin is for the next larger write.
+		allocated := make([]byte, byteCount+min(byteCount/2, maxIdleBufferBytes)+blockBytes)
+		b.bytes = allocated[-uintptr(unsafe.Pointer(unsafe.SliceData(allocated)))%blockBytes:]
 	}
-	buffer := make([]byte, byteCount+blockBytes)
-	buffer = buffer[-uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))%blockBytes:][:byteCount]
-	if byteCount <= maxIdleBufferBytes {
-		h.buffer = buffer
-	}
-	return buffer
+	return b.bytes[:byteCount]
 }
 
 func (h *HolderLog) close() (err error) {

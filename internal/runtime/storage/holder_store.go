@@ -83,7 +83,9 @@ func (s *HolderStore) openSecondHalf() (writes [][]byte, err error) {
 	if err := fileSystem.SyncDirectory(path); err != nil {
 		return nil, err
 	}
-	s.halves[1], writes, err = openHolderLog(fileSystem, path)
+	if s.halves[1], writes, err = openHolderLog(fileSystem, path); err == nil {
+		s.halves[1].buffer = s.halves[0].buffer
+	}
 	return writes, err
 }
 

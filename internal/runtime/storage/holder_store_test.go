@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 )
@@ -125,4 +126,17 @@ func TestHolderStoreRefusesWriteBeyondMaxFileBytes(t *testing.T) {
 	require.NoError(t, store.Replace([]byte("c")))
 	require.NoError(t, d.Close())
 	require.Equal(t, []string{"c"}, readHolderLog(t, path))
+}
+
+func TestAlignedBufferIsReusedUntilBurstEnds(t *testing.T) {
+	const largeBytes = 4 * maxIdleBufferBytes
+	var buffer alignedBuffer
+	require.Zero(t, testing.AllocsPerRun(10, func() {
+		buffer.take(largeBytes)
+		buffer.take(blockBytes)
+	}))
+	for range 1000 {
+		require.Zero(t, uintptr(unsafe.Pointer(&buffer.take(blockBytes)[0]))%blockBytes)
+	}
+	require.LessOrEqual(t, len(buffer.bytes), maxIdleBufferBytes)
 }
