@@ -121,7 +121,12 @@ func (m *Map) ListAbsentZoneNodes() map[string][]string {
 // SurvivesZoneLoss reports whether one of replicas remains after the loss of any zone.
 // A cluster of one zone waives that.
 func (r ZoneRule) SurvivesZoneLoss(replicas []Replica) bool {
-	return r < 2 || CountZones(replicas) >= 2
+	for index := 1; index < len(replicas); index++ {
+		if replicas[index].Zone != replicas[0].Zone {
+			return true
+		}
+	}
+	return r < 2
 }
 
 // KeepsMajorityAfterZoneLoss reports whether a majority of replicas remains after the loss

@@ -36,21 +36,31 @@ func (a *availability) getCommonStart() int64 {
 	return max(a.clusterSince, a.lastRecoveredAt)
 }
 
-// installMap interrupts the partitions that next shows as unavailable, and all if isClusterBlocked.
-func (a *availability) installMap(next *clustermap.Map, isClusterBlocked bool) {
+// installMap interrupts the partitions in unavailable, or all if isClusterBlocked.
+func (a *availability) installMap(next *clustermap.Map, unavailable []clustermap.PartitionID, isClusterBlocked bool) {
 	interrupted := map[clustermap.PartitionID]bool{}
 	for id := range a.interrupted {
 		interrupted[id] = false
 	}
-	acceptsAcquires := !isClusterBlocked &&
-		slices.ContainsFunc(next.Members, func(member clustermap.Member) bool { return !member.Draining })
+	for _, id := range unavailable {
+		interrupted[id] = true
+	}
+	for id := 0; isClusterBlocked && id < len(next.Partitions); id++ {
+		interrupted[clustermap.PartitionID(id)] = true
+	}
+	a.interrupted = interrupted
+}
+
+// listUnavailablePartitions returns those in which next lets no acquire commit.
+func listUnavailablePartitions(next *clustermap.Map) (unavailable []clustermap.PartitionID) {
+	acceptsAcquires := slices.ContainsFunc(next.Members, func(member clustermap.Member) bool { return !member.Draining })
 	zoneRule := next.GetZoneRule()
 	for id, partition := range next.Partitions {
 		if !acceptsAcquires || !canCommit(next, zoneRule, partition) {
-			interrupted[clustermap.PartitionID(id)] = true
+			unavailable = append(unavailable, clustermap.PartitionID(id))
 		}
 	}
-	a.interrupted = interrupted
+	return unavailable
 }
 
 // listBlockedLogs returns the sealed logs that lack the holders for a tail (L10).

@@ -62,13 +62,14 @@ func (t *Timeline) WithMap(next *clustermap.Map) *Timeline {
 	updated.clusterMap = next
 	updated.absences.installMap(t.clusterMap, next)
 	updated.blockedLogs = listBlockedLogs(next)
+	unavailable := listUnavailablePartitions(next)
 	// A log without a tail may delay grants in any partition (L10).
-	updated.availability.installMap(next, updated.HasBlockedLog())
+	updated.availability.installMap(next, unavailable, updated.HasBlockedLog())
 	if slices.ContainsFunc(t.blockedLogs, func(id clustermap.LogID) bool { return !slices.Contains(updated.blockedLogs, id) }) {
 		// This outage ends at the next grant.
-		updated.acquirability.installMap(next, true)
+		updated.acquirability.installMap(next, unavailable, true)
 	}
-	updated.acquirability.installMap(next, false)
+	updated.acquirability.installMap(next, unavailable, false)
 	return &updated
 }
 

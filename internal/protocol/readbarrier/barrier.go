@@ -50,9 +50,9 @@ type Barrier struct {
 	lastTicket        atomic.Uint64
 	quorums           atomic.Pointer[Quorums]
 	hasUnsentRequests atomic.Bool
-	// witnesses has those of the quorums, and byIncarnation the same.
-	witnesses     []*witness
+	// byIncarnation has the witnesses of the quorums, and ticked at least those that owe an answer.
 	byIncarnation map[clustermap.Incarnation]*witness
+	ticked        []*witness
 	// unsent has those for which needed may exceed requested.
 	unsent []*witness
 	// askedCount has the witnesses that owed a recent answer at the last Tick, and those that were asked since. overdueCount is of that Tick.
@@ -82,16 +82,17 @@ func (b *Barrier) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarna
 	if previous.owner != self {
 		previousWitnesses, b.stats = nil, Stats{}
 	}
-	b.witnesses, b.unsent, b.byIncarnation = nil, nil, map[clustermap.Incarnation]*witness{}
+	b.ticked, b.unsent, b.byIncarnation = nil, nil, make(map[clustermap.Incarnation]*witness, len(previousWitnesses))
 	next := selectQuorums(clusterMap, self, func(incarnation clustermap.Incarnation) *witness {
 		w := b.byIncarnation[incarnation]
 		if w == nil {
 			w = &witness{incarnation: incarnation}
 			if known := previousWitnesses[incarnation]; known != nil {
-				*w, w.quorums, w.isUnsent = *known, nil, false
+				*w, w.quorums, w.isUnsent, w.isTicked = *known, nil, false, false
 			}
 			w.isLate = w.isLate || !clusterMap.IsMember(incarnation)
-			b.witnesses, b.byIncarnation[incarnation] = append(b.witnesses, w), w
+			b.byIncarnation[incarnation] = w
+			b.addTicked(w)
 		}
 		return w
 	})
@@ -168,7 +169,15 @@ func (b *Barrier) SendRequests(spacing time.Duration) {
 func (b *Barrier) startRequest(w *witness) Ticket {
 	w.recordRequest(Ticket(b.lastTicket.Add(1)), b.host.Now().Monotonic)
 	b.stats.Requests++
+	b.addTicked(w)
 	return w.requested
+}
+
+// addTicked spares a tick the other witnesses, of which a large cluster has hundreds.
+func (b *Barrier) addTicked(w *witness) {
+	if w.owesAnswer() && !w.isTicked {
+		w.isTicked, b.ticked = true, append(b.ticked, w)
+	}
 }
 
 func (b *Barrier) sendExchange(to clustermap.Incarnation, message Exchange) {
@@ -211,8 +220,12 @@ func (b *Barrier) Tick() {
 		voterSpacing = time.Duration(b.overdueCount) * maxRetryInterval / maxPromptRetries
 	}
 	b.askedCount, b.overdueCount = 0, 0
-	for _, w := range b.witnesses {
-		if w.owesAnswer() && now < w.inFlight[0].sentAt+maxAskedTime {
+	b.ticked = slices.DeleteFunc(b.ticked, func(w *witness) bool {
+		w.isTicked = w.owesAnswer()
+		return !w.isTicked
+	})
+	for _, w := range b.ticked {
+		if now < w.inFlight[0].sentAt+maxAskedTime {
 			b.askedCount++
 		}
 		if !w.isOverdue(now) {

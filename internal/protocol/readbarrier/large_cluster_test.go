@@ -69,3 +69,23 @@ func TestDeadVotersDoNotKeepReadsFromOthers(t *testing.T) {
 	f.tick(maxAskedTime)
 	require.NotNil(t, f.JoinRound(last, f.TakeTicket()))
 }
+
+func BenchmarkInstallMap(b *testing.B) {
+	const partitionCount = 4096
+	f := newLargeFixture()
+	large := f.GetQuorums().clusterMap
+	for index := len(large.Partitions); index < partitionCount; index++ {
+		large.Partitions = append(large.Partitions, new(*large.Partitions[index%tripleCount]))
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		f.InstallMap(large, owner)
+	}
+}
+
+func BenchmarkTick(b *testing.B) {
+	f := newLargeFixture()
+	for b.Loop() {
+		f.Tick()
+	}
+}

@@ -47,17 +47,19 @@ func selectQuorums(clusterMap *clustermap.Map, owner clustermap.Incarnation, get
 	if owner == 0 || !clusterMap.HasReadBarrier() {
 		return selected
 	}
-	byMembers := map[[clustermap.ReplicaCount]clustermap.Incarnation]*quorum{}
+	byMembers := make(map[[clustermap.ReplicaCount]clustermap.Incarnation]*quorum, len(clusterMap.Members)/clustermap.ReplicaCount)
 	getQuorum := func(set []clustermap.Replica) *quorum {
 		var members [clustermap.ReplicaCount]clustermap.Incarnation
 		for index := range set {
 			members[index] = set[index].Incarnation
 		}
-		if slices.Sort(members[:]); byMembers[members] == nil {
-			byMembers[members] = newQuorum(set, owner, getWitness)
-			selected.all = append(selected.all, byMembers[members])
+		slices.Sort(members[:])
+		found := byMembers[members]
+		if found == nil {
+			found = newQuorum(set, owner, getWitness)
+			byMembers[members], selected.all = found, append(selected.all, found)
 		}
-		return byMembers[members]
+		return found
 	}
 	for _, log := range clusterMap.ListLogs(owner) {
 		if !log.IsClosed {
@@ -76,7 +78,7 @@ func selectQuorums(clusterMap *clustermap.Map, owner clustermap.Incarnation, get
 // newQuorum leaves out the owner, whose barrier has the node's newest map. If the owner is
 // alone in set, it asks itself, because each delivery also checks the node's contact (M20).
 func newQuorum(set []clustermap.Replica, owner clustermap.Incarnation, getWitness func(clustermap.Incarnation) *witness) *quorum {
-	created := new(quorum)
+	created := &quorum{witnesses: make([]*witness, 0, len(set))}
 	for index := range set {
 		if incarnation := set[index].Incarnation; incarnation != owner || len(set) == 1 {
 			w := getWitness(incarnation)

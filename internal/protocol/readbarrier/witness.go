@@ -38,8 +38,8 @@ type witness struct {
 	// inFlight has the requests above answered, oldest first.
 	inFlight    []sentRequest
 	meanLatency time.Duration
-	// isUnsent is set while the witness is in Barrier.unsent.
-	isLate, isUnsent bool
+	// isUnsent is set while the witness is in Barrier.unsent, and isTicked while it is in Barrier.ticked.
+	isLate, isUnsent, isTicked bool
 }
 
 type sentRequest struct {

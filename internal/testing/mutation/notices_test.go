@@ -124,7 +124,7 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N6 a blocked log postpones every will", "simulator.TestBlockedLogPostponesNoOtherWill",
-		replaceText("model/presence", "updated.acquirability.installMap(next, false)", "updated.acquirability.installMap(next, updated.HasBlockedLog())"),
+		replaceText("model/presence", "updated.acquirability.installMap(next, unavailable, false)", "updated.acquirability.installMap(next, unavailable, updated.HasBlockedLog())"),
 	},
 	{
 		"N4 a full subscriber gives credits", "owner.TestBacklogOfSlowSubscriberIsDeliveredOnce",

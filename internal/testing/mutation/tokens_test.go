@@ -112,7 +112,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"N6 a blocked owner log uses up the grace period", "simulator.TestEndOfBlockRestartsGracePeriods",
-		skipStatement("model/presence", "updated.acquirability.installMap(next, true)"),
+		skipStatement("model/presence", "updated.acquirability.installMap(next, unavailable, true)"),
 	},
 	{
 		"N6 the restart of one node is an outage", "membership.TestRestartOfOneNodeIsNoOutage",
