@@ -7,6 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/sharding"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/lookup"
 )
 
 // This file lets the messages of a busy shard wait for that shard's goroutine (S2).
@@ -30,13 +31,14 @@ type delivery struct {
 	itemCount int
 }
 
-// messageQueue holds the deliveries of one shard in order.
+// messageQueue holds the deliveries of one shard in order, except that reports go first (O8).
 type messageQueue struct {
 	// pendingBytes includes the deliveries that have been taken and not yet handled.
 	pendingBytes atomic.Int64
+	hasReports   atomic.Bool
 
-	mutex  sync.Mutex
-	queued []delivery
+	mutex           sync.Mutex
+	queued, reports []delivery
 
 	// The shard's mutex guards the rest. taken has been handled up to nextIndex.
 	taken     []delivery
@@ -64,8 +66,13 @@ func (p *ownerPlane) enqueue(posted delivery) (pendingBytes int64) {
 	posted.byteCount += deliveryOverheadBytes
 	q.mutex.Lock()
 	pendingBytes = q.pendingBytes.Add(int64(posted.byteCount))
-	q.queued = append(q.queued, posted)
-	isFirst := len(q.queued) == 1
+	list := &q.queued
+	if _, isReport := posted.message.(*lookup.Report); isReport {
+		list = &q.reports
+		q.hasReports.Store(true)
+	}
+	*list = append(*list, posted)
+	isFirst := len(*list) == 1
 	q.mutex.Unlock()
 	if isFirst {
 		p.core.shardsToWake.Or(uint32(sharding.Set(0).With(p.index, true)))
@@ -129,6 +136,9 @@ func (p *ownerPlane) handleQueuedMessages() {
 
 // takeBatch requires the shard's mutex. Its result is valid until that is released.
 func (q *messageQueue) takeBatch() []delivery {
+	if q.hasReports.Load() {
+		return q.takeReports()
+	}
 	if q.nextIndex == len(q.taken) {
 		q.mutex.Lock()
 		q.taken, q.queued, q.nextIndex = q.queued, q.taken[:0], 0
@@ -139,6 +149,14 @@ func (q *messageQueue) takeBatch() []delivery {
 		itemCount += q.taken[q.nextIndex].itemCount
 	}
 	return q.taken[start:q.nextIndex]
+}
+
+func (q *messageQueue) takeReports() (reports []delivery) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	reports, q.reports = q.reports, nil
+	q.hasReports.Store(false)
+	return reports
 }
 
 func (p *ownerPlane) handleDelivery(received *delivery) {

@@ -95,6 +95,22 @@ func TestMarkerWaitsForQueuedMessages(t *testing.T) {
 	require.Len(t, takeSent[*health.Ping](t, n), 1)
 }
 
+func TestReportPassesQueuedMessages(t *testing.T) {
+	n, header := newBusyNode(t)
+	for range 2 * maxItemsPerLock {
+		require.NoError(t, n.Receive(testAddress, wire.AppendFrame(nil, header, &replication.StaleNumber{})))
+	}
+	require.True(t, n.HandleQueuedMessages(0))
+	require.NoError(t, n.Receive(testAddress, wire.AppendFrame(nil, header, &lookup.Report{Pages: make([]lookup.ReportPage, 1)})))
+
+	require.True(t, n.HandleQueuedMessages(0))
+
+	require.Len(t, takeSent[*lookup.ReportAck](t, n), 1)
+	require.EqualValues(t, maxItemsPerLock, n.Stats().Client.StaleNumbers)
+	n.handleQueues()
+	require.EqualValues(t, 2*maxItemsPerLock, n.Stats().Client.StaleNumbers)
+}
+
 func TestReaderHandlesFullQueue(t *testing.T) {
 	n, header := newBusyNode(t)
 	frame := wire.AppendFrame(nil, header, &replication.StaleNumber{})

@@ -82,7 +82,8 @@ func (r *Reporter) SendDueReports(now time.Duration) {
 		pending.timer.Schedule(now, r.config.Backoff)
 		return true
 	})
-	if lookup.ReportsOnBulkLane(r.clusterMap, r.self) || r.countHomes() > maxHedgedHomes {
+	// In a large cluster, a home that is late would get a handshake from every member, and stay late.
+	if r.clusterMap.GetSizeFactor() > 1 || isSlow || r.countHomes() > maxHedgedHomes {
 		return
 	}
 	r.sendPages(lookup.Report{IsHedge: true}, func(pending *pendingReport) bool {

@@ -53,23 +53,39 @@ func (*backloggedNetwork) IsCongested(clustermap.Incarnation) bool { return true
 
 func (*backloggedNetwork) HasConsumed(clustermap.Incarnation, time.Duration) bool { return false }
 
-func TestLateReportIsHedgedOnceIfFewHomesAreLate(t *testing.T) {
+// newBackloggedReporter returns incarnation 1 with an unsent report for each of homeCount homes, and a function that sends what is due.
+func newBackloggedReporter(clusterMap *clustermap.Map, homeCount int) (sender *Reporter, takeLanesAt func(time.Duration) []wire.Lane) {
 	var network backloggedNetwork
-	sender := NewReporter(Config{MaxKeysPerMessage: 1, Backoff: lookup.Backoff{MinInterval: time.Second, MaxInterval: time.Second}}, 1, &network)
-	sender.InstallMap(new(clustermap.Map), nil, nil, 0)
-	for index := range maxHedgedHomes + 1 {
+	sender = NewReporter(Config{MaxKeysPerMessage: 1, Backoff: lookup.Backoff{MinInterval: time.Second, MaxInterval: time.Second}}, 1, &network)
+	sender.InstallMap(clusterMap, nil, nil, 0)
+	for index := range homeCount {
 		sender.reports = append(sender.reports, &pendingReport{nextPage: lookup.PageID{Partition: clustermap.PartitionID(index)}, home: clustermap.Incarnation(index + 2)})
 	}
-	takeLanesAt := func(now time.Duration) []wire.Lane {
+	return sender, func(now time.Duration) []wire.Lane {
 		network.lanes = nil
 		sender.SendDueReports(now)
 		return network.lanes
 	}
+}
+
+func TestLateReportIsHedgedOnceIfFewHomesAreLate(t *testing.T) {
+	sender, takeLanesAt := newBackloggedReporter(new(clustermap.Map), maxHedgedHomes+1)
 
 	require.Equal(t, slices.Repeat([]wire.Lane{wire.DataLane}, maxHedgedHomes+1), takeLanesAt(0))
 	require.Empty(t, takeLanesAt(minHedgeDelay))
 	sender.HandleReportAck(&lookup.ReportAck{Pages: []lookup.PageID{{Partition: 0}}}, minHedgeDelay)
 	require.Empty(t, takeLanesAt(minHedgeDelay-1))
 	require.Equal(t, slices.Repeat([]wire.Lane{wire.BulkLane}, maxHedgedHomes), takeLanesAt(minHedgeDelay))
+	require.Empty(t, takeLanesAt(time.Minute))
+}
+
+func TestLateHomeOfLargeClusterGetsNoHandshakes(t *testing.T) {
+	clusterMap := new(clustermap.Map)
+	for incarnation := range clustermap.Incarnation(240) {
+		clusterMap.Members = append(clusterMap.Members, clustermap.Member{Incarnation: incarnation + 1})
+	}
+	_, takeLanesAt := newBackloggedReporter(clusterMap, 1)
+
+	require.Equal(t, []wire.Lane{wire.DataLane}, takeLanesAt(0))
 	require.Empty(t, takeLanesAt(time.Minute))
 }

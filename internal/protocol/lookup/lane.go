@@ -20,16 +20,11 @@ func ChooseLane(clusterMap *clustermap.Map, from, to clustermap.Incarnation, mes
 	default:
 		return wire.DataLane
 	}
-	if ReportsOnBulkLane(clusterMap, reporter) {
+	// In a large cluster its backlog is spread over many connections, and a handshake with each new home would take longer.
+	if clusterMap.GetSizeFactor() == 1 && IsSlowMember(clusterMap, reporter) {
 		return wire.BulkLane
 	}
 	return wire.DataLane
-}
-
-// ReportsOnBulkLane reports whether all reports of incarnation take that lane. In a large cluster its backlog
-// is spread over many connections, and a handshake with each new home would take longer.
-func ReportsOnBulkLane(clusterMap *clustermap.Map, incarnation clustermap.Incarnation) bool {
-	return clusterMap.GetSizeFactor() == 1 && IsSlowMember(clusterMap, incarnation)
 }
 
 // IsSlowMember reports whether the link of incarnation is slow or saturated (D1).

@@ -19,6 +19,8 @@ type holderNode struct {
 	file [][]byte
 	sent []sentMessage
 	now  time.Duration
+	// consumedAt is the time before which its peers have handled or lost what it has sent.
+	consumedAt time.Duration
 }
 
 type sentMessage struct {
@@ -30,6 +32,10 @@ func (n *holderNode) Now() clock.Instant { return clock.Instant{Monotonic: n.now
 
 func (n *holderNode) Send(to clustermap.Incarnation, _ wire.Lane, message wire.Message) {
 	n.sent = append(n.sent, sentMessage{to, message})
+}
+
+func (n *holderNode) HasConsumed(_ clustermap.Incarnation, sentAt time.Duration) bool {
+	return sentAt < n.consumedAt
 }
 
 func (n *holderNode) start(t *testing.T, name string) {

@@ -13,13 +13,21 @@ import (
 // HintFunc runs an empty call on key (H12), and then calls done exactly once.
 type HintFunc func(key string, done func(error))
 
+// RecoveryHost is the environment of a Recovery.
+type RecoveryHost interface {
+	Host
+	// HasConsumed reports whether peer has handled or lost every message that was
+	// sent to it up to sentAt. If that is not known, the host finds out (B4).
+	HasConsumed(peer clustermap.Incarnation, sentAt time.Duration) bool
+}
+
 // Recovery reports one shard's part of the tails that a node holds to the homes (L9), and gives each of
 // their records an owner, after which the log can be removed (L12).
 type Recovery struct {
 	config     Config
 	self       clustermap.Incarnation
 	clusterMap *clustermap.Map
-	host       Host
+	host       RecoveryHost
 	zoneRule   clustermap.ZoneRule
 	hint       HintFunc
 	decoded    *decodedTails
@@ -64,10 +72,12 @@ type homeReport struct {
 	// lastPageBytes is the size of the records in the last page.
 	lastPageBytes int
 	retries       backoff
+	// sentAt is the monotonic time of the first page's last transmission.
+	sentAt time.Duration
 }
 
 // NewRecovery returns the Recovery of incarnation self.
-func NewRecovery(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, hint HintFunc) *Recovery {
+func NewRecovery(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host RecoveryHost, hint HintFunc) *Recovery {
 	return &Recovery{config: config, self: self, clusterMap: clusterMap, zoneRule: clusterMap.GetZoneRule(), host: host, hint: hint, decoded: &config.getSequencer().tails}
 }
 
@@ -178,8 +188,14 @@ func (r *Recovery) sendDuePages(log *recoveringLog, now time.Duration) {
 	}
 }
 
+// sendDuePage repeats no page that may still be queued (B4). Every home gets pages, so a holder that is late would add many to its backlog.
 func (r *Recovery) sendDuePage(report *homeReport, now time.Duration) {
+	isOverdue := report.retries != backoff{} && now >= report.retries.dueAt
+	if isOverdue && !r.host.HasConsumed(report.home, report.sentAt) {
+		return
+	}
 	if len(report.pages) > 0 && report.retries.fire(now, &r.config) {
+		report.sentAt = now
 		r.host.Send(report.home, wire.DataLane, report.pages[0])
 	}
 }

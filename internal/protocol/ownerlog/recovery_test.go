@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,4 +69,23 @@ func TestInvalidBatchIsNeitherReportedNorObsolete(t *testing.T) {
 		}
 	}
 	require.Positive(t, invalidCount)
+}
+
+func TestTailIsRepeatedOnlyAfterMarker(t *testing.T) {
+	const self = 2
+	id, host := clustermap.LogID{Owner: 1}, new(holderNode)
+	current := &clustermap.Map{
+		Members: []clustermap.Member{{Incarnation: self}}, Logs: []clustermap.Log{{ID: id}}, Partitions: []*clustermap.Partition{{Home: self}},
+	}
+	r := NewRecovery(DefaultConfig(), self, current, host, nil)
+	r.AddTails([]Tail{{Log: id}})
+
+	for _, step := range []struct {
+		consumedAt    time.Duration
+		expectedCount int
+	}{{0, 1}, {1, 2}, {1, 2}, {time.Hour, 3}} {
+		host.now, host.consumedAt = host.now+time.Minute, step.consumedAt
+		r.Tick(0)
+		require.Len(t, host.sent, step.expectedCount, "%+v", step)
+	}
 }

@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -41,6 +43,11 @@ func buildHomeTable(draft *clustermap.Map, onProbation probations) homeTable {
 		}
 	}
 	table.partitions, table.receivers = make([][]int, len(table.members)), onProbation.listReceivers(table.members)
+	if draft.GetSizeFactor() > 1 {
+		// Only some members get a partition, and each of those a report from all. Nodes that have joined together often share a host or a link.
+		hashIncarnation := func(index int) uint64 { return rand.NewPCG(uint64(table.members[index]), 0).Uint64() }
+		slices.SortFunc(table.receivers, func(a, b int) int { return cmp.Compare(hashIncarnation(a), hashIncarnation(b)) })
+	}
 	for id, partition := range draft.Partitions {
 		if index, found := slices.BinarySearch(table.members, partition.Home); found {
 			table.partitions[index] = append(table.partitions[index], id)

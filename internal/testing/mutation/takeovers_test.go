@@ -11,6 +11,22 @@ var takeoverMutations = []mutation{
 		forceFalse("protocol/home", "r.countHomes() > maxHedgedHomes"),
 	},
 	{
+		"O8 reports are hedged in a large cluster", "home.TestLateHomeOfLargeClusterGetsNoHandshakes",
+		forceFalse("protocol/home", "r.clusterMap.GetSizeFactor() > 1"),
+	},
+	{
+		"O8 a report waits in the home's queue", "core.TestReportPassesQueuedMessages",
+		replaceText("protocol/core", "(*lookup.Report); isReport {", "(*lookup.Report); isReport && false {"),
+	},
+	{
+		"B4 a tail is repeated without a marker", "ownerlog.TestTailIsRepeatedOnlyAfterMarker",
+		forceTrue("protocol/ownerlog", "r.host.HasConsumed(report.home, report.sentAt)"),
+	},
+	{
+		"M4 neighbours get all new homes", "placement.TestNewHomesOfLargeClusterAreNoNeighbours",
+		forceFalse("protocol/placement", "draft.GetSizeFactor() > 1"),
+	},
+	{
 		"R4 a load never uses the node's own copy", "replication.TestLoadThatAnotherNodeHasGrantedUsesOwnCopy",
 		forceFalse("protocol/replication", "delay == chosenDelay && member.Incarnation == c.self"),
 	},
