@@ -125,6 +125,7 @@ func (p *ownerPlane) handleQueuedMessages() {
 	p.lock()
 	defer p.unlock()
 	batch, byteCount := p.queue.takeBatch(), 0
+	p.runPendingStep() // A map may have been offered since the lock, and the batch may have its frames (M1).
 	p.beginBatch()
 	for index := range batch {
 		p.handleDelivery(&batch[index])

@@ -11,6 +11,14 @@ var shardMutations = []mutation{
 		forceFalse("protocol/core#receivePing", "isMarker(ping)"),
 	},
 	{
+		"S1 a queued frame precedes its map", "core.TestQueuedFrameOfNewEpochFollowsItsMap",
+		skipStatement("protocol/core#handleQueuedMessages", "p.runPendingStep()"),
+	},
+	{
+		"S1 a map replaces a pending step", "core.TestNextMapWaitsForPendingStep",
+		skipStatement("protocol/core#offerStep", "awaitSteps(planes)"),
+	},
+	{
 		"S1 the shards end an incarnation in turn", "core.TestLockedShardDelaysNoOtherEndOfIncarnation",
 		replaceText("protocol/core#replaceOwners", "runStep(c.shards, ", "c.visitShards("),
 	},
