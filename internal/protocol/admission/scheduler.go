@@ -209,6 +209,7 @@ func (s *Scheduler) ReleaseSlots(matches func(clustermap.PartitionID) bool) {
 // ExpireSlots frees the slots of work that is far slower than the rest. Call it on every tick.
 func (s *Scheduler) ExpireSlots(now time.Duration) {
 	s.distance.tick(now, s.IsBacklogged())
+	s.widenForLoads()
 	if s.classes[Writes].hasFastCompletion {
 		// The cluster is not overloaded, so stalled acquires wait for a silent owner.
 		s.classes[Acquires].stallTimeout = 0

@@ -19,6 +19,8 @@ type window struct {
 	recovery          recovery
 	// peerGrowth is the largest factor by which the size of the cluster widens the window.
 	peerGrowth int
+	// widenedLimit is the result of widenForLoads, or 0.
+	widenedLimit int
 	// competitor, if not nil, is a class whose backlog makes all work slow. This window then
 	// follows that class's, because each gets throughput in proportion to its slots.
 	competitor *classState
@@ -51,17 +53,24 @@ func (w *window) getLimit() int {
 	if c := w.competitor; c != nil && len(c.groups) > 0 {
 		limit = max(limit, w.narrowLimit(min(competitorSlotRatio*c.getLimit(), c.limit), 0))
 	}
-	return max(limit, w.getLimitForDistance(), w.getLimitForPeers())
+	return max(limit, w.getLimitForDistance(), w.getLimitForPeers(), w.widenedLimit)
 }
 
 // getLimitForPeers returns the slots that a large cluster needs, or 0. Some of its members are always slow, and their
-// work holds slots until these expire. The added slots vanish as the prompt latency nears half of the target.
+// work holds slots until these expire.
 func (w *window) getLimitForPeers() int {
-	target := w.limitTarget(policies[w.class].getTarget()) / 2
-	if w.peerGrowth <= 1 || policies[w.class].roundTripCount == 0 || w.promptLatency == 0 || w.promptLatency >= target {
+	if w.peerGrowth <= 1 || policies[w.class].roundTripCount == 0 {
 		return 0
 	}
-	return min(w.limit*w.peerGrowth, int(time.Duration(w.limit)*target/w.promptLatency))
+	return w.limitGrowth(w.peerGrowth, w.limitTarget(policies[w.class].getTarget()))
+}
+
+// limitGrowth returns up to growth times the window's size, or 0. The added slots vanish as the prompt latency nears half of target.
+func (w *window) limitGrowth(growth int, target time.Duration) int {
+	if target /= 2; w.promptLatency == 0 || w.promptLatency >= target {
+		return 0
+	}
+	return min(w.limit*growth, int(time.Duration(w.limit)*target/w.promptLatency))
 }
 
 // getLimitForDistance returns the slots that a long round trip needs, or 0. They vanish
