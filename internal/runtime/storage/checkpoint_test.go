@@ -212,6 +212,23 @@ func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
 	require.ErrorIs(t, scrubAll(), ErrCorrupt)
 }
 
+func TestReadsOfUnverifiedSegmentsSpeedUpScrub(t *testing.T) {
+	t.Parallel()
+	m := newMixedLog(t, 0)
+	require.NoError(t, m.Close())
+	l := mustOpen(t, m.fileSystem).Replicas()
+	segmentCount := len(l.unverified)
+	require.Greater(t, segmentCount, 2)
+	require.NoError(t, l.scrubUnverifiedSegments())
+	require.Len(t, l.unverified, segmentCount-1)
+
+	readState(t, l)
+	require.NoError(t, l.scrubUnverifiedSegments())
+	require.Empty(t, l.unverified)
+	readState(t, l)
+	require.Zero(t, l.unpacedScrubBytes.Load())
+}
+
 // A checksum mismatch can come from faulty memory, so the restart decides.
 func TestIntactLogOpensAfterFalseReportOfDamage(t *testing.T) {
 	t.Parallel()

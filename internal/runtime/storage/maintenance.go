@@ -109,7 +109,7 @@ func (l *Log) runMaintenance() error {
 			}
 			l.isScrubDue = false
 		}
-		if err := l.scrubUnverifiedSegment(); err != nil {
+		if err := l.scrubUnverifiedSegments(); err != nil {
 			return err
 		}
 		l.mutex.Lock()

@@ -14,6 +14,9 @@ const (
 	damageFileName = "damaged"
 	// A scrub pauses for scrubPauseFactor times as long as it has run, so that it leaves the disk to the loads after a restart.
 	scrubPauseFactor, minScrubRunTime, maxScrubPause = 7, time.Millisecond, 100 * time.Millisecond
+	// Each read of an unverified segment lets the scrub read scrubBytesPerRead without a pause. That takes a disk about as long as
+	// the random read did, and fills the page cache for the loads that follow. See journal/design/disk-reads.md.
+	scrubBytesPerRead = 64 << 10
 )
 
 func (l *Log) scrubNextSegment() error {
@@ -27,17 +30,21 @@ func (l *Log) scrubNextSegment() error {
 	return err
 }
 
-// scrubUnverifiedSegment verifies one of the segments that the start has not read, unless compaction is behind.
-func (l *Log) scrubUnverifiedSegment() error {
+// scrubUnverifiedSegments verifies one of the segments that the start has not read, and more while reads wait for those.
+// It does nothing while compaction is behind.
+func (l *Log) scrubUnverifiedSegments() error {
 	l.unverified = slices.DeleteFunc(l.unverified, func(s *segment) bool { return s.isRetired.Load() })
-	if len(l.unverified) == 0 || l.isCompactionBehind() {
-		return nil
-	}
-	err := l.scrubSegment(l.unverified[0])
-	if err == nil {
+	for isDue := true; isDue && len(l.unverified) > 0 && !l.isCompactionBehind(); isDue = l.unpacedScrubBytes.Load() > 0 {
+		if err := l.scrubSegment(l.unverified[0]); err != nil {
+			return err
+		}
+		l.unverified[0].isUnverified.Store(false)
 		l.unverified = l.unverified[1:]
 	}
-	return err
+	if len(l.unverified) == 0 {
+		l.unpacedScrubBytes.Store(0)
+	}
+	return nil
 }
 
 func (l *Log) isCompactionBehind() bool {
@@ -48,9 +55,12 @@ func (l *Log) isCompactionBehind() bool {
 }
 
 func (l *Log) scrubSegment(s *segment) error {
-	runStart := time.Now()
-	return l.scanSegment(s, new(batchScanner), func() error {
-		if runTime := time.Since(runStart); runTime >= minScrubRunTime {
+	runStart, scanner := time.Now(), new(batchScanner)
+	return l.scanSegment(s, scanner, func() error {
+		if l.unpacedScrubBytes.Load() > 0 {
+			l.unpacedScrubBytes.Add(-int64(len(scanner.batch)))
+			runStart = time.Now()
+		} else if runTime := time.Since(runStart); runTime >= minScrubRunTime {
 			if !l.isCompactionBehind() {
 				time.Sleep(min(scrubPauseFactor*runTime, maxScrubPause))
 			}
@@ -74,6 +84,9 @@ func (l *Log) recordDamage() {
 func (l *Log) verifyAfterDamage(names []string, scanner *batchScanner) error {
 	if !slices.Contains(names, damageFileName) {
 		l.unverified = slices.Clone(l.checkpointed)
+		for _, s := range l.unverified {
+			s.isUnverified.Store(true)
+		}
 		return nil
 	}
 	for _, s := range l.checkpointed {

@@ -37,6 +37,8 @@ type segment struct {
 	dependentBytes map[uint32]int64
 	// isRetired is set before the file is closed or recycled.
 	isRetired atomic.Bool
+	// isUnverified is set while the segment is in Log.unverified, and so probably not in the page cache.
+	isUnverified atomic.Bool
 }
 
 func formatSegmentName(number uint32) string { return fmt.Sprintf("%010d%s", number, segmentSuffix) }
