@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -64,7 +66,7 @@ func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) 
 	if !isComplete {
 		return
 	}
-	c.finishLoadSlot(load, c.sender.Now().Monotonic)
+	c.finishLoadSlot(load, reply.ReadTime, c.sender.Now().Monotonic)
 	copied, found := load.copied, load.found
 	c.finishedLoads[load.key] = finishedLoad{sequence: load.sequence, number: load.number, highest: copied.Header}
 	c.recordFence(load)
@@ -127,7 +129,7 @@ func (c *Client) awaitsOtherNode(load *request) bool {
 // handleLoad answers with every accepted write, synced or not (R1). It runs again
 // with readCopy set once the value has been read, and once more if a write has
 // replaced that copy. So the checks and the reply are always one step. It retains only the key of message.
-func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, readCopy *versioned.Copy) {
+func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, readCopy *versioned.Copy, readTime time.Duration) {
 	partition := v.clusterMap.HashKey(message.Key)
 	configuration := v.checkConfigNumber(from, partition, message.ConfigNumber)
 	if configuration == nil || !v.servesReads(configuration) {
@@ -146,7 +148,7 @@ func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, re
 		v.loadReply = LoadReply{LoadRequest: *message, Found: found, Copy: versioned.Copy{Header: held}, Marks: v.getMarks(partition)}
 		v.host.Send(from, wire.DataLane, &v.loadReply)
 	case readCopy != nil && readCopy.Version == held.Version:
-		v.loadReply = LoadReply{LoadRequest: *message, Found: true, Copy: *readCopy, Marks: v.getMarks(partition)}
+		v.loadReply = LoadReply{LoadRequest: *message, Found: true, Copy: *readCopy, Marks: v.getMarks(partition), ReadTime: readTime}
 		v.host.Send(from, wire.DataLane, &v.loadReply)
 		v.loadReply.Copy = versioned.Copy{}
 	default:
@@ -185,6 +187,8 @@ type LoadReply struct {
 	Found bool
 	Copy  versioned.Copy
 	Marks clustermap.DiskMarks
+	// ReadTime is for how long the request has waited for the disk, with the queue of reads (B18).
+	ReadTime time.Duration
 }
 
 // Kind implements wire.Message.
@@ -195,5 +199,7 @@ func (m *LoadReply) Code(c *wire.Codec) {
 	m.LoadRequest.Code(c)
 	wire.Bool(c, &m.Found)
 	m.Copy.Code(c)
-	m.Marks.Code(c)
+	if m.Marks.Code(c); c.Version() >= wire.Format7 {
+		wire.Int(c, &m.ReadTime)
+	}
 }

@@ -1,12 +1,14 @@
 package replication
 
 import (
+	"cmp"
 	"container/list"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/support/quantile"
 )
 
@@ -17,8 +19,6 @@ const (
 	// A load leaves its window after loadSlotTimeout, since only its partition may be blocked.
 	// A window that has been idle for as long is forgotten.
 	loadSlotTimeout = 2 * time.Second
-	// Once a load has waited for maxOrderedWait, the newest starts first, because it still has its caller.
-	maxOrderedWait = time.Second
 	// never is the retransmitAt of a load that waits.
 	never = time.Duration(math.MaxInt64)
 )
@@ -39,7 +39,7 @@ type loadSlot struct {
 	window *loadWindow
 	// element is nil unless the load waits.
 	element *list.Element
-	// enteredAt is when the load began to wait, or got its slot.
+	// enteredAt is when the load got its slot.
 	enteredAt time.Duration
 }
 
@@ -108,30 +108,33 @@ func (s *loadSlot) release() {
 
 // finishLoadSlot adapts the window to a load that has completed or expired, and passes its slot on.
 // The target follows the prompt latency, so distance or an overload of all sets is left to the owner's windows (B2).
-func (c *Client) finishLoadSlot(load *request, now time.Duration) {
+// readTime is LoadReply.ReadTime, or 0 without a reply.
+func (c *Client) finishLoadSlot(load *request, readTime, now time.Duration) {
 	window := load.slot.window
 	if window == nil {
 		return
 	}
 	latency := now - load.slot.enteredAt
-	target := min(max(c.config.RetransmitTimeout, latencyMargin*c.promptLatency), max(c.config.MaxRetransmitTimeout/2, hedgeMargin*c.promptLatency))
-	if latency > target {
+	target := max(c.config.MaxRetransmitTimeout/2, hedgeMargin*c.promptLatency)
+	// Fewer loads shorten the queue of a disk, but hardly that of a saturated node, where they would only lose their share.
+	maxLatency := max(target, c.config.MaxRetransmitTimeout)
+	if 2*readTime >= latency || c.clusterMap.GetFormatVersion() < wire.Format7 {
+		target = min(max(c.config.RetransmitTimeout, latencyMargin*c.promptLatency), target)
+		maxLatency = target
+	}
+	if latency >= maxLatency {
 		window.limit = max(window.limit-1, c.config.MinLoadWindow)
-	} else if 2*window.heldCount >= window.limit {
+	} else if latency <= target && 2*window.heldCount >= window.limit {
 		window.limit++
 	}
-	window.medianLatency = quantile.Median.Update(window.medianLatency, latency)
+	window.medianLatency = quantile.Median.Update(cmp.Or(window.medianLatency, latency), latency)
 	load.slot.release()
 	c.startWaitingLoads(window, now)
 }
 
 func (c *Client) startWaitingLoads(window *loadWindow, now time.Duration) {
 	for window.waiting.Len() > 0 && window.heldCount < window.limit {
-		next := window.waiting.Front()
-		if now-next.Value.(*request).slot.enteredAt >= maxOrderedWait {
-			next = window.waiting.Back()
-		}
-		load := window.waiting.Remove(next).(*request)
+		load := window.waiting.Remove(window.waiting.Front()).(*request)
 		load.slot = loadSlot{window: window, enteredAt: now}
 		window.heldCount++
 		c.beginAttempt(load, now)

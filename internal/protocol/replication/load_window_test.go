@@ -72,11 +72,11 @@ func TestCancelledLoadsLeaveTheirWindow(t *testing.T) {
 	require.False(t, keys["key4"])
 }
 
-func TestNewestLoadReplacesExpiredOnes(t *testing.T) {
+func TestOldestLoadsReplaceExpiredOnes(t *testing.T) {
 	c, _ := startLoadBacklog(t, 100)
 	c.runFor(loadSlotTimeout+DefaultConfig().MaxRetransmitTimeout, noPackets)
 	keys := c.takeLoadKeys()
-	require.True(t, keys["key99"])
+	require.True(t, keys[fmt.Sprint("key", testLoadWindow)])
 	require.Len(t, keys, testLoadWindow+1)
 }
 

@@ -131,8 +131,9 @@ func (v *Voter) OnRead(read *Read, copied versioned.Copy, found bool, err error)
 	case read.page != nil:
 		v.resumePage(read.page, readCopy)
 	default:
-		v.copies.pace.recordLoadRead(read.held, v.host.Now().Monotonic-read.queuedAt, v.config.voterShard)
-		v.handleLoad(read.request.from, &read.load, readCopy)
+		readTime := v.host.Now().Monotonic - read.queuedAt
+		v.copies.pace.recordLoadRead(read.held, readTime, v.config.voterShard)
+		v.handleLoad(read.request.from, &read.load, readCopy, readTime)
 	}
 	if read.Buffer != nil {
 		v.reads.freeBuffers = append(v.reads.freeBuffers, (*readBuffer)(read.Buffer))

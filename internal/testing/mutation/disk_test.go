@@ -24,7 +24,7 @@ var diskMutations = []mutation{
 	},
 	{
 		"R2 a load's number is not checked after its read", "replication.TestRaceNumberChangesDuringRead",
-		replaceText("protocol/replication", "v.handleLoad(read.request.from, &read.load, readCopy)", "read.load.ConfigNumber = v.clusterMap.Partitions[read.Partition].ConfigNumber; v.handleLoad(read.request.from, &read.load, readCopy)"),
+		replaceText("protocol/replication", "v.handleLoad(read.request.from, &read.load, readCopy, readTime)", "read.load.ConfigNumber = v.clusterMap.Partitions[read.Partition].ConfigNumber; v.handleLoad(read.request.from, &read.load, readCopy, readTime)"),
 	},
 	{
 		"R2 a page's number is not checked after a read", "replication.TestRaceNumberChangesDuringRead",

@@ -32,10 +32,18 @@ var loadMutations = []mutation{
 	},
 	{
 		"B18 late loads do not narrow their window", "replication.TestLoadWindowFollowsLatency",
-		forceFalse("protocol/replication#finishLoadSlot", "latency > target"),
+		forceFalse("protocol/replication#finishLoadSlot", "latency >= maxLatency"),
 	},
 	{
-		"B18 a blocked load keeps its slot", "replication.TestNewestLoadReplacesExpiredOnes",
+		"B18 the delay of a source narrows its window like that of its disk", "simulator.TestDelayOfSourcesDoesNotCloseTheirWindow",
+		forceTrue("protocol/replication#finishLoadSlot", "2*readTime >= latency"),
+	},
+	{
+		"B18 a slow disk gets as many loads as a saturated node", "simulator.TestSlowSetDelaysNoOtherAfterPowerLoss",
+		forceFalse("protocol/replication#finishLoadSlot", "2*readTime >= latency"),
+	},
+	{
+		"B18 a blocked load keeps its slot", "replication.TestOldestLoadsReplaceExpiredOnes",
 		forceFalse("protocol/replication", "now-overdue.slot.enteredAt >= loadSlotTimeout"),
 	},
 	{

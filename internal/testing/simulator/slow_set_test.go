@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
 // reconnectResult describes the acquires of all devices after a power loss.
@@ -17,9 +19,9 @@ type reconnectResult struct {
 	readCount, retransmissionCount int
 }
 
-// reconnectAfterPowerLoss restarts all nodes with one set whose reads take 20 ms. Each device then acquires its record,
+// reconnectAfterPowerLoss restarts all nodes but one of a set, whose other two it passes to slowDown. Each device then acquires its record,
 // and tries again after a timeout of 2 s.
-func (s *script) reconnectAfterPowerLoss(keyCount int) (result reconnectResult) {
+func (s *script) reconnectAfterPowerLoss(keyCount int, slowDown func(*node)) (result reconnectResult) {
 	const timeout, maxDuration = 2 * time.Second, 90 * time.Second
 	var keys []string
 	for index := range keyCount {
@@ -44,7 +46,7 @@ func (s *script) reconnectAfterPowerLoss(keyCount int) (result reconnectResult) 
 	running := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == slowNodes[2] })
 	for _, n := range running {
 		if s.startNode(n); slices.Contains(slowNodes, n) {
-			n.process.readers.addedTime = 20 * time.Millisecond
+			slowDown(n)
 		}
 	}
 	s.await("the leases", func() bool {
@@ -95,8 +97,7 @@ func (s *script) reconnectAfterPowerLoss(keyCount int) (result reconnectResult) 
 	return result
 }
 
-// K1310, B18, R22
-func TestSlowSetDelaysNoOtherAfterPowerLoss(t *testing.T) {
+func runOnTriples(t *testing.T, run func(*script)) {
 	if testing.Short() {
 		t.Skip("is slow under the race detector")
 	}
@@ -107,8 +108,31 @@ func TestSlowSetDelaysNoOtherAfterPowerLoss(t *testing.T) {
 	chosen.config.Replication.MinLoadWindow = 1
 	runOnHealthyCluster(t, chosen, func(s *script) {
 		s.network.lastArrivalTimes = map[connection]time.Duration{} // A lookup that another overtakes is lost (O10).
-		result := s.reconnectAfterPowerLoss(1700)
+		run(s)
+	})
+}
+
+// K1310, B18, R22
+func TestSlowSetDelaysNoOtherAfterPowerLoss(t *testing.T) {
+	runOnTriples(t, func(s *script) {
+		result := s.reconnectAfterPowerLoss(1700, func(n *node) { n.process.readers.addedTime = 20 * time.Millisecond })
 		require.Less(t, slices.Max(result.promptTimes), 70*time.Millisecond, "simulated time")
 		require.Less(t, result.retransmissionCount, 2*len(result.slowTimes))
+	})
+}
+
+// K1568, B18. The delay is that of a saturated node, which fewer loads would not shorten.
+func TestDelayOfSourcesDoesNotCloseTheirWindow(t *testing.T) {
+	runOnTriples(t, func(s *script) {
+		var slowNodes []*node
+		s.network.intercept = func(sent *packet) bool {
+			isDelayed := sent.getKind() == replication.KindLoadReply && slices.Contains(slowNodes, sent.source)
+			if isDelayed {
+				s.schedule(150*time.Millisecond, func() { s.network.deliver(sent) })
+			}
+			return isDelayed
+		}
+		result := s.reconnectAfterPowerLoss(2550, func(n *node) { slowNodes = append(slowNodes, n) })
+		require.Less(t, slices.Max(result.slowTimes), 1500*time.Millisecond, "simulated time")
 	})
 }
