@@ -7,6 +7,14 @@ var backPressureMutations = []mutation{
 		replaceText("runtime/node", "case q.isClosed ||", "case true ||"),
 	},
 	{
+		"B2 a backlog of loads leaves processors idle", "admission.TestBacklogOfLoadsWidensWindowsOfTakeoversGradually",
+		skipStatement("protocol/admission", "s.widenForLoads()"),
+	},
+	{
+		"B2 a storm of moves widens its window", "admission.TestBacklogOfAcquiresWidensOnlyWhileTheyNeedLoads",
+		forceTrue("protocol/admission", "minLoadShareDivisor*loads.heldWeight >= loads.limit"),
+	},
+	{
 		"B2 a backlog of writes takes the share of acquires", "admission.TestWindowOfAcquiresWidensOnlyDuringBacklogOfWrites",
 		forceFalse("protocol/admission#getLimit", "len(c.groups) > 0"),
 	},
