@@ -30,8 +30,7 @@ func (r recordRef) Apply(ctx context.Context, changes []Change, options ...Optio
 	}
 	c := r.prepareStep(mergeOptions(options), clientapi.NoTurn, operations...)
 	defer c.recycle()
-	c.executeStep(ctx)
-	if err := c.checkStep(); err != nil {
+	if err := c.executeStep(ctx); err != nil {
 		return nil, err
 	}
 	results, outcomes := make([]Result, len(changes)), c.execute.Results[len(c.execute.Results)-len(changes):]

@@ -25,9 +25,7 @@ func (r recordRef) read(ctx context.Context, option Option, turn clientapi.Turn)
 			return encoded, nil
 		}
 	}
-	c := r.prepareRead(option, turn)
-	c.executeStep(ctx)
-	result, err := c.finishStep()
+	result, err := r.prepareRead(option, turn).runStep(ctx)
 	return result.Record(), err
 }
 
@@ -54,7 +52,5 @@ func (r recordRef) findReference() owner.Reference {
 }
 
 func (r recordRef) applyChange(ctx context.Context, change Change, options []Option) (record.Result, error) {
-	c := r.prepareChange(&change, options)
-	c.executeStep(ctx)
-	return c.finishStep()
+	return r.prepareChange(&change, options).runStep(ctx)
 }

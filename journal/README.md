@@ -101,6 +101,7 @@ The others cover separate resources: the Go scheduler, clients' buffers and the 
 - [Owner logs in an overload of separate machines](measurements/fleet-overload.md): B4, B10, D1, L3
 - [Slow machines, and repairs in an overload](design/slow-machines.md): D7 to D9
 - [Demoting the slow machines, and no others](design/transient-signals.md): D10 to D12
+- [A slow member must not hold the logs of others](design/slow-holders.md): D13
 - [A saturated member sheds work](design/saturation.md): B10
 - [Leases and compaction on a saturated processor](design/overload.md)
 - [One memory budget for all Redis clients](design/client-memory.md)

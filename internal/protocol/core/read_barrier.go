@@ -93,8 +93,7 @@ func (c *Core) ReadConfirmed(target owner.Reference, ticket readbarrier.Ticket) 
 }
 
 // JoinReadRound returns the round after which to try ReadConfirmed, or nil if the read must use Submit.
-// With waitsIfLate it also joins late witnesses (O26).
-func (c *Core) JoinReadRound(target owner.Reference, ticket readbarrier.Ticket, waitsIfLate bool) readbarrier.Round {
+func (c *Core) JoinReadRound(target owner.Reference, ticket readbarrier.Ticket) readbarrier.Round {
 	quorums := c.barrier.layer.GetQuorums()
 	partition, isCovered := findCoveredPartition(quorums, target)
 	if !isCovered || !target.CanReadCommitted() {
@@ -105,11 +104,7 @@ func (c *Core) JoinReadRound(target owner.Reference, ticket readbarrier.Ticket, 
 	}
 	c.barrier.mutex.Lock()
 	defer c.barrier.mutex.Unlock()
-	round := c.barrier.layer.JoinRound(partition, ticket)
-	if round == nil && waitsIfLate {
-		return c.barrier.layer.JoinLateRound(partition, ticket)
-	}
-	return round
+	return c.barrier.layer.JoinRound(partition, ticket)
 }
 
 // SendReadRequests is readbarrier.Barrier.SendRequests. Call it after any other method. It locks only to send.
@@ -127,7 +122,7 @@ func (c *Core) PrepareReadRounds(keys []string, ticket readbarrier.Ticket) {
 		return
 	}
 	for _, key := range keys {
-		c.JoinReadRound(c.FindReference(key, 0), ticket, false)
+		c.JoinReadRound(c.FindReference(key, 0), ticket)
 	}
 }
 

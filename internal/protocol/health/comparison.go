@@ -93,6 +93,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		}
 	}
 	d.updateSaturation(interval, now, lease)
+	d.updateSlowHolders(interval, now, lease)
 	d.recordHandoverDelays(max(usualRoundTrip, overallRoundTrip), interval)
 	for _, state := range d.members {
 		state.lateness.recordSignal(signals[state.incarnation] != 0 || state.delaysWrites(), now)

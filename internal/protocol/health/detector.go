@@ -72,6 +72,7 @@ type memberState struct {
 	blockingTime time.Duration
 	saturation   saturation
 	lateness     lateness
+	slowHolder   slowHolder
 	// isStalling is set while stallTimer has reached Config.MaxTransientDuration, or half of it if the member is late (D12).
 	isStalling bool
 	stallTimer signalTimer

@@ -22,6 +22,8 @@ type logPlanner struct {
 	// plannedEpoch needed no change, and no report has brought news since. It is 0 otherwise.
 	plannedEpoch uint64
 	batchEndsAt  time.Duration
+	// slowHolders is the latest Input.SlowHolders.
+	slowHolders []clustermap.Incarnation
 	// nextSyncMarksAt is the earliest time for a change that only raises sync marks.
 	nextSyncMarksAt time.Duration
 }
@@ -41,6 +43,9 @@ func (p *logPlanner) recordReport(from clustermap.Incarnation, report *clusterma
 // plan adds the changes of logs to planned, which may be nil, and returns it or nil for
 // no change. A holder is thus replaced in the change that expels or demotes it.
 func (p *logPlanner) plan(current *clustermap.Map, planned *clustermap.Delta, input Input) *clustermap.Delta {
+	if !slices.Equal(p.slowHolders, input.SlowHolders) {
+		p.slowHolders, p.plannedEpoch = input.SlowHolders, 0
+	}
 	isDue := planned != nil || len(input.LostDisks) > 0 || p.plannedEpoch != current.Epoch && input.Now >= p.batchEndsAt
 	if !isDue {
 		return nil
@@ -189,9 +194,34 @@ func (p *logPlanner) listCandidates(draft *clustermap.Map) (candidates []*cluste
 		}
 	}
 	if countMemberZones(candidates) >= replicaCount {
-		return candidates
+		return p.removeSlowHolders(draft, candidates)
 	}
 	return append(candidates, slices.DeleteFunc(demoted, func(member *clustermap.Member) bool { return hasZone(candidates, member.Zone) })...)
+}
+
+// removeSlowHolders leaves the logs on at least half of the stable members, and on half of those of each zone that
+// every log needs. No holder thus gets more than twice its share, and no log loses a zone (D13).
+func (p *logPlanner) removeSlowHolders(draft *clustermap.Map, candidates []*clustermap.Member) []*clustermap.Member {
+	for _, incarnation := range p.slowHolders {
+		slow := draft.FindMember(incarnation)
+		if !slices.Contains(candidates, slow) {
+			continue
+		}
+		others := slices.DeleteFunc(slices.Clone(candidates), func(member *clustermap.Member) bool { return member == slow })
+		zoneSize, remainingCount := 0, 0
+		for member := range draft.ListStableMembers() {
+			if member.Zone == slow.Zone {
+				if zoneSize++; slices.Contains(others, member) {
+					remainingCount++
+				}
+			}
+		}
+		otherZoneCount := countMemberZones(others) - min(remainingCount, 1)
+		if 2*len(others) >= draft.CountStableMembers() && (2*remainingCount >= zoneSize || otherZoneCount >= replicaCount) {
+			candidates = others
+		}
+	}
+	return candidates
 }
 
 // reviseHolders returns log with the disks marked that are declared lost, or block its recovery (L8).

@@ -94,6 +94,8 @@ type Input struct {
 	Decommissioning []clustermap.Incarnation
 	// Demotions has the new demotion of each member whose demotion changes (D1).
 	Demotions map[clustermap.Incarnation]clustermap.Demotion
+	// SlowHolders should hold no log. Where not all can be spared, the first have priority (D13).
+	SlowHolders []clustermap.Incarnation
 	// DiskSpaces has the new level of each member whose level changes (R27).
 	DiskSpaces map[clustermap.Incarnation]clustermap.DiskSpace
 	// LostDisks names the nodes whose disks an operator declared lost (R8).

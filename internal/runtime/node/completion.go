@@ -43,8 +43,6 @@ type callState struct {
 	// delay is set while the pacer has the failure, for up to maxDelay.
 	delay    collections.Timer[*completion]
 	maxDelay time.Duration
-	// isDelayCancelled belongs to the pacer's mutex, as delay does.
-	isDelayCancelled bool
 }
 
 var completions = sync.Pool{New: func() any { return newCompletion() }}
@@ -56,9 +54,6 @@ func newCompletion() *completion {
 }
 
 func (c *completion) recycle() {
-	if c.round != nil {
-		c.round.Done()
-	}
 	c.callState = callState{}
 	c.isFinished.Store(false)
 	completions.Put(c)
@@ -80,8 +75,12 @@ func (c *completion) wake() {
 	c.done.Raise()
 }
 
-// watchContext returns at a signal, or once the context has ended.
-func (c *completion) watchContext() {
+// waitForSignal returns once the call has finished or its context has ended. It may also return earlier.
+func (c *completion) waitForSignal() {
+	if c.contextDone == nil {
+		<-c.done
+		return
+	}
 	select {
 	case <-c.done:
 	case <-c.contextDone:

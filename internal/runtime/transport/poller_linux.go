@@ -194,15 +194,26 @@ func (p *poller) readReady() (frameCount uint64, isComplete bool) {
 	ready := p.collectEvents()
 	reading := p.unfinished
 	p.unfinished = p.unfinished[:0]
-	// A pass takes longer the more sockets are ready. With one read in each, a saturated node
-	// would never catch up with the few peers that send it their logs. See journal/measurements/fleet-overload.md.
-	maxReadCount, nextBatchEnd := (len(reading)+1)/2, uint64(maxBatchFrames)
-	for _, c := range reading {
-		readCount := p.readConnection(c, maxReadCount)
-		if frameCount += readCount; frameCount >= nextBatchEnd && p.lane == wire.DataLane {
+	nextBatchEnd := uint64(maxBatchFrames)
+	readOnce := func(c *connection) (hasMore bool) {
+		hasMore = c.readOnce(uintptr(c.socket.polling.descriptor), p.buffers)
+		if frameCount += c.takeFrameCount(); frameCount >= nextBatchEnd && p.lane == wire.DataLane {
 			nextBatchEnd = frameCount + maxBatchFrames
 			p.transport.config.Handler.HandleBatchEnd(p.lane)
 		}
+		return hasMore
+	}
+	for _, c := range reading {
+		// Each socket yields all that it holds, so all peers of a saturated node wait equally long. With equal
+		// shares of bytes, it would never catch up with the few that send it their logs. See journal/design/slow-holders.md.
+		hasMore := readOnce(c)
+		if hasMore {
+			unreadBytes, _ := unix.IoctlGetInt(c.socket.polling.descriptor, unix.SIOCINQ) // After an error, the next pass continues.
+			for ; hasMore && unreadBytes > 0; unreadBytes -= len(p.buffers.ciphertext) {
+				hasMore = readOnce(c)
+			}
+		}
+		p.finishReading(c, hasMore)
 	}
 	clear(reading[len(p.unfinished):])
 	return frameCount, ready < len(p.events) && len(p.unfinished) == 0
@@ -232,13 +243,9 @@ func (p *poller) collectEvents() int {
 	return int(count)
 }
 
-// readConnection returns the number of frames. Another poller may have c afterwards.
-func (p *poller) readConnection(c *connection, maxReadCount int) (frameCount uint64) {
-	state, hasMore := &c.socket.polling, true
-	for readCount := 0; hasMore && readCount < maxReadCount; readCount++ {
-		hasMore = c.readOnce(uintptr(state.descriptor), p.buffers)
-	}
-	frameCount = c.takeFrameCount()
+// finishReading ends the turn of c in a pass. Another poller may have c afterwards.
+func (p *poller) finishReading(c *connection, hasMore bool) {
+	state := &c.socket.polling
 	switch owner := p.group.findPoller(c); {
 	case c.failure.Load() != nil:
 		p.remove(c)
@@ -254,7 +261,6 @@ func (p *poller) readConnection(c *connection, maxReadCount int) (frameCount uin
 	default:
 		state.isUnfinished = false
 	}
-	return frameCount
 }
 
 func (p *poller) remove(c *connection) {

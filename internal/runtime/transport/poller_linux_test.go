@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestBusySocketCatchesUpInOnePassOverMany(t *testing.T) {
-	const senderCount = 6
+func TestBusySocketCatchesUpInOnePass(t *testing.T) {
+	const senderCount = 2
 	directory, stalled, resumed := createCredentials(t), make(chan struct{}), make(chan struct{})
 	resume := sync.OnceFunc(func() { close(resumed) })
 	defer resume()

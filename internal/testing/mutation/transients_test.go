@@ -35,6 +35,14 @@ var transientMutations = []mutation{
 		forceFalse("protocol/health#delaysWrites", "s.isStalling"),
 	},
 	{
+		"D13 a slow member keeps its logs", "simulator.TestSlowHolderLosesItsLogsInOverload",
+		forceFalse("protocol/health#updateSlowHolders", "state.observed.delays.exceed(maxRoundTrip)"),
+	},
+	{
+		"D13 the logs leave most of a zone", "placement.TestSlowHoldersLeaveHalfOfEachNeededZone",
+		forceTrue("protocol/placement#removeSlowHolders", "2*remainingCount >= zoneSize"),
+	},
+	{
 		"D6 an overload restores a member that stalls", "simulator.TestStallingMemberStaysOutOfItsSetsInOverload",
 		forceFalse("protocol/health#UpdateLateness", "d.IsOverloaded(now)"),
 	},

@@ -157,7 +157,7 @@ func (l *Leader) proposeMapChange() {
 	}
 	input.AcceptedLoss, input.LeaderlessEpoch = l.settings.unrecordedLoss.Partitions, l.leaderlessEpoch
 	input.Joiners, input.IsOverloaded, input.Demotions = l.listJoiners(), l.IsOverloaded(), l.listDemotionChanges()
-	input.DiskSpaces = l.listDiskSpaceChanges()
+	input.DiskSpaces, input.SlowHolders = l.listDiskSpaceChanges(), l.leases.detector.ListSlowHolders(l.getTableTime())
 	input.Unconfirmed, input.RemovesLeader = l.leases.detector.ListUnconfirmed(l.getTableTime(), l.getLeaseDuration()), slices.Contains(input.Removed, m.GetSelf()) && !m.IsDraining()
 	// More members have no use for a set of two, and the count would cost a large cluster time in every tick.
 	if current.CountStableMembers() <= messages.DefaultRaftVoterCount+1 {
