@@ -58,10 +58,28 @@ func (q *queue) takeOldestGroup(visit func(Work)) {
 	g := q.groups[0]
 	q.groups[0], q.groups = nil, q.groups[1:]
 	q.forgetGroup(g)
-	for _, work := range g.members {
-		if slot := work.GetSlot(); slot.group == g {
-			slot.Release()
-			visit(work)
+	for members := range slices.Chunk(g.members, prefetchCount) {
+		prefetchWork(members)
+		for _, work := range members {
+			if slot := work.GetSlot(); slot.group == g {
+				slot.Release()
+				visit(work)
+			}
+		}
+	}
+}
+
+const prefetchCount, prefetchStageCount = 16, 3
+
+// Prefetcher is Work that can start its cache misses before it starts. Each stage may read what the one before it has loaded.
+type Prefetcher interface{ Prefetch(stage int) }
+
+func prefetchWork(members []Work) {
+	for stage := range prefetchStageCount {
+		for _, work := range members {
+			if prefetcher, canPrefetch := work.(Prefetcher); canPrefetch {
+				prefetcher.Prefetch(stage)
+			}
 		}
 	}
 }

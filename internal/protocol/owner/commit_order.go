@@ -24,11 +24,20 @@ func (o *commitOrder) guessEntry() *entry {
 	return o.expected.entry
 }
 
-// recordCommit starts the cache misses of the next two commits.
+// recordCommit starts the cache misses of the next commits. Each has a chain of them, so a call follows one more link of each.
 func (o *commitOrder) recordCommit(p *pipeline) {
-	if o.expected, p.nextSent = p.nextSent, nil; o.expected != nil {
-		prefetch.Object(o.expected.entry)
-		prefetch.Slice(o.expected.committing)
-		prefetch.Object(o.expected.nextSent)
+	o.expected, p.nextSent = p.nextSent, nil
+	for distance, next := 0, o.expected; distance < 3 && next != nil; distance, next = distance+1, next.nextSent {
+		switch {
+		case distance == 2:
+			prefetch.Object(next.entry)
+			prefetch.Slice(next.committing)
+			prefetch.Object(next.nextSent)
+		case len(next.committing) == 0 || next.committing[0].task == nil:
+		case distance == 1:
+			prefetch.Object(next.committing[0].task)
+		default:
+			prefetch.Object(next.committing[0].task.request)
+		}
 	}
 }

@@ -30,6 +30,9 @@ type waitingKey struct {
 	buffer [1]*task
 	// index is the map of the intake that has the key.
 	index map[string]*waitingKey
+	// entry and execute are those of the first write, or nil. They only save cache misses when that starts.
+	entry   *entry
+	execute *Execute
 	// isBlocked is set while the key waits for congested peers (B5).
 	isBlocked atomic.Bool
 }
@@ -105,6 +108,9 @@ func (in *intake) addKey(t *task, class admission.Class, index map[string]*waiti
 	if !t.hasTicket {
 		w.key = strings.Clone(w.key)
 	}
+	if class == admission.Writes {
+		w.entry, w.execute = in.admitter.entries.find(w.key), t.request.AsExecute()
+	}
 	w.tasks, index[w.key] = w.buffer[:0], w
 	w.slot.Partition = in.clusterMap.HashKey(w.key)
 	w.addTask(t)
@@ -123,6 +129,7 @@ func (in *intake) blockIfCongested(w *waitingKey) bool {
 
 // start continues w, which has got a slot.
 func (in *intake) start(w *waitingKey) {
+	in.admitter.entries.setRecent(w.entry)
 	// The handle has been reclaimed meanwhile (H27), so the slot would end before the commit.
 	if w.class == admission.Resumes && in.admitter.entries.findServing(w.key) != nil {
 		w.class = admission.Writes

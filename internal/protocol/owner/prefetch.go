@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/support/prefetch"
 )
 
 // Prefetch loads the local records of keys into the processor's cache, and has
@@ -26,6 +27,65 @@ func Prefetch(shards []*Shard, keys []string) {
 		sum += touchCacheLines(storedKeys[index]) + touchCacheLines(string(values[index]))
 	}
 	runtime.KeepAlive(sum)
+}
+
+// maxPrefetchedBytes of a value are loaded before a write. The processor's own prefetcher follows a longer copy.
+const maxPrefetchedBytes = 1 << 10
+
+// PrefetchRequests is Prefetch for requests that are about to be submitted. It also loads what a write needs.
+func PrefetchRequests(shard *Shard, requests []*Request) {
+	var entryBuffer [clientapi.MaxPrefetchKeys]*entry
+	var shardBuffer [clientapi.MaxPrefetchKeys]*Shard
+	var keyBuffer [clientapi.MaxPrefetchKeys]string
+	entries, shards, keys := entryBuffer[:0], shardBuffer[:0], keyBuffer[:0]
+	for _, request := range requests {
+		if execute := request.AsExecute(); execute != nil && execute.Hint.entry != nil {
+			entries = append(entries, execute.Hint.entry)
+		} else {
+			shards, keys = append(shards, shard), append(keys, request.Key)
+		}
+	}
+	entries = guessEntries(entries, shards, keys)
+	for _, e := range entries {
+		prefetch.Object(e)
+	}
+	// A write that must wait for a slot would lose its record from the cache again.
+	valueBytes := maxPrefetchedBytes
+	if shard.IsBacklogged() {
+		valueBytes = 1
+	}
+	for _, e := range entries {
+		if e.shard == shard {
+			e.prefetchContents(valueBytes)
+		}
+	}
+}
+
+// prefetchContents requires the lock of the entry's shard.
+func (e *entry) prefetchContents(valueBytes int) {
+	prefetch.Head(e.handle)
+	prefetch.String(e.key, 1)
+	prefetch.String(e.metadata, 1)
+	prefetch.String(string(e.readable.get()), valueBytes)
+}
+
+// Prefetch implements admission.Prefetcher. It reads no request, which its caller may be withdrawing.
+func (w *waitingKey) Prefetch(stage int) {
+	switch {
+	case stage == 0:
+		prefetch.Object(w)
+	case len(w.tasks) == 0:
+	case stage == 1:
+		prefetch.Object(w.tasks[0])
+		prefetch.Object(w.entry)
+		prefetch.Object(w.execute)
+		prefetch.String(w.key, 1)
+	default:
+		prefetch.Object(w.tasks[0].request)
+		if w.entry != nil {
+			w.entry.prefetchContents(maxPrefetchedBytes)
+		}
+	}
 }
 
 // touchCacheLines reads the first cache lines of text.
