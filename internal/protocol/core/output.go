@@ -4,6 +4,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/health"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 )
 
 // This file collects the frames of one hold of a shard's mutex for each peer. All shards
@@ -20,6 +21,8 @@ const (
 	maxOutputPeers = 32
 	// A batch leaves at once from maxOutputBytes, so that it stays in the cache.
 	maxOutputBytes = 16 << 10
+	// The first largeBufferCount batches keep large buffers, which suffices for one replica set.
+	largeBufferCount = 4
 )
 
 // shardOutput has the frames that a shard has yet to pass to its host.
@@ -63,6 +66,9 @@ func (o *shardOutput) findBatch(current *view, to clustermap.Incarnation) *peerB
 
 // addFrame is flowControl.send on the data lane.
 func (o *shardOutput) addFrame(current *view, to clustermap.Incarnation, message wire.Message, expectsAnswer bool) {
+	if sent, isAppend := message.(*ownerlog.Append); isAppend && len(sent.Batch.Payload) >= maxOutputBytes && len(o.batches) >= largeBufferCount {
+		o.flush() // The holder then gets a buffer that stays large.
+	}
 	batch := o.findBatch(current, to)
 	if batch == nil {
 		return
@@ -102,7 +108,7 @@ func (o *shardOutput) sendBatch(batch *peerBatch) {
 
 // getMaxRetainedBytes lets the buffers for one replica set hold a large record.
 func (o *shardOutput) getMaxRetainedBytes(batch *peerBatch) int {
-	const largeBufferCount, maxLargeBytes = 4, 512 << 10
+	const maxLargeBytes = 512 << 10
 	for index := range min(len(o.batches), largeBufferCount) {
 		if batch == &o.batches[index] {
 			return maxLargeBytes

@@ -9,6 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/lookup"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 )
 
 // batchRecorder is a BatchHost that passes each frame on to its node.
@@ -38,4 +39,17 @@ func TestFramesOfOneLockShareBatchesInOrder(t *testing.T) {
 
 	require.Equal(t, []int{2, 3}, recorder.frameCounts)
 	require.True(t, slices.EqualFunc(keys, takeSent[*lookup.TransferAnswer](t, n), func(key string, sent *lookup.TransferAnswer) bool { return sent.Key == key }))
+}
+
+func TestLargeAppendBehindManyPeersKeepsItsBuffer(t *testing.T) {
+	n, flow := newProbingNode(t)
+	plane := n.shards[0]
+	plane.output = &shardOutput{host: &batchRecorder{node: n}, batches: make([]peerBatch, largeBufferCount, maxOutputPeers)}
+	payload := strings.Repeat("x", 8*maxOutputBytes)
+
+	plane.lock()
+	defer plane.unlock()
+	flow.send(n.Self(), wire.DataLane, &ownerlog.Append{Batch: ownerlog.Batch{Payload: payload}})
+
+	require.Greater(t, cap(plane.output.findBatch(plane.view, n.Self()).frames), len(payload))
 }
