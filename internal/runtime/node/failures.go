@@ -3,8 +3,6 @@ package node
 import (
 	"cmp"
 	"math"
-	"runtime"
-	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,8 +24,6 @@ const (
 	// A waiting caller has about callerBytes of stack, context and request. The delayed ones get 1/delayedMemoryDivisor of the memory.
 	callerBytes          = 6 << 10
 	delayedMemoryDivisor = 4
-	// Each round takes one sample of the load, which is smoothed over loadSampleCount.
-	loadSampleCount = 64
 )
 
 // failurePacer delays retryable failures while their retries would displace other work (B7).
@@ -35,8 +31,8 @@ const (
 // See journal/design/delayed-failures.md.
 type failurePacer struct {
 	origin time.Time
-	// hasSpareCapacity reports whether the node has time for a round of retries.
-	hasSpareCapacity func() bool
+	// hasSpareCapacity reports whether the node has time for a round of retries. cycleTime has passed since the previous round.
+	hasSpareCapacity func(cycleTime time.Duration) bool
 	maxDelayedCount  int
 	// isDelaying is set while releaseRounds runs.
 	isDelaying atomic.Bool
@@ -54,7 +50,7 @@ type failurePacer struct {
 }
 
 // newFailurePacer takes an availableBytes of 0 as unlimited.
-func newFailurePacer(hasSpareCapacity func() bool, availableBytes int64) *failurePacer {
+func newFailurePacer(hasSpareCapacity func(cycleTime time.Duration) bool, availableBytes int64) *failurePacer {
 	return &failurePacer{
 		origin: time.Now(), hasSpareCapacity: hasSpareCapacity, processorCount: initialProcessorCount, creditCount: float64(burstPerProcessor * initialProcessorCount),
 		maxDelayedCount: int(cmp.Or(availableBytes, math.MaxInt64) / delayedMemoryDivisor / callerBytes),
@@ -104,9 +100,11 @@ func (p *failurePacer) takeCredit(now time.Duration) (hasCredit bool) {
 // releaseRounds waits until each round has run, so it keeps the run queue short, and slows down on a starved host.
 func (p *failurePacer) releaseRounds() {
 	var waiters []*completion
-	for hasMore := true; hasMore; {
+	for hasMore, previousAt := true, time.Now(); hasMore; {
 		time.Sleep(roundInterval)
-		waiters = p.takeRound(waiters[:0], p.hasSpareCapacity())
+		cycleTime := time.Since(previousAt)
+		previousAt = previousAt.Add(cycleTime)
+		waiters = p.takeRound(waiters[:0], p.hasSpareCapacity(cycleTime))
 		p.round.Add(len(waiters))
 		for _, waiter := range waiters {
 			waiter.round = &p.round
@@ -134,23 +132,4 @@ func (p *failurePacer) takeRound(waiters []*completion, hasSpareCapacity bool) [
 		waiters = append(waiters, oldest)
 	}
 	return waiters
-}
-
-// processorLoad estimates the share of the processors that goroutines other than the sampler occupy.
-type processorLoad struct {
-	samples [2]metrics.Sample
-	// mean is smoothed, because a saturated node too has idle moments while it waits for a peer.
-	mean float64
-}
-
-func newProcessorLoad() *processorLoad {
-	return &processorLoad{samples: [...]metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}}
-}
-
-// sampleIdleness reports whether over half of the processors have been idle in the recent samples.
-func (l *processorLoad) sampleIdleness() (isIdle bool) {
-	metrics.Read(l.samples[:])
-	otherCount := float64(l.samples[0].Value.Uint64()+l.samples[1].Value.Uint64()) - 1
-	l.mean += (min(otherCount/float64(runtime.GOMAXPROCS(0)), 1) - l.mean) / loadSampleCount
-	return l.mean < 0.5
 }

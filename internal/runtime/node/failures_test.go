@@ -14,7 +14,7 @@ import (
 
 // newExhaustedPacer returns the pacer of a node with one processor, after its burst.
 func newExhaustedPacer(hasSpareCapacity bool) *failurePacer {
-	pacer := newFailurePacer(func() bool { return hasSpareCapacity }, 1<<40)
+	pacer := newFailurePacer(func(time.Duration) bool { return hasSpareCapacity }, 1<<40)
 	pacer.processorCount, pacer.creditCount = 1, 0
 	return pacer
 }
@@ -50,7 +50,7 @@ func measureFailures(ctx context.Context, pacer *failurePacer, failureCount int,
 
 func TestFailuresArePacedAfterABurst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pacer := newFailurePacer(func() bool { return false }, 1<<40)
+		pacer := newFailurePacer(func(time.Duration) bool { return false }, 1<<40)
 		require.Zero(t, measureFailures(t.Context(), pacer, burstPerProcessor*initialProcessorCount, 0))
 
 		pacer.processorCount = 2
@@ -113,7 +113,7 @@ func TestDelayOfFailureIsBounded(t *testing.T) {
 func TestDelayedFailuresAreLimitedByMemory(t *testing.T) {
 	const limit = 10 * failuresPerProcessor
 	synctest.Test(t, func(t *testing.T) {
-		pacer := newFailurePacer(func() bool { return false }, limit*callerBytes*delayedMemoryDivisor)
+		pacer := newFailurePacer(func(time.Duration) bool { return false }, limit*callerBytes*delayedMemoryDivisor)
 		pacer.processorCount, pacer.creditCount = 1, 0
 
 		elapsed := measureFailures(t.Context(), pacer, limit+10*failuresPerProcessor, 0)

@@ -112,11 +112,11 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B7 failures take all of the time in an overload", "node.TestFailuresLeaveBackloggedNodeHalfOfItsTime",
-		forceTrue("runtime/node", "p.hasSpareCapacity()"),
+		forceTrue("runtime/node", "p.hasSpareCapacity(cycleTime)"),
 	},
 	{
 		"B7 failures are delayed while the node is idle", "node.TestSpareCapacityReturnsFailuresInRounds",
-		forceFalse("runtime/node", "p.hasSpareCapacity()"),
+		forceFalse("runtime/node", "p.hasSpareCapacity(cycleTime)"),
 	},
 	{
 		"B7 a failure is delayed for any time", "node.TestDelayOfFailureIsBounded",
