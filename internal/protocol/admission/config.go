@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/support/quantile"
+)
 
 // Class is a kind of work. When slots are free, an earlier class starts first.
 type Class uint8
@@ -48,6 +52,25 @@ type policy struct {
 	roundTripCount int
 	// groupFactor, if not 0, enlarges the groups.
 	groupFactor int
+	// needsOwner is set if the work passes through another owner and its holders, which its origin cannot foresee.
+	// A few saturated members then delay most of it.
+	needsOwner bool
+}
+
+// getPromptRank returns the quantile that is the prompt latency.
+func (p policy) getPromptRank() quantile.Rank {
+	if p.needsOwner {
+		return quantile.LowerOctile
+	}
+	return quantile.LowerQuartile
+}
+
+// getGrowthTarget returns the target of window.limitGrowth for the slots that a large cluster adds.
+func (p policy) getGrowthTarget(target time.Duration) time.Duration {
+	if p.needsOwner {
+		return 2 * target
+	}
+	return target
 }
 
 // getTarget returns the prompt latency above which the window narrows, or 0 if there is none.
@@ -58,8 +81,8 @@ var policies = [classCount]policy{
 	Writes:  {roundTripCount: 1},
 	Loads:   {roundTripCount: 4, groupFactor: 4},
 	// The lookup takes two round trips, a load the third, and the commit the fourth.
-	Acquires: {roundTripCount: 4},
-	Forwards: {roundTripCount: 4},
+	Acquires: {roundTripCount: 4, needsOwner: true},
+	Forwards: {roundTripCount: 4, needsOwner: true},
 	Locates:  {roundTripCount: 1},
 	Expiries: {roundTripCount: 4},
 	Hints:    {roundTripCount: 1},
@@ -86,6 +109,8 @@ const (
 	latencyMargin = 2
 	// slotTimeoutMargin times the prompt latency passes before a slot expires.
 	slotTimeoutMargin = 8
+	// Work is timely for timelyMargin times the median latency.
+	timelyMargin = 4
 
 	// Config.Limits suit a commit that takes baseRoundTrip. A window grows in proportion to a longer one,
 	// while its median latency is at most distanceMargin times what the round trip explains.

@@ -33,6 +33,11 @@ func (s *Slot) IsWaiting() bool { return s.group != nil }
 // IsHeld reports whether the work counts towards a window.
 func (s *Slot) IsHeld() bool { return s.weight > 0 }
 
+// IsTimely reports whether the work holds its slot, or has lost it but is not far slower than the median.
+func (s *Slot) IsTimely(now, maxAge time.Duration) bool {
+	return s.IsHeld() || s.window != nil && now-s.startedAt < min(timelyMargin*s.window.medianLatency, maxAge)
+}
+
 // GetClass returns the class that admitted the work, even if the slot has expired.
 func (s *Slot) GetClass() (class Class, isAdmitted bool) {
 	if s.window == nil {

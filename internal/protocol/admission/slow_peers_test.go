@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -36,6 +37,59 @@ func TestSlowPeersDoNotLimitTheRate(t *testing.T) {
 	require.Greater(t, withSlowPeers, 7*limit/2)
 	inOverload := measureThroughput(limit, func(int) time.Duration { return slow })
 	require.Less(t, inOverload, limit/2)
+}
+
+// measurePromptWait offers class a dense shard's rate for 20 s. The work for ten slow owners ends in bursts, after 1 to 3 s.
+// It returns the longest time for which other work has waited for a slot.
+func measurePromptWait(class Class, slowShare float64) (longest time.Duration) {
+	const limit, step, promptLatency, burstInterval, slowOwnerCount = 128, time.Millisecond, 40 * time.Millisecond, time.Second, 10
+	var now time.Duration
+	var submittedAt []time.Duration
+	s, random, finishing := newTestScheduler(limit), rand.New(rand.NewPCG(1, 0)), map[time.Duration][]*testWork{}
+	s.config.MaxGrowth = 16
+	s.SetMemberCount(48)
+	for ; now < 20*time.Second; now += step {
+		for _, work := range finishing[now] {
+			work.slot.Complete(now)
+		}
+		s.ExpireSlots(now)
+		for submittedAt = append(submittedAt, now); len(submittedAt) > 0 && s.CountFreeSlots(class) > 0; submittedAt = submittedAt[1:] {
+			work, endsAt := new(testWork), now+(promptLatency+time.Duration(random.Int64N(int64(3*promptLatency)))).Truncate(step)
+			if now > time.Second && random.Float64() < slowShare {
+				endsAt = (now + 2*burstInterval).Truncate(burstInterval) + time.Duration(random.IntN(slowOwnerCount))*burstInterval/slowOwnerCount
+			}
+			s.Admit(work, class, Peers{}, now)
+			finishing[endsAt] = append(finishing[endsAt], work)
+		}
+		if len(submittedAt) > 0 {
+			longest = max(longest, now-submittedAt[0])
+		}
+	}
+	return longest
+}
+
+// B2: a saturated owner answers many calls at once, and those samples must not narrow the window for all other owners.
+func TestSlowOwnersDoNotDelayCallsForOthers(t *testing.T) {
+	for _, class := range []Class{Forwards, Acquires} {
+		for _, slowShare := range []float64{0.25, 0.5, 0.65} {
+			assert.Less(t, measurePromptWait(class, slowShare), 100*time.Millisecond, "class %d, slowShare %v", class, slowShare)
+		}
+	}
+}
+
+// B4: the slots of calls for slow owners expire early, but a repetition would only add to those owners' work.
+func TestWorkStaysTimelyAfterItsSlotExpires(t *testing.T) {
+	const median, maxAge = 100 * time.Millisecond, 2 * time.Second
+	s := newTestScheduler(1)
+	s.classes[Forwards].promptLatency, s.classes[Forwards].medianLatency = time.Millisecond, median
+	slot := &s.submit(Forwards, "slow")[0].slot
+
+	s.ExpireSlots(median)
+
+	require.False(t, slot.IsHeld())
+	require.True(t, slot.IsTimely(3*median, maxAge))
+	require.False(t, slot.IsTimely(3*median, 2*median))
+	require.False(t, slot.IsTimely(timelyMargin*median, maxAge))
 }
 
 func TestWindowOfLargeClusterGrowsWhileWorkIsPrompt(t *testing.T) {

@@ -28,7 +28,7 @@ type window struct {
 	successor *classState
 	// sentinel closes the ring of the held slots. Its newer neighbour is the oldest.
 	sentinel Slot
-	// promptLatency is the lower quartile. Work passes through several nodes, so a few slow ones raise the median.
+	// promptLatency is a low quantile. Work passes through several nodes, so a few slow ones raise the median.
 	medianLatency, promptLatency time.Duration
 	// medianTimeout is that of the callers that have waited, or 0.
 	medianTimeout time.Duration
@@ -62,7 +62,7 @@ func (w *window) getLimitForPeers() int {
 	if w.peerGrowth <= 1 || policies[w.class].roundTripCount == 0 {
 		return 0
 	}
-	return w.limitGrowth(w.peerGrowth, w.limitTarget(policies[w.class].getTarget()))
+	return w.limitGrowth(w.peerGrowth, policies[w.class].getGrowthTarget(w.limitTarget(policies[w.class].getTarget())))
 }
 
 // limitGrowth returns up to growth times the window's size, or 0. The added slots vanish as the prompt latency nears half of target.
@@ -123,7 +123,7 @@ func (w *window) recordLatency(latency time.Duration) {
 	}
 	w.hasFastCompletion = w.hasFastCompletion || latency <= targetLatency
 	w.medianLatency, w.stallTimeout = quantile.Median.Update(w.medianLatency, latency), 0
-	w.promptLatency = quantile.LowerQuartile.Update(cmp.Or(w.promptLatency, latency), latency)
+	w.promptLatency = policies[w.class].getPromptRank().Update(cmp.Or(w.promptLatency, latency), latency)
 }
 
 func (w *window) recordTimeout(timeout time.Duration) {

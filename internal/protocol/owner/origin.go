@@ -361,10 +361,10 @@ func (origins *originTable) tick() {
 	}
 }
 
-// isLookupOverdue is false while the lookup holds its slot, because it is then
+// isLookupOverdue is false while the lookup is timely, because it is then
 // no slower than many that succeed. A marker covers only the home, and not the owner (B4).
 func (origins *originTable) isLookupOverdue(o *origin) bool {
-	if o.slot.IsHeld() || origins.now.Monotonic < o.timer.DueAt {
+	if o.slot.IsTimely(origins.now.Monotonic, origins.config.MaxSlotTimeout) || origins.now.Monotonic < o.timer.DueAt {
 		return false
 	}
 	isAwaited := o.dropCompletedTasks() || o.forward != nil && o.forward.hasPendingTask()

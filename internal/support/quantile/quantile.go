@@ -3,16 +3,17 @@ package quantile
 
 import "time"
 
-// Rank is the share of the samples that an estimate exceeds, in quarters.
+// Rank is the share of the samples that an estimate exceeds, in eighths.
 type Rank time.Duration
 
 // The ranks. A sample moves a median by a sixteenth.
 const (
-	LowerQuartile Rank = 1
-	Median        Rank = 2
+	LowerOctile   Rank = 1
+	LowerQuartile Rank = 2
+	Median        Rank = 4
 
-	totalRank   = 4
-	stepDivisor = 32
+	totalRank   = 8
+	stepDivisor = 64
 )
 
 // MinEstimate keeps the steps above zero.
