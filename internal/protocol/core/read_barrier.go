@@ -1,6 +1,7 @@
 package core
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,8 @@ type barrierPlane struct {
 	layer *readbarrier.Barrier
 	// hasConfirmed is set from a message that has confirmed tickets until the next unlock.
 	hasConfirmed bool
+	// joinMutex precedes mutex for reads. A poller thus waits behind at most one of them, and not behind thousands that each need a processor.
+	joinMutex sync.Mutex
 }
 
 func (c *Core) startBarrier() {
@@ -102,15 +105,17 @@ func (c *Core) JoinReadRound(target owner.Reference, ticket readbarrier.Ticket) 
 	if round := quorums.FindOpenRound(partition, ticket); round != nil {
 		return round
 	}
+	c.barrier.joinMutex.Lock()
+	defer c.barrier.joinMutex.Unlock()
 	c.barrier.mutex.Lock()
 	defer c.barrier.mutex.Unlock()
 	return c.barrier.layer.JoinRound(partition, ticket)
 }
 
-// SendReadRequests is readbarrier.Barrier.SendRequests. Call it after any other method. It locks only to send.
+// SendReadRequests is readbarrier.Barrier.SendRequests. Call it after any other method.
+// It therefore need not wait for the mutex, whose holder calls it next.
 func (c *Core) SendReadRequests(spacing time.Duration) {
-	if c.barrier.layer.HasUnsentRequests() {
-		c.barrier.mutex.Lock()
+	if c.barrier.layer.HasUnsentRequests() && c.barrier.mutex.TryLock() {
 		defer c.barrier.mutex.Unlock()
 		c.barrier.layer.SendRequests(spacing)
 	}
@@ -134,6 +139,8 @@ type shardConfirmations struct {
 	// postedVisits has the kinds of visit that wait in the shard's queue.
 	postedVisits atomic.Uint32
 	confirmed    []readbarrier.Confirmation
+	// isRequestDue is set until requestTickets has passed the queue to the barrier.
+	isRequestDue bool
 }
 
 // barrierReplicator is the owner.Replicator of a shard. It leaves to the Router only the confirmations of format 5.
@@ -152,9 +159,17 @@ func (r barrierReplicator) Confirm(key string, sequence, id uint64) {
 	storeIfChanged(&waiting.isAwaiting, true)
 	ticket := barrier.layer.TakeTicket()
 	waiting.queue.AddConfirmation(partition, readbarrier.Confirmation{Key: key, ID: id, Ticket: ticket})
-	barrier.mutex.Lock()
-	defer barrier.mutex.Unlock()
-	barrier.layer.RequestTicket(partition, ticket)
+	waiting.isRequestDue = true
+}
+
+// requestTickets precedes each unlock of the shard. While the barrier is locked, it leaves the requests to a later
+// one, at the latest that of a tick. On a saturated node, the barrier's holder may wait long for a processor.
+func (p *ownerPlane) requestTickets() {
+	if waiting, barrier := &p.confirmations, &p.core.barrier; waiting.isRequestDue && barrier.mutex.TryLock() {
+		defer barrier.mutex.Unlock()
+		waiting.isRequestDue = false
+		waiting.queue.RepeatRequests(barrier.layer)
+	}
 }
 
 // The kinds of visit.
@@ -197,7 +212,5 @@ func (p *ownerPlane) finishConfirmations() {
 // renewConfirmations follows a tick or a map, either of which may select other witnesses.
 func (p *ownerPlane) renewConfirmations() {
 	p.finishConfirmations()
-	p.core.barrier.mutex.Lock()
-	defer p.core.barrier.mutex.Unlock()
-	p.confirmations.queue.RepeatRequests(p.core.barrier.layer)
+	p.confirmations.isRequestDue = true
 }

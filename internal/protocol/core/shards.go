@@ -149,6 +149,7 @@ func (p *ownerPlane) unlock() {
 	if p.isInBatch = false; p.shard != nil {
 		p.shard.FinishCalls()
 	}
+	p.requestTickets()
 	if p.sendDueBatch(); p.output != nil {
 		p.output.flush()
 	}
