@@ -117,9 +117,9 @@ func (p *poller) run() {
 	outerEpoll, err := p.outerEpoll.SyscallConn()
 	pollRound := func(uintptr) (isPacing bool) {
 		frameCount := p.pollUntilEmpty()
-		if p.lane == wire.DataLane && frameCount >= minYieldFrames && t.pacer.isPacing.Load() {
-			// A timer puts the poller in front of all runnable goroutines, so on a
-			// busy processor it would starve the sync loop. See journal/design/recovery-time.md.
+		if p.lane == wire.DataLane && frameCount >= minYieldFrames && t.pacer.isPacing.Load() && runtime.GOMAXPROCS(0) == 1 {
+			// A timer puts the poller in front of all runnable goroutines, so on the only processor it would starve
+			// the sync loop (journal/design/recovery-time.md). Otherwise a yield only puts the peers behind the callers.
 			runtime.Gosched()
 		}
 		return p.lane == wire.DataLane && p.decidePacing(frameCount)
