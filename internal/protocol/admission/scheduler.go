@@ -6,6 +6,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -170,16 +171,45 @@ func (c *classState) estimateLatency() time.Duration {
 	return c.medianLatency + next.medianLatency*(limit+time.Duration(next.memberCount))/limit
 }
 
-// StartWaiting fills the slots that have become free. An abandoned group needs none.
+// StartWaiting fills the slots that have become free. While the shard is busy, it leaves those of Writes to StartDeferredWrites.
 func (s *Scheduler) StartWaiting(now time.Duration) {
 	for class := range classCount {
-		for c := &s.classes[class]; len(c.groups) > 0 && (c.hasFreeSlot() || !c.groups[0].isAwaited()); {
-			c.takeOldestGroup(func(work Work) {
-				c.acquireSlot(work.GetSlot(), now)
-				c.recovery.dequeuedCount++
-				s.start(work, class)
-			})
+		if c := &s.classes[class]; class != Writes || !c.isBusy {
+			s.startGroups(c, math.MaxInt, now)
 		}
+	}
+}
+
+// SetBusy says whether the shard has so much work that its messages wait for it (B23).
+func (s *Scheduler) SetBusy(isBusy bool) {
+	for class := range classCount {
+		s.classes[class].isBusy = isBusy
+	}
+}
+
+// HasDeferredWrites reports whether StartDeferredWrites is due.
+func (s *Scheduler) HasDeferredWrites() bool {
+	return s.classes[Writes].isBusy && s.classes[Writes].canStartGroup()
+}
+
+// StartDeferredWrites fills free slots of Writes. It begins no further group after maxCount pieces of work.
+func (s *Scheduler) StartDeferredWrites(maxCount int, now time.Duration) {
+	s.startGroups(&s.classes[Writes], maxCount, now)
+}
+
+// canStartGroup is also true of an abandoned group, which needs no slot.
+func (c *classState) canStartGroup() bool {
+	return len(c.groups) > 0 && (c.hasFreeSlot() || !c.groups[0].isAwaited())
+}
+
+func (s *Scheduler) startGroups(c *classState, maxCount int, now time.Duration) {
+	for maxCount > 0 && c.canStartGroup() {
+		c.takeOldestGroup(func(work Work) {
+			c.acquireSlot(work.GetSlot(), now)
+			c.recovery.dequeuedCount++
+			maxCount--
+			s.start(work, c.class)
+		})
 	}
 }
 

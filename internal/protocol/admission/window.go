@@ -36,6 +36,8 @@ type window struct {
 	stallTimeout time.Duration
 	// hasFastCompletion is set if work took at most targetLatency since the last tick.
 	hasFastCompletion bool
+	// isBusy is the argument of Scheduler.SetBusy.
+	isBusy bool
 }
 
 func (w *window) initialize(class Class, limit int, d *distance) {

@@ -162,6 +162,7 @@ func (q *messageQueue) takeReports() (reports []delivery) {
 
 func (p *ownerPlane) handleDelivery(received *delivery) {
 	p.handledCount += received.itemCount
+	p.deferredWrites.itemCount += received.itemCount
 	if received.run != nil {
 		received.run(p)
 	} else if p.core.acceptsFrame(p, received.header, p.Now()) {

@@ -148,6 +148,7 @@ func (p *ownerPlane) Now() clock.Instant {
 func (p *ownerPlane) unlock() {
 	if p.isInBatch = false; p.shard != nil {
 		p.shard.FinishCalls()
+		p.postDeferredWrites()
 	}
 	p.requestTickets()
 	if p.sendDueBatch(); p.output != nil {

@@ -36,6 +36,19 @@ func (shard *Shard) admitWaitingWork() {
 	shard.fireEventTimers()
 }
 
+// SetBusy is admission.Scheduler.SetBusy.
+func (shard *Shard) SetBusy(isBusy bool) { shard.scheduler.SetBusy(isBusy) }
+
+// HasDeferredWrites reports whether StartDeferredWrites is due.
+func (shard *Shard) HasDeferredWrites() bool { return shard.scheduler.HasDeferredWrites() }
+
+// StartDeferredWrites starts the waiting requests of about maxCount owned records (B23).
+func (shard *Shard) StartDeferredWrites(maxCount int) {
+	if shard.beginCall() {
+		shard.scheduler.StartDeferredWrites(maxCount, shard.now.Monotonic)
+	}
+}
+
 // startWork is the admission.StartFunc of the shard.
 func (shard *Shard) startWork(work admission.Work, class admission.Class) {
 	switch work := work.(type) {
