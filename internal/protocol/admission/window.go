@@ -51,7 +51,11 @@ func (w *window) getLimit() int {
 	if next := w.successor; next != nil && next.memberCount >= successorQueueFactor*next.limit*w.distance.getGrowth() {
 		return 0
 	}
-	limit := w.narrowLimit(w.limit, policies[w.class].getTarget())
+	target := policies[w.class].getTarget()
+	if w.isBusy {
+		target = 0 // Its latency is mostly the wait for a processor, which fewer slots would not shorten (B23).
+	}
+	limit := w.narrowLimit(w.limit, target)
 	if c := w.competitor; c != nil && len(c.groups) > 0 {
 		limit = max(limit, w.narrowLimit(min(competitorSlotRatio*c.getLimit(), c.limit), 0))
 	}
