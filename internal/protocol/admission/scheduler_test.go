@@ -183,6 +183,20 @@ func TestWindowNarrowsWhileWorkIsSlow(t *testing.T) {
 	}
 }
 
+// B23: the latency of a saturated node does not depend on its windows.
+func TestBusyShardNarrowsOnlyForShortTimeouts(t *testing.T) {
+	const limit = 512
+	s := newTestScheduler(limit)
+	s.classes[Commits].promptLatency = 8 * targetLatency
+	require.Equal(t, limit/8, s.CountFreeSlots(Commits))
+
+	s.SetBusy(true)
+	require.Equal(t, limit, s.CountFreeSlots(Commits))
+
+	s.classes[Commits].recordTimeout(4 * targetLatency * timeoutMargin)
+	require.InEpsilon(t, limit/2, s.CountFreeSlots(Commits), 0.1)
+}
+
 func TestWindowNarrowsForShortTimeouts(t *testing.T) {
 	var w window
 	w.initialize(Acquires, 512, new(distance))

@@ -76,7 +76,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B4 a lookup is repeated while it holds its slot", "owner.TestLookupInOverloadIsRepeatedWhenItsSlotExpires",
-		forceFalse("protocol/owner#isLookupOverdue", "o.slot.IsHeld()"),
+		forceFalse("protocol/owner#isLookupOverdue", "o.slot.IsTimely(origins.now.Monotonic, origins.config.MaxSlotTimeout)"),
 	},
 	{
 		"B4 a queued lookup is sent again", "owner.TestLookupWaitsForCongestedHome",

@@ -31,6 +31,7 @@ type mutation struct {
 var allMutations = slices.Concat(
 	acquireMutations,
 	backPressureMutations,
+	saturationMutations,
 	confirmedReadMutations,
 	congestedOwnerMutations,
 	coordinatorMutations,
