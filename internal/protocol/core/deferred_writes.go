@@ -16,7 +16,7 @@ type deferredWrites struct {
 
 // postDeferredWrites precedes each unlock of a shard that has an incarnation.
 func (p *ownerPlane) postDeferredWrites() {
-	if !p.deferredWrites.isPosted && p.shard.HasDeferredWrites() {
+	if !p.deferredWrites.isPosted && p.shard.DeferredWrites.IsDue() {
 		p.deferredWrites = deferredWrites{isPosted: true}
 		p.enqueue(delivery{run: (*ownerPlane).startDeferredWrites})
 	}
@@ -24,7 +24,7 @@ func (p *ownerPlane) postDeferredWrites() {
 
 func (p *ownerPlane) startDeferredWrites() {
 	if p.deferredWrites.isPosted = false; p.shard != nil {
-		p.shard.StartDeferredWrites(minWritesPerPass + p.deferredWrites.itemCount/itemsPerWrite)
+		p.shard.DeferredWrites.StartWrites(minWritesPerPass + p.deferredWrites.itemCount/itemsPerWrite)
 		p.publishBacklog()
 	}
 }

@@ -77,7 +77,9 @@ type Shard struct {
 	locator   locator
 	admitter  admitter
 	scheduler *admission.Scheduler
-	hints     hinter
+
+	DeferredWrites DeferredWrites
+	hints          hinter
 
 	// Handles.
 	handles       handleTable
@@ -144,6 +146,7 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 // connectParts gives each part of the shard those that it depends on.
 func (shard *Shard) connectParts(router *events.Router) {
 	node := &shard.shardState
+	shard.DeferredWrites = DeferredWrites{shard}
 	shard.work = workBudget{shardState: node}
 	shard.sessions = sessionEditor{
 		shardState: node, handles: &shard.handles, router: router,

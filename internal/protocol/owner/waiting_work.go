@@ -36,19 +36,6 @@ func (shard *Shard) admitWaitingWork() {
 	shard.fireEventTimers()
 }
 
-// SetBusy is admission.Scheduler.SetBusy.
-func (shard *Shard) SetBusy(isBusy bool) { shard.scheduler.SetBusy(isBusy) }
-
-// HasDeferredWrites reports whether StartDeferredWrites is due.
-func (shard *Shard) HasDeferredWrites() bool { return shard.scheduler.HasDeferredWrites() }
-
-// StartDeferredWrites starts the waiting requests of about maxCount owned records (B23).
-func (shard *Shard) StartDeferredWrites(maxCount int) {
-	if shard.beginCall() {
-		shard.scheduler.StartDeferredWrites(maxCount, shard.now.Monotonic)
-	}
-}
-
 // startWork is the admission.StartFunc of the shard.
 func (shard *Shard) startWork(work admission.Work, class admission.Class) {
 	switch work := work.(type) {
@@ -78,5 +65,21 @@ func (shard *Shard) startCommit(p *pipeline) {
 		shard.startLoad(e)
 	default:
 		shard.advancePipeline(e)
+	}
+}
+
+// DeferredWrites lets the node decide when the requests for owned records leave their queue (B23).
+type DeferredWrites struct{ shard *Shard }
+
+// SetBusy is admission.Scheduler.SetBusy.
+func (d DeferredWrites) SetBusy(isBusy bool) { d.shard.scheduler.SetBusy(isBusy) }
+
+// IsDue reports whether StartWrites would start any.
+func (d DeferredWrites) IsDue() bool { return d.shard.scheduler.HasDeferredWrites() }
+
+// StartWrites starts the waiting requests of about maxCount records.
+func (d DeferredWrites) StartWrites(maxCount int) {
+	if d.shard.beginCall() {
+		d.shard.scheduler.StartDeferredWrites(maxCount, d.shard.now.Monotonic)
 	}
 }
