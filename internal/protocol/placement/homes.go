@@ -9,6 +9,10 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
+// minSlowHomeMemberCount is the size from which a slow home is replaced without a demotion (D14). In a
+// smaller cluster, a rebuild takes over a sixteenth of each member's records, and stops as many grants.
+const minSlowHomeMemberCount = 16
+
 // homeTable lists the members that may be homes, and the partitions of each.
 type homeTable struct {
 	members    []clustermap.Incarnation // ascending
@@ -32,7 +36,26 @@ func rankHome(member *clustermap.Member) int {
 	}
 }
 
-func buildHomeTable(draft *clustermap.Map, onProbation probations) homeTable {
+// selectSlowHomes returns those of slow, the first with priority, that should be no homes (D14). At least half of the
+// stable members remain. It returns none while a log has no tail, because a new home would grant nothing (L10).
+func selectSlowHomes(draft *clustermap.Map, slow []clustermap.Incarnation) (selected []clustermap.Incarnation) {
+	stableCount := draft.CountStableMembers()
+	if len(slow) == 0 || stableCount < minSlowHomeMemberCount || draft.CountBlockedLogs() > 0 {
+		return nil
+	}
+	remainingCount := 0
+	for member := range draft.ListStableMembers() {
+		remainingCount += countIf(rankHome(member) == 0)
+	}
+	for _, incarnation := range slow {
+		if member := draft.FindMember(incarnation); member != nil && rankHome(member) == 0 && 2*(remainingCount-1) >= stableCount {
+			selected, remainingCount = append(selected, incarnation), remainingCount-1
+		}
+	}
+	return selected
+}
+
+func buildHomeTable(draft *clustermap.Map, onProbation probations, slow []clustermap.Incarnation) homeTable {
 	var table homeTable
 	bestRank := math.MaxInt
 	for member := range draft.ListStableMembers() {
@@ -42,6 +65,8 @@ func buildHomeTable(draft *clustermap.Map, onProbation probations) homeTable {
 			table.members = append(table.members, member.Incarnation)
 		}
 	}
+	slowHomes := selectSlowHomes(draft, slow)
+	table.members = slices.DeleteFunc(table.members, func(incarnation clustermap.Incarnation) bool { return slices.Contains(slowHomes, incarnation) })
 	table.partitions, table.receivers = make([][]int, len(table.members)), onProbation.listReceivers(table.members)
 	if draft.GetSizeFactor() > 1 {
 		// Only some members get a partition, and each of those a report from all. Nodes that have joined together often share a host or a link.
@@ -75,8 +100,8 @@ func (t *homeTable) assign(draft *clustermap.Map, id, memberIndex int) {
 
 // assignOrphanedHomes gives a new home to each partition that needs one, and
 // leaves the others alone (M4).
-func assignOrphanedHomes(draft *clustermap.Map, onProbation probations) {
-	table := buildHomeTable(draft, onProbation)
+func assignOrphanedHomes(draft *clustermap.Map, onProbation probations, slow []clustermap.Incarnation) {
+	table := buildHomeTable(draft, onProbation, slow)
 	for _, id := range table.orphans {
 		if len(table.members) > 0 {
 			lightest, _ := table.findExtremes()
@@ -88,11 +113,11 @@ func assignOrphanedHomes(draft *clustermap.Map, onProbation probations) {
 }
 
 // rebalanceHomes moves up to maxMoves homes and returns the number moved.
-func rebalanceHomes(draft *clustermap.Map, onProbation probations, maxMoves int) int {
+func rebalanceHomes(draft *clustermap.Map, onProbation probations, slow []clustermap.Incarnation, maxMoves int) int {
 	if countServingMembers(draft) == 0 {
 		return 0
 	}
-	table := buildHomeTable(draft, onProbation)
+	table := buildHomeTable(draft, onProbation, slow)
 	for moveCount := range maxMoves {
 		lightest, heaviest := table.findExtremes()
 		partitions := table.partitions[heaviest]

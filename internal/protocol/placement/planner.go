@@ -94,7 +94,7 @@ type Input struct {
 	Decommissioning []clustermap.Incarnation
 	// Demotions has the new demotion of each member whose demotion changes (D1).
 	Demotions map[clustermap.Incarnation]clustermap.Demotion
-	// SlowHolders should hold no log. Where not all can be spared, the first have priority (D13).
+	// SlowHolders should hold no log, and be no homes (D14). Where not all can be spared, the first have priority (D13).
 	SlowHolders []clustermap.Incarnation
 	// DiskSpaces has the new level of each member whose level changes (R27).
 	DiskSpaces map[clustermap.Incarnation]clustermap.DiskSpace
@@ -138,8 +138,9 @@ type Planner struct {
 
 	rebalanceAt, repairAt time.Duration
 	repairStep            int
-	// conditions are those of the last call.
-	conditions conditions
+	// conditions and slowHolders are those of the last call.
+	conditions  conditions
+	slowHolders []clustermap.Incarnation
 
 	// plannedEpoch is the epoch that the last full pass examined. That pass
 	// holds until wakeAt. No other epoch is examined before batchEndsAt.
@@ -225,8 +226,8 @@ func (p *Planner) observeConditions(input Input) {
 		observed.raftQuorumSize, observed.unconfirmedCount, observed.hasPostponedSet = input.RaftQuorumSize, len(input.Unconfirmed), true
 		observed.followsManyDepartures = input.FollowsManyDepartures
 	}
-	if observed != p.conditions {
-		p.conditions, p.wakeAt = observed, 0
+	if observed != p.conditions || !slices.Equal(input.SlowHolders, p.slowHolders) {
+		p.conditions, p.slowHolders, p.wakeAt = observed, input.SlowHolders, 0
 	}
 }
 
@@ -350,8 +351,9 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 		}
 	}
 	recordLosses(draft, input.AcceptedLoss, p.disks.emptyStarts)
-	p.probations.update(&p.config, draft, now)
-	assignOrphanedHomes(draft, p.probations)
+	p.probations.update(&p.config, draft, input.SlowHolders, now)
+	p.rebalanceAt = min(p.rebalanceAt, p.probations.findNextEnd())
+	assignOrphanedHomes(draft, p.probations, input.SlowHolders)
 	if p.layout.update(draft, input) {
 		p.rebalanceAt = min(p.rebalanceAt, now+p.config.RebalanceDelay)
 	}
@@ -364,7 +366,7 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 		// Each move of a home stops its grants until the slowest member has reported (O8).
 		if moveCount := p.layout.rebalance(now); p.conditions.postponesWork {
 			p.rebalanceAt = now + p.config.RebalanceDelay
-		} else if moveCount+rebalanceHomes(draft, p.probations, max(1, p.config.MaxHomeMoves)) > 0 {
+		} else if moveCount+rebalanceHomes(draft, p.probations, input.SlowHolders, max(1, p.config.MaxHomeMoves)) > 0 {
 			p.rebalanceAt = now + p.config.RebalanceInterval
 		}
 	}

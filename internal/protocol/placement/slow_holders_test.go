@@ -29,12 +29,14 @@ func (c *testCluster) runWithSlowHolders(slowCount int) (sparedNames []string) {
 }
 
 // D13.
-func TestSlowHolderLosesOnlyItsLogs(t *testing.T) {
+func TestSlowHolderLosesItsLogsAndKeepsItsSets(t *testing.T) {
 	c := newLoggingCluster(t, makeZonedJoiners(8, 8, 8), 64)
 	formerIDs, formerPartitions := c.listLogIDs(), c.current.Partitions
 	require.Equal(t, []string{"n0"}, c.runWithSlowHolders(1))
 	require.Len(t, slices.DeleteFunc(formerIDs, func(id clustermap.LogID) bool { return c.current.FindLog(id) != nil }), replicaCount)
-	require.Equal(t, formerPartitions, c.current.Partitions)
+	for id, partition := range c.current.Partitions {
+		require.Equal(t, formerPartitions[id].ConfigNumber, partition.ConfigNumber)
+	}
 
 	c.runUntilStable()
 	c.requireGroups()

@@ -102,7 +102,7 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M4 an expelled home keeps its partitions", "placement.TestRandomFaultsKeepRulesAndConverge",
-		replaceText("protocol/placement", "assignOrphanedHomes(draft, p.probations)", "if !isPlaced(draft) { assignOrphanedHomes(draft, p.probations) }"),
+		replaceText("protocol/placement", "assignOrphanedHomes(draft, p.probations, input.SlowHolders)", "if !isPlaced(draft) { assignOrphanedHomes(draft, p.probations, input.SlowHolders) }"),
 	},
 	{
 		"M4 a former home keeps its directory", "owner.TestRaceHomeMovesWithoutExpulsion",

@@ -67,6 +67,26 @@ var transientMutations = []mutation{
 		replaceText("protocol/placement", " || hasJustRejoined", " || false && hasJustRejoined"),
 	},
 	{
+		"D14 a slow member keeps its homes until its demotion", "simulator.TestSlowMembersLoseTheirHomesBeforeTheirDemotion",
+		forceTrue("protocol/placement", "stableCount < minSlowHomeMemberCount"),
+	},
+	{
+		"D14 a small cluster moves slow homes", "placement.TestSlowMemberOfSmallClusterStaysHome",
+		forceFalse("protocol/placement", "stableCount < minSlowHomeMemberCount"),
+	},
+	{
+		"D14 slow homes move while a log is blocked", "placement.TestSlowMemberStaysHomeWhileLogIsBlocked",
+		forceFalse("protocol/placement#selectSlowHomes", "draft.CountBlockedLogs() > 0"),
+	},
+	{
+		"D14 any number of members lose their homes", "placement.TestHalfOfMembersStayHomes",
+		forceTrue("protocol/placement", "2*(remainingCount-1) >= stableCount"),
+	},
+	{
+		"D14 a slow member regains homes without a probation", "placement.TestSlowMemberIsNoHomeUntilItsProbationEnds",
+		forceFalse("protocol/placement#update", "slices.Contains(slow, member.Incarnation)"),
+	},
+	{
 		"D8 few members get all homes", "placement.TestMembersOnProbationGainHomesIfTheyAreMost",
 		forceFalse("protocol/placement", "2*len(trusted) < len(all)"),
 	},
