@@ -42,6 +42,8 @@ Decisions are in `design/`, series of measurements in `measurements/`, and bugs 
 - [A takeover is one commit](design/takeovers.md): H2
 - [Takeovers after a crash stay single, and get cheaper](design/cheap-takeovers.md): R4, R11, B12
 - [Shards install a map in parallel, and a tail is indexed without decoding it](design/crash-critical-path.md): O8, L9, S1
+- [A new home still waits for every report](design/slowest-report.md): O8, L9
+- [No reader waits for a shard's installation](design/map-installation.md): M1, S1
 - [A node that rejoins reclaims its unchanged records in bulk](design/reclaims.md): H27
 - [How holders and subscribers are informed](design/notices.md): N1 to N8
 - [An isolated node fails, and a cursor reports its gaps](design/isolation.md): N9, N10
@@ -102,6 +104,7 @@ The others cover separate resources: the Go scheduler, clients' buffers and the 
 - [Slow machines, and repairs in an overload](design/slow-machines.md): D7 to D9
 - [Demoting the slow machines, and no others](design/transient-signals.md): D10 to D12
 - [A slow member must not hold the logs of others](design/slow-holders.md): D13
+- [Homes leave a slow member before its demotion](design/slow-homes.md): D14
 - [A saturated member sheds work](design/saturation.md): B10
 - [Leases and compaction on a saturated processor](design/overload.md)
 - [One memory budget for all Redis clients](design/client-memory.md)
