@@ -96,7 +96,8 @@ func (c *Core) ReadConfirmed(target owner.Reference, ticket readbarrier.Ticket) 
 }
 
 // JoinReadRound returns the round after which to try ReadConfirmed, or nil if the read must use Submit.
-func (c *Core) JoinReadRound(target owner.Reference, ticket readbarrier.Ticket) readbarrier.Round {
+// With waitsIfLate it also joins late witnesses (O26).
+func (c *Core) JoinReadRound(target owner.Reference, ticket readbarrier.Ticket, waitsIfLate bool) readbarrier.Round {
 	quorums := c.barrier.layer.GetQuorums()
 	partition, isCovered := findCoveredPartition(quorums, target)
 	if !isCovered || !target.CanReadCommitted() {
@@ -109,7 +110,11 @@ func (c *Core) JoinReadRound(target owner.Reference, ticket readbarrier.Ticket) 
 	defer c.barrier.joinMutex.Unlock()
 	c.barrier.mutex.Lock()
 	defer c.barrier.mutex.Unlock()
-	return c.barrier.layer.JoinRound(partition, ticket)
+	round := c.barrier.layer.JoinRound(partition, ticket)
+	if round == nil && waitsIfLate {
+		return c.barrier.layer.JoinLateRound(partition, ticket)
+	}
+	return round
 }
 
 // SendReadRequests is readbarrier.Barrier.SendRequests. Call it after any other method.
@@ -127,7 +132,7 @@ func (c *Core) PrepareReadRounds(keys []string, ticket readbarrier.Ticket) {
 		return
 	}
 	for _, key := range keys {
-		c.JoinReadRound(c.FindReference(key, 0), ticket)
+		c.JoinReadRound(c.FindReference(key, 0), ticket, false)
 	}
 }
 

@@ -64,7 +64,7 @@ func TestShardDoesNotWaitForReadBarrier(t *testing.T) {
 	n, _ := newBusyNode(t)
 	n.runUntil(t, n.submitIncrements(1))
 	key := findKeyOfShard(0)
-	require.NotNil(t, n.JoinReadRound(n.FindReference(key, 0), n.TakeReadTicket()))
+	require.NotNil(t, n.JoinReadRound(n.FindReference(key, 0), n.TakeReadTicket(), false))
 	read := &owner.Request{Key: key, ConfirmRead: true, Payload: &owner.Execute{Step: owner.Step{Operations: []record.Operation{record.Get()}}}}
 
 	n.barrier.mutex.Lock()

@@ -117,6 +117,25 @@ func (b *Barrier) JoinRound(partition clustermap.PartitionID, ticket Ticket) Rou
 	return nil
 }
 
+// JoinLateRound follows a JoinRound that has returned nil, for a caller that has no other work. It joins the witnesses
+// that are least late, and returns nil once those have owed an answer for MaxRoundTime.
+func (b *Barrier) JoinLateRound(partition clustermap.PartitionID, ticket Ticket) Round {
+	var best *quorum
+	now, minWait := b.host.Now().Monotonic, MaxRoundTime
+	for _, candidate := range b.quorums.Load().listCandidates(partition) {
+		if b.mayAsk(candidate) {
+			if wait := candidate.getLongestWait(now); wait < minWait {
+				best, minWait = candidate, wait
+			}
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	b.askWitnesses(best, ticket)
+	return best.joinRound(ticket, &b.stats)
+}
+
 // RequestTicket is JoinRound without a Round, however late the witnesses of partition are.
 // The caller repeats it at each tick and after each map, until the ticket is confirmed.
 func (b *Barrier) RequestTicket(partition clustermap.PartitionID, ticket Ticket) {
@@ -232,9 +251,11 @@ func (b *Barrier) Tick() {
 			continue
 		}
 		b.overdueCount++
-		if !w.isLate {
-			w.isLate = true
+		wasLate := w.isLate
+		if w.isLate = true; !wasLate {
 			b.stats.LateWitnesses++
+		}
+		if !wasLate || w.getWait(now) >= MaxRoundTime {
 			for _, affected := range w.quorums {
 				affected.endRounds()
 			}

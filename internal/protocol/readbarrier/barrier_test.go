@@ -171,6 +171,28 @@ func TestLateWitnessDelaysOnlyItsPartitions(t *testing.T) {
 	require.NotNil(t, f.joinAndSend(0, f.TakeTicket()))
 }
 
+func TestLateRoundEndsWithItsAnswerOrAfterMaxRoundTime(t *testing.T) {
+	f := newFixture(newMap(makeSet(2)))
+	ticket := f.TakeTicket()
+	f.joinAndSend(0, ticket)
+	f.tick(minTimeout)
+	require.Nil(t, f.JoinRound(0, ticket))
+
+	round := f.JoinLateRound(0, ticket)
+	f.tick(MaxRoundTime / 2)
+	require.False(t, hasEnded(round))
+	f.echoRequests(2)
+	require.True(t, hasEnded(round) && f.isConfirmed(0, ticket))
+
+	ticket = f.TakeTicket()
+	round = f.JoinLateRound(0, ticket)
+	require.NotNil(t, round)
+	f.tick(MaxRoundTime)
+	require.True(t, hasEnded(round))
+	require.False(t, f.isConfirmed(0, ticket))
+	require.Nil(t, f.JoinLateRound(0, ticket))
+}
+
 func TestWitnessWithSteadyBacklogIsLate(t *testing.T) {
 	f := newFixture(newMap(makeSet(2)))
 	for step := 0; f.joinAndSend(0, f.TakeTicket()) != nil; step++ {

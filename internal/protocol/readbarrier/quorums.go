@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
@@ -142,6 +143,13 @@ func (q *quorum) hasConfirmed(ticket Ticket) bool {
 
 func (q *quorum) isLate() bool {
 	return slices.ContainsFunc(q.witnesses, func(w *witness) bool { return w.isLate })
+}
+
+func (q *quorum) getLongestWait(now time.Duration) (longest time.Duration) {
+	for _, w := range q.witnesses {
+		longest = max(longest, w.getWait(now))
+	}
+	return longest
 }
 
 // advance follows an answer of a witness, and reports whether that confirms further tickets.

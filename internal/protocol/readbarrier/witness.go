@@ -70,8 +70,16 @@ func (w *witness) recordEcho(echo Ticket, now time.Duration) {
 	w.isLate = w.isLate && w.isOverdue(now)
 }
 
+// getWait returns the age of the oldest unanswered request, or 0.
+func (w *witness) getWait(now time.Duration) time.Duration {
+	if !w.owesAnswer() {
+		return 0
+	}
+	return now - w.inFlight[0].sentAt
+}
+
 func (w *witness) isOverdue(now time.Duration) bool {
-	return w.owesAnswer() && now >= w.inFlight[0].sentAt+minTimeout+latencyMargin*w.meanLatency
+	return w.getWait(now) >= minTimeout+latencyMargin*w.meanLatency
 }
 
 // isRetryDue is for a witness that is overdue.

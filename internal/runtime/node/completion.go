@@ -43,6 +43,8 @@ type callState struct {
 	// delay is set while the pacer has the failure, for up to maxDelay.
 	delay    collections.Timer[*completion]
 	maxDelay time.Duration
+	// isDelayCancelled belongs to the pacer's mutex, as delay does.
+	isDelayCancelled bool
 }
 
 var completions = sync.Pool{New: func() any { return newCompletion() }}
@@ -54,6 +56,9 @@ func newCompletion() *completion {
 }
 
 func (c *completion) recycle() {
+	if c.round != nil {
+		c.round.Done()
+	}
 	c.callState = callState{}
 	c.isFinished.Store(false)
 	completions.Put(c)
@@ -75,12 +80,8 @@ func (c *completion) wake() {
 	c.done.Raise()
 }
 
-// waitForSignal returns once the call has finished or its context has ended. It may also return earlier.
-func (c *completion) waitForSignal() {
-	if c.contextDone == nil {
-		<-c.done
-		return
-	}
+// watchContext returns at a signal, or once the context has ended.
+func (c *completion) watchContext() {
 	select {
 	case <-c.done:
 	case <-c.contextDone:

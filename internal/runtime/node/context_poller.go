@@ -14,8 +14,7 @@ const (
 	// A poll is followed by a pause of pollPauseFactor times its duration, within these bounds.
 	minPollPause, maxPollPause = 10 * time.Millisecond, 100 * time.Millisecond
 	pollPauseFactor            = 30
-	// pollBatchSize completions overlap their cache misses.
-	pollBatchSize = 16
+	pollBatchSize              = 16
 )
 
 // contextPoller wakes the callers that do not watch their contexts, once those end (B7).
@@ -70,14 +69,7 @@ func (p *contextPoller) pollCalls() {
 		}
 		startedAt, kept := time.Now(), listed[:0]
 		for batch := range slices.Chunk(listed, pollBatchSize) {
-			for _, waiter := range batch {
-				prefetch.Object(&waiter.pollState)
-			}
-			for _, waiter := range batch {
-				if waiter.pollContext() {
-					kept = append(kept, waiter)
-				}
-			}
+			kept = pollBatch(batch, kept)
 		}
 		clear(listed[len(kept):])
 		listed, pause = kept, min(max(pollPauseFactor*time.Since(startedAt), minPollPause), maxPollPause)
@@ -92,23 +84,38 @@ func (p *contextPoller) takeAdded(listed []*completion) []*completion {
 	return listed
 }
 
-// pollContext reports whether c needs a further poll.
-func (c *completion) pollContext() (isListed bool) {
-	c.pollMutex.Lock()
-	defer c.pollMutex.Unlock()
-	if c.polledContext != nil {
-		switch err := c.polledContext.Err(); {
-		case err == nil:
-			return true
-		case errors.Is(err, context.Canceled):
-			c.done.Raise()
-		case c.stepCount.Load() == 0:
-		case c.pacer.isDelaying.Load():
-			return true // Its failure would be delayed. The core times it out, which saves a wake-up.
-		default:
-			c.done.Raise()
+// pollBatch appends those that need a further poll to kept, which may overlap batch. Its stages overlap their cache misses.
+func pollBatch(batch, kept []*completion) []*completion {
+	for _, waiter := range batch {
+		prefetch.Object(&waiter.pollState)
+	}
+	for _, waiter := range batch {
+		waiter.pollMutex.Lock()
+	}
+	var contextErrors [pollBatchSize]error
+	for index, waiter := range batch {
+		if waiter.polledContext != nil {
+			contextErrors[index] = waiter.polledContext.Err()
 		}
 	}
-	c.isListed = false
-	return false
+	for index, waiter := range batch {
+		err := contextErrors[index]
+		if waiter.isListed = waiter.polledContext != nil && (err == nil || !waiter.handleContextError(err)); waiter.isListed {
+			kept = append(kept, waiter)
+		}
+		waiter.pollMutex.Unlock()
+	}
+	return kept
+}
+
+// handleContextError wakes the caller if that has to act, and reports whether it needs no further poll.
+func (c *completion) handleContextError(err error) (isFinal bool) {
+	if !errors.Is(err, context.Canceled) {
+		// A failure that would be delayed is left to the core's timeout, which saves a wake-up.
+		if hasEnded := c.stepCount.Load() == 0; hasEnded || c.pacer.isDelaying.Load() {
+			return hasEnded
+		}
+	}
+	c.done.Raise()
+	return true
 }

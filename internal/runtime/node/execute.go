@@ -56,7 +56,15 @@ func (n *Node) Execute(ctx context.Context, request *owner.Request) error {
 	}
 	waiter := n.beginCall(ctx, request)
 	n.postCall(request, waiter)
-	for waiter.waitForSignal(); !waiter.isFinished.Load(); waiter.waitForSignal() {
+	for {
+		if waiter.contextDone == nil {
+			<-waiter.done
+		} else {
+			waiter.watchContext()
+		}
+		if waiter.isFinished.Load() {
+			break
+		}
 		if ctx.Err() != nil {
 			n.abandonCall(request, waiter)
 		}
@@ -124,9 +132,6 @@ func (n *Node) abandonCall(request *owner.Request, waiter *completion) {
 
 // endCall undoes beginCall.
 func (n *Node) endCall(request *owner.Request, waiter *completion) {
-	if waiter.round != nil {
-		waiter.round.Done()
-	}
 	if waiter.isPolled {
 		poller.removeCall(waiter)
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -62,7 +63,7 @@ func (p *failurePacer) delayFailure(waiter *completion) (isDelayed bool) {
 	now := time.Since(p.origin)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.delayedCount == 0 && p.takeCredit(now) || isCancelled(waiter.ctx) {
+	if p.delayedCount == 0 && p.takeCredit(now) || waiter.isDelayCancelled {
 		return false
 	}
 	p.delayed.Set(&waiter.delay, waiter, now+waiter.maxDelay, now)
@@ -73,10 +74,21 @@ func (p *failurePacer) delayFailure(waiter *completion) (isDelayed bool) {
 	return true
 }
 
-// cancelDelay reports whether the failure of waiter was delayed. No round wakes it then.
+// waitForReturn delays the failure of a call that has no request. ctx must have ended.
+func (p *failurePacer) waitForReturn(ctx context.Context) {
+	waiter := completions.Get().(*completion)
+	waiter.pacer, waiter.ctx, waiter.maxDelay = p, ctx, maxFailureDelay
+	for isDelayed := !isCancelled(ctx) && p.delayFailure(waiter); isDelayed && !waiter.isFinished.Load(); {
+		<-waiter.done
+	}
+	waiter.recycle()
+}
+
+// cancelDelay reports whether the failure of waiter was delayed. No round wakes it then, and no later failure is delayed.
 func (p *failurePacer) cancelDelay(waiter *completion) (wasDelayed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	waiter.isDelayCancelled = true
 	if wasDelayed = waiter.delay.IsSet(); wasDelayed {
 		waiter.delay.Stop()
 		p.delayedCount--

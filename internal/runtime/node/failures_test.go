@@ -19,11 +19,16 @@ func newExhaustedPacer(hasSpareCapacity bool) *failurePacer {
 	return pacer
 }
 
-// finishCall completes a request with err, and returns what its caller would wait on.
-func finishCall(ctx context.Context, pacer *failurePacer, err error, maxDelay time.Duration) *completion {
+func beginTestCall(ctx context.Context, pacer *failurePacer, maxDelay time.Duration) *completion {
 	waiter := newCompletion()
 	waiter.callState = callState{pacer: pacer, ctx: ctx, maxDelay: maxDelay}
 	waiter.stepCount.Store(1)
+	return waiter
+}
+
+// finishCall completes a request with err, and returns what its caller would wait on.
+func finishCall(ctx context.Context, pacer *failurePacer, err error, maxDelay time.Duration) *completion {
+	waiter := beginTestCall(ctx, pacer, maxDelay)
 	waiter.handleDone(&Request{Err: err})
 	return waiter
 }
@@ -125,12 +130,13 @@ func TestDelayedFailuresAreLimitedByMemory(t *testing.T) {
 func TestOnlyFailuresThatMayBeRetriedAreDelayed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer := newExhaustedPacer(false)
-		cancelled, cancel := context.WithCancel(t.Context())
-		cancel()
 
 		require.True(t, finishCall(t.Context(), pacer, nil, maxFailureDelay).isFinished.Load())
 		require.True(t, finishCall(t.Context(), pacer, clientapi.ErrFenced, maxFailureDelay).isFinished.Load())
-		require.True(t, finishCall(cancelled, pacer, clientapi.ErrUnavailable, maxFailureDelay).isFinished.Load())
+		cancelled := beginTestCall(t.Context(), pacer, maxFailureDelay)
+		require.False(t, pacer.cancelDelay(cancelled))
+		cancelled.handleDone(&Request{Err: clientapi.ErrUnavailable})
+		require.True(t, cancelled.isFinished.Load())
 		for _, err := range []error{clientapi.ErrUnavailable, clientapi.ErrOutcomeUnknown} {
 			waiter := finishCall(t.Context(), newExhaustedPacer(false), err, maxFailureDelay)
 			require.False(t, waiter.isFinished.Load())

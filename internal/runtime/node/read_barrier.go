@@ -35,11 +35,11 @@ func (n *Node) ReadConfirmed(key string, token uint64, ticket ReadTicket) (recor
 
 // JoinReadRound starts to confirm ticket for key, and for otherKeys. It returns nil if the read must be submitted.
 func (n *Node) JoinReadRound(key string, token uint64, ticket ReadTicket, otherKeys []string) ReadRound {
-	return n.joinReadRound(n.FindReference(key, token), ticket, otherKeys)
+	return n.joinReadRound(n.FindReference(key, token), ticket, otherKeys, false)
 }
 
-func (n *Node) joinReadRound(target owner.Reference, ticket ReadTicket, otherKeys []string) ReadRound {
-	round := n.core.JoinReadRound(target, ticket)
+func (n *Node) joinReadRound(target owner.Reference, ticket ReadTicket, otherKeys []string, waitsIfLate bool) ReadRound {
+	round := n.core.JoinReadRound(target, ticket, waitsIfLate)
 	if round == nil {
 		return nil
 	}
@@ -57,13 +57,14 @@ func (n *Node) joinReadRound(target owner.Reference, ticket ReadTicket, otherKey
 // ReadAfterRound is ReadConfirmed for one read, which waits for its round. If it returns false, use Execute.
 func (n *Node) ReadAfterRound(ctx context.Context, target owner.Reference) (record.Record, bool) {
 	for ticket := n.TakeReadTicket(); ; {
-		round := n.joinReadRound(target, ticket, nil)
+		round := n.joinReadRound(target, ticket, nil, true)
 		if round == nil {
 			return "", false
 		}
 		select {
 		case <-round:
 		case <-n.sharedContexts.chooseOrAdd(ctx.Done(), n.closed):
+			n.failures.waitForReturn(ctx)
 			return "", false
 		}
 		if current, isRead := n.core.ReadConfirmed(target, ticket); isRead {

@@ -58,6 +58,10 @@ var readBarrierMutations = []mutation{
 		forceTrue("protocol/readbarrier#RequestTicket", "!candidate.isLate()"),
 	},
 	{
+		"O26 a Go read waits for a dead witness", "readbarrier.TestLateRoundEndsWithItsAnswerOrAfterMaxRoundTime",
+		forceFalse("protocol/readbarrier#Tick", "w.getWait(now) >= MaxRoundTime"),
+	},
+	{
 		"O26 a lost request is not repeated", "readbarrier.TestLateWitnessDelaysOnlyItsPartitions",
 		forceFalse("protocol/readbarrier#Tick", "w.isRetryDue(now)"),
 	},

@@ -33,7 +33,8 @@ func (a *attempt) startBarrierRead(timeout time.Duration) (hasJoined bool) {
 }
 
 func (r *barrierRead) joinRound() (hasJoined bool) {
-	if r.round = r.process.core.JoinReadRound(r.target, r.ticket); r.round == nil {
+	// Half of the reads act as Go callers, and half as Redis connections (O26).
+	if r.round = r.process.core.JoinReadRound(r.target, r.ticket, r.ticket%2 == 0); r.round == nil {
 		r.stopWaiting()
 	}
 	return r.round != nil

@@ -21,7 +21,7 @@ func (s *script) awaitTicket(n *node, key string, ticket readbarrier.Ticket, dur
 	p := n.process
 	for deadline := s.now + duration; s.now < deadline && !isConfirmed; s.runFor(time.Millisecond) {
 		p.runStep(func() {
-			p.core.JoinReadRound(p.core.FindReference(key, 0), ticket)
+			p.core.JoinReadRound(p.core.FindReference(key, 0), ticket, false)
 			_, isConfirmed = p.core.ReadConfirmed(p.core.FindReference(key, 0), ticket)
 		})
 	}
@@ -46,7 +46,9 @@ func (s *script) requireNoStaleReadAfterStoppedClocks(owner, successor *node, ke
 	s.requireConfirmation(owner, key)
 	// The echoes of this round wait in the owner's sockets during the pause.
 	earlierTicket := p.core.TakeReadTicket()
-	p.runStep(func() { require.NotNil(s.t, p.core.JoinReadRound(p.core.FindReference(key, token), earlierTicket)) })
+	p.runStep(func() {
+		require.NotNil(s.t, p.core.JoinReadRound(p.core.FindReference(key, token), earlierTicket, false))
+	})
 	pausedAt := owner.clock.Now()
 	owner.clock.suspend()
 	resumeProcess := p.beginStall(&p.paused)
@@ -60,7 +62,7 @@ func (s *script) requireNoStaleReadAfterStoppedClocks(owner, successor *node, ke
 	owner.clock.setSkew(skew - (owner.clock.Now().Wall - pausedAt.Wall))
 	require.True(s.t, p.core.HasLease())
 	ticket := p.core.TakeReadTicket()
-	require.NotNil(s.t, p.core.JoinReadRound(p.core.FindReference(key, token), ticket))
+	require.NotNil(s.t, p.core.JoinReadRound(p.core.FindReference(key, token), ticket, false))
 	_, isRead := p.core.ReadConfirmed(p.core.FindReference(key, token), ticket)
 	require.False(s.t, isRead)
 
