@@ -9,6 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/owner"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // After a crash, 100,000 callers may wait in one node. Each then has a call, and a stack that must be copied
@@ -33,7 +34,7 @@ type acquireCall struct {
 type stepCall struct {
 	call
 	execute owner.Execute
-	node    *Node
+	node    *node.Node
 }
 
 var (
@@ -55,7 +56,7 @@ func (c *stepCall) recycle() {
 func (r *recordRef) prepareStep(option Option, turn clientapi.Turn, operations ...record.Operation) *stepCall {
 	c := stepCalls.Get().(*stepCall)
 	request, execute := &c.request, &c.execute
-	c.node, request.Key, request.Payload, request.ConfirmRead = r.node, r.key, execute, option.confirmRead
+	c.node, request.Key, request.Payload, request.ConfirmRead = r.node.internal, r.key, execute, option.confirmRead
 	execute.Operations, execute.Results = c.operations[:0], c.results[:0]
 	execute.RequestID, execute.Turn = option.requestID, turn
 	execute.HasNoPredecessor = true
@@ -90,23 +91,28 @@ func (r *recordRef) prepareRead(option Option, turn clientapi.Turn) *stepCall {
 var errDrainedRepeat = fmt.Errorf("%w: the node has stopped, and cannot tell whether an earlier call with this request id was applied; "+
 	"continue the session on another node, and repeat the call there with the same id", ErrDrained)
 
-// executeStep returns the first failure of the step.
-func (c *stepCall) executeStep(ctx context.Context) error {
-	if c.request.Err != nil {
-		return c.request.Err
+// executeStep is followed by checkStep or finishStep. It is inlined, so a waiting caller has no frame for it.
+func (c *stepCall) executeStep(ctx context.Context) {
+	if c.request.Err == nil {
+		c.request.Err = c.node.Execute(ctx, &c.request)
 	}
-	if err := c.node.internal.Execute(ctx, &c.request); err != nil {
-		if errors.Is(err, ErrDrained) && errors.Is(err, ErrUnavailable) {
-			return errDrainedRepeat
-		}
-		return err
-	}
-	return findFailure(c.execute.Results)
 }
 
-// runStep is executeStep, and returns the result of the last operation. It recycles c.
-func (c *stepCall) runStep(ctx context.Context) (result record.Result, err error) {
-	if err = c.executeStep(ctx); err == nil {
+// checkStep returns the first failure of the step.
+func (c *stepCall) checkStep() error {
+	switch err := c.request.Err; {
+	case err == nil:
+		return findFailure(c.execute.Results)
+	case errors.Is(err, ErrDrained) && errors.Is(err, ErrUnavailable):
+		return errDrainedRepeat
+	default:
+		return err
+	}
+}
+
+// finishStep is checkStep, and returns the result of the last operation. It recycles c.
+func (c *stepCall) finishStep() (result record.Result, err error) {
+	if err = c.checkStep(); err == nil {
 		result = c.execute.Results[len(c.execute.Results)-1]
 	}
 	c.recycle()

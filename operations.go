@@ -30,7 +30,8 @@ func (r recordRef) Apply(ctx context.Context, changes []Change, options ...Optio
 	}
 	c := r.prepareStep(mergeOptions(options), clientapi.NoTurn, operations...)
 	defer c.recycle()
-	if err := c.executeStep(ctx); err != nil {
+	c.executeStep(ctx)
+	if err := c.checkStep(); err != nil {
 		return nil, err
 	}
 	results, outcomes := make([]Result, len(changes)), c.execute.Results[len(c.execute.Results)-len(changes):]

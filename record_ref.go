@@ -25,7 +25,9 @@ func (r recordRef) read(ctx context.Context, option Option, turn clientapi.Turn)
 			return encoded, nil
 		}
 	}
-	result, err := r.prepareRead(option, turn).runStep(ctx)
+	c := r.prepareRead(option, turn)
+	c.executeStep(ctx)
+	result, err := c.finishStep()
 	return result.Record(), err
 }
 
@@ -52,5 +54,7 @@ func (r recordRef) findReference() owner.Reference {
 }
 
 func (r recordRef) applyChange(ctx context.Context, change Change, options []Option) (record.Result, error) {
-	return r.prepareChange(&change, options).runStep(ctx)
+	c := r.prepareChange(&change, options)
+	c.executeStep(ctx)
+	return c.finishStep()
 }

@@ -103,7 +103,9 @@ func (u *update) runAttempt(ctx context.Context, readTurn clientapi.Turn) (isCon
 func (u *update) commitDraft(ctx context.Context, guard record.Operation, draft *Draft, output string) (committedOutput string, err error) {
 	turn := u.commitTurn
 	u.commitTurn = clientapi.NoTurn
-	result, err := u.prepareStep(u.option, turn, guard, draft.pending.BuildCommit(draft.encoded, output)).runStep(ctx)
+	c := u.prepareStep(u.option, turn, guard, draft.pending.BuildCommit(draft.encoded, output))
+	c.executeStep(ctx)
+	result, err := c.finishStep()
 	return result.Value, err
 }
 
