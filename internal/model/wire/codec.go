@@ -227,14 +227,16 @@ func Slice[T any](c *Codec, field *[]T, visitElement func(*Codec, *T)) {
 		return
 	}
 	// The slice grows as elements decode, so a forged length allocates little.
-	const maxInitialCapacity = 256
+	const maxInitialCapacity, growthFactor = 256, 8
 	*field = nil
 	if length > 0 {
 		*field = make([]T, 0, min(length, maxInitialCapacity))
 	}
 	for index := 0; index < length && c.err == nil; index++ {
-		var zero T
-		*field = append(*field, zero)
+		if index == cap(*field) {
+			*field = append(make([]T, 0, min(length, growthFactor*index)), *field...)
+		}
+		*field = (*field)[:index+1]
 		visitElement(c, &(*field)[index])
 	}
 }

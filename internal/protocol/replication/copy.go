@@ -252,7 +252,11 @@ func (v *Voter) finishComparison(task *copyTask) {
 // each key whose hash is at most lastHash. Of equal versions it takes that of the
 // earliest reply, so that a slow source sends only what no other has.
 func selectHighestVersions(replies []sourceReply, lastHash uint32, keepsLocal []bool) []fetch {
-	var listed []fetch
+	listedCount := 0
+	for _, reply := range replies {
+		listedCount += len(reply.Versions)
+	}
+	listed := make([]fetch, 0, listedCount)
 	for _, reply := range replies {
 		for _, keyVersion := range reply.Versions {
 			if entry := makeIndexEntry(keyVersion.Key, keyVersion.Version); entry.getHash() <= lastHash {

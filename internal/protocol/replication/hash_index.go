@@ -31,6 +31,13 @@ type indexedKey struct {
 
 func buildHashIndex(entries []indexEntry) *hashIndex {
 	index := &hashIndex{slots: make([][]indexedKey, 1+len(entries)/keysPerSlot), keyCount: len(entries)}
+	counts, rest := make([]int, len(index.slots)), make([]indexedKey, len(entries))
+	for _, entry := range entries {
+		counts[index.findSlot(entry.getHash())]++
+	}
+	for slot, count := range counts {
+		index.slots[slot], rest = rest[:0:count], rest[count:]
+	}
 	for _, entry := range entries {
 		slot := &index.slots[index.findSlot(entry.getHash())]
 		*slot = append(*slot, indexedKey{entry.fullHash, entry.Key})
