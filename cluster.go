@@ -42,6 +42,7 @@ const (
 	defaultNodeCount      = 3
 	defaultPartitionCount = 4096
 	defaultNodesPerVoter  = 2
+	defaultMinVoterCount  = 48
 	maxNodesPerVoter      = 64
 	maxPartitionCount     = 1 << 16
 	maxInitialNodeCount   = 1 << 16
@@ -73,7 +74,8 @@ type ClusterOptions struct {
 	// NodesPerVoter concentrates the copies of records on one node in this many,
 	// and on at least six. The cluster chooses them. Writes then cost less CPU in
 	// total, but those nodes need that many times the disk, and limit the peak
-	// rate. With 1, every node stores copies. If zero, it is 2. A higher value
+	// rate. With 1, every node stores copies. If zero, it is 2, but a cluster
+	// of 16 or more stores copies on at least 48 nodes, or on all. A higher value
 	// suits a steady load without bursts; see journal/design/voter-subset.md.
 	NodesPerVoter int
 
@@ -138,6 +140,9 @@ func (o ClusterOptions) resolve() (clustermap.Settings, error) {
 		AwaitedBackup:    o.AwaitedBackup,
 		Configured:       clustermap.Parameters(o.Settings),
 		NodesPerVoter:    uint32(cmp.Or(o.NodesPerVoter, defaultNodesPerVoter)),
+	}
+	if o.NodesPerVoter == 0 {
+		settings.MinVoterCount = defaultMinVoterCount
 	}
 	switch {
 	case o.AwaitedBackup != "" && (o.Standby || settings.IsStandby()):

@@ -34,3 +34,12 @@ func TestAddressesThatCannotBeDialedAreRefused(t *testing.T) {
 		require.ErrorContains(t, config.Validate(), "Join has", address)
 	}
 }
+
+func TestOnlyDefaultNodesPerVoterHasMinVoterCount(t *testing.T) {
+	for nodesPerVoter, expectedCount := range map[int]uint32{0: 48, 2: 0} {
+		settings, err := ClusterOptions{NodesPerVoter: nodesPerVoter}.resolve()
+		require.NoError(t, err)
+		require.EqualValues(t, 2, settings.NodesPerVoter)
+		require.Equal(t, expectedCount, settings.MinVoterCount)
+	}
+}

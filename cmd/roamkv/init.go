@@ -30,7 +30,8 @@ has lost its disk, needs only 'roamkv serve'.
 	command.Flags().IntVar(&options.Partitions, "partitions", 4096, "groups into which keys are hashed; at least four per node of the largest size")
 	command.Flags().StringVar((*string)(&options.Durability), "durability", string(roamkv.DiskDurability),
 		"when a write is acknowledged: once three nodes have it on disk, or in memory")
-	command.Flags().IntVar(&options.NodesPerVoter, "nodes-per-voter", 2, "store the copies on one node in this many, and on at least six")
+	command.Flags().IntVar(&options.NodesPerVoter, "nodes-per-voter", 0,
+		"store the copies on one node in this many, and on at least six (default: 2, but from 16 nodes on at least 48 or all)")
 	command.Flags().DurationVar(&options.Settings.LeaseDuration, "lease-duration", clustermap.DefaultParameters.LeaseDuration, leaseDurationUsage)
 	daemon.DefineSize(command.Flags(), &options.Settings.MaxKeyBytes, "max-key-bytes", 0, "limit on a key (default: 1KiB)")
 	daemon.DefineSize(command.Flags(), &options.Settings.MaxRecordBytes, "max-record-bytes", 0, "limit on a record (default: 1MiB)")

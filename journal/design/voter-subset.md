@@ -96,6 +96,27 @@ The cores of a machine include its tunnel and the kernel's fsync threads. All ro
 - Valkey's set-up was not tuned for this network beyond these two shard counts.
 - The first machine's full reports were not saved before the machines were released. That lost the cells marked above, the classes of those violations, and the times to resume at 240 nodes.
 
+## A floor of 48 voters
+
+In the dense fleet a voter takes 125,000 flushes a second at the peak, and its machine is 75% to 85% busy where the others are 60% busy. The nodes that collapsed without losing time to the hypervisor were all voters or substitutes, and a substitute received 165 to 200 MB/s.
+One run for each cell, alternating on the same machines, without final reads. The 48 dense nodes had no offline devices, and in their second pair four machines lost 40% to another process.
+
+| Nodes for each voter | 1 | 2 |
+|---|---|---|
+| 48 dense nodes: 99%; all write again after a crash at peak, s | 2.1; 3.3 and 2.5; 3.2 | 3.4; 4.4 and 3.2; 5.9 |
+| The others' p99 then, s | 0.72 and 1.6 | 3.0 and 2.8 |
+| Three copies again, s | 16 and 10 | Not within 19 |
+| Steady cores of a node | 1.74 and 1.68 | 1.77 and 1.70 |
+| 240 nodes (`fleet-burst-crash`): steady cores; a write's p99, ms | 0.47; 141 | 0.42; 52 |
+| The others' p99 at four times the load, s | 4.8 | 0.47 |
+
+The first of the runs at 240 nodes was that with 1, on fresh machines and with profiles on a quarter of them, which overstates its loss.
+
+So the best count of voters is about 50 to 120 at both sizes, and no ratio suits both. The default stays one in two, with a floor of 48 from the 16 members at which owner logs can exist. Below that, writes are direct, and the table of 12 machines above favours 2.
+A cluster with a light load and 16 to 95 nodes pays up to 9% more CPU for that. The floor is a setting of the creation, so no existing cluster moves its copies, and an explicit `--nodes-per-voter` has none.
+
+Rejected: choosing the ratio from `--nodes` at the creation, since a cluster may be created with three nodes and grow to 240.
+
 ## Wrong guesses
 
 - That the gain at 24 nodes would carry over. At 240, a quarter of the nodes is still 60 voters, so an owner's links stay sparse: 7% in the processes, against 28% at 24 nodes.

@@ -53,7 +53,9 @@ type Status struct {
 	// FormatVersion rises once every member runs a release that supports a newer one.
 	FormatVersion uint32 `json:"format_version"`
 	// NodesPerVoter is the number of members for each one that stores copies.
+	// From 16 members, MinVoters of them or all do so in any case.
 	NodesPerVoter int    `json:"nodes_per_voter"`
+	MinVoters     int    `json:"min_voters,omitempty"`
 	Leader        string `json:"leader"`
 	Self          Self   `json:"self"`
 	// Nodes lists the members, by zone and name.
@@ -262,7 +264,7 @@ func dependsOnOneZone(current *clustermap.Map, names []string) bool {
 func (s *Status) describeMap(current *clustermap.Map, coordinators []clustermap.Coordinator) {
 	s.ClusterID, s.Epoch, s.Partitions = current.Settings.ClusterID, current.Epoch, len(current.Partitions)
 	s.Settings, s.FormatVersion = describeSettings(current), current.GetFormatVersion()
-	s.Durability, s.NodesPerVoter = roamkv.DiskDurability, max(1, int(current.Settings.NodesPerVoter))
+	s.Durability, s.NodesPerVoter, s.MinVoters = roamkv.DiskDurability, max(1, int(current.Settings.NodesPerVoter)), int(current.Settings.MinVoterCount)
 	if current.Settings.MemoryDurability {
 		s.Durability = roamkv.MemoryDurability
 	}

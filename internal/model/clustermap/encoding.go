@@ -43,6 +43,7 @@ func (s *Settings) Code(c *wire.Codec) {
 		wire.Uint(c, &s.LosslessResetEpoch)
 		wire.Uint(c, &s.EarlierLossEpoch)
 		wire.Uint(c, &s.LeaderlessEpoch)
+		wire.Uint(c, &s.MinVoterCount)
 	}
 }
 

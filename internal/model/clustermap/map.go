@@ -42,6 +42,9 @@ type Settings struct {
 	// NodesPerVoter is the number of members for each one that holds replicas (R12).
 	// 0 means 1.
 	NodesPerVoter uint32
+	// MinVoterCount members, or all, hold replicas in a cluster that is large enough for owner logs, whatever
+	// NodesPerVoter is. It is 0 in a cluster that was created before format 7.
+	MinVoterCount uint32
 
 	// CreationID is random, and tells apart clusters that were created with the same
 	// credentials. It is 0 in a cluster that was created before format 5.

@@ -79,11 +79,13 @@ func (p *logPlanner) needsLogs(m *clustermap.Map) bool {
 	return (p.needsStableLogs(m) || m.CountStableMembers() < len(m.Members)) && m.Settings.AwaitedBackup == "" && isPlaced(m)
 }
 
-// needsStableLogs has a hysteresis of a third, so that the loss of one zone in three changes nothing.
+// getKeptLogMemberCount is a third below MinLogMemberCount, so that the loss of one zone in three changes nothing.
+func (c *Config) getKeptLogMemberCount() int { return c.MinLogMemberCount - c.MinLogMemberCount/3 }
+
 func (p *logPlanner) needsStableLogs(m *clustermap.Map) bool {
 	minMemberCount := p.config.MinLogMemberCount
 	if m.MayHaveLogs() {
-		minMemberCount -= minMemberCount / 3
+		minMemberCount = p.config.getKeptLogMemberCount()
 	}
 	return m.CountStableMembers() >= minMemberCount
 }

@@ -78,7 +78,11 @@ func (l *layout) selectNodes(draft *clustermap.Map, now time.Duration) (isChange
 func (l *layout) computeSelectionSize(settings clustermap.Settings, candidateCount int) int {
 	nodesPerTriple := replicaCount * max(1, int(settings.NodesPerVoter))
 	tripleCount := (candidateCount + nodesPerTriple - 1) / nodesPerTriple
-	return max(replicaCount, l.config.MinVoterNodeCount, tripleCount*replicaCount)
+	size := max(replicaCount, l.config.MinVoterNodeCount, tripleCount*replicaCount)
+	if candidateCount >= l.config.getKeptLogMemberCount() {
+		return max(size, int(settings.MinVoterCount))
+	}
+	return size
 }
 
 // listCandidates returns the nodes that are available or have reserved replicas, in any order.

@@ -62,6 +62,18 @@ func TestSelectionSize(t *testing.T) {
 	}
 }
 
+func TestMinVoterCountAppliesToClustersThatCanHaveLogs(t *testing.T) {
+	for nodeCount, expectedCount := range map[int]int{15: 9, 18: 18, 48: 48, 72: 48, 120: 60} {
+		c := newEmptyCluster(t, nodeCount, 1024)
+		c.current.Settings.NodesPerVoter, c.current.Settings.MinVoterCount = 2, 48
+		c.config.MinLogMemberCount = 24
+		c.changeLeader()
+		c.apply(Input{Joiners: makeJoiners(0, nodeCount, nodeCount/3)})
+		c.runUntilStable()
+		c.requireSelection(expectedCount)
+	}
+}
+
 func TestSelectionAvoidsCoordinators(t *testing.T) {
 	coordinators := newSubsetCluster(t, 24, 8, 64, testNodesPerVoter).listVoterNodes()[:3]
 	c := newEmptyCluster(t, 24, 64)

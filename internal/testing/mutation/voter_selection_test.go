@@ -7,6 +7,10 @@ var voterSelectionMutations = []mutation{
 		replaceText("protocol/placement", "max(1, int(settings.NodesPerVoter))", "1"),
 	},
 	{
+		"R12 a dense cluster has half as many voters", "placement.TestMinVoterCountAppliesToClustersThatCanHaveLogs",
+		forceFalse("protocol/placement#computeSelectionSize", "candidateCount >= l.config.getKeptLogMemberCount()"),
+	},
+	{
 		"R12 a coordinator is selected like any node", "placement.TestSelectionAvoidsCoordinators",
 		forceFalse("protocol/placement", "slices.Contains(input.Coordinators, member.Name)"),
 	},
