@@ -132,6 +132,7 @@ The [write path](design/write-path.md) found that syncs and wake-ups dominate th
 ## Interfaces and tools
 
 - [Pipelines, prefetching and `GOMAXPROCS` in the Redis server](design/redis-front-end.md)
+- [Pipelines of reads and writes](design/mixed-pipelines.md)
 - [Tools and third-party clients have modules of their own](design/modules.md)
 - [Every node shows the whole cluster](design/status.md)
 - [The examples behind a real HAProxy](design/load-balancer.md)

@@ -1,8 +1,10 @@
 package command
 
 import (
+	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
@@ -28,6 +30,9 @@ func (c *client) readLocal(key string, options requestOptions) (record.Record, b
 	if current, isRead := c.readUnderLease(key, options); isRead {
 		return current, true
 	}
+	if c.prefersSubmission() {
+		return "", false
+	}
 	if reads.ticket == 0 {
 		reads.ticket = store.TakeReadTicket()
 	}
@@ -44,6 +49,18 @@ func (c *client) readLocal(key string, options requestOptions) (record.Record, b
 		}
 	}
 	return "", false
+}
+
+// prefersSubmission reports whether a wait for a round would delay a later write by a round trip, which is worse than
+// the cost of a call. A long pipeline or a busy server gains more from local reads. See journal/design/mixed-pipelines.md.
+func (c *client) prefersSubmission() bool {
+	if len(c.windowKeys) == clientapi.MaxPrefetchKeys || c.IsServerBusy() {
+		return false
+	}
+	return slices.ContainsFunc(c.ListLaterCommands(), func(line []string) bool {
+		found := findPrefixedCommand(line)
+		return found != nil && found.hasFlag(isWrite)
+	})
 }
 
 func (c *client) readUnderLease(key string, options requestOptions) (record.Record, bool) {

@@ -147,7 +147,7 @@ func (pending *Call) isPureRead() bool {
 // chargeResults records the end of a submitted call. It runs under the node's lock,
 // and not under the connection's mutex.
 func (pending *Call) chargeResults() {
-	pending.usage.callCount.Add(-1)
+	pending.usage.addCalls(-1)
 	defer pending.usage.addAwaitedBytes(-pending.maxResultBytes)
 	defer pending.endReservation()
 	if pending.Request.Err != nil {

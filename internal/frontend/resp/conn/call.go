@@ -81,9 +81,10 @@ func (pending *Call) markDone() {
 	if pending.isSubmitted {
 		pending.chargeResults()
 	}
-	wake := pending.wake
-	pending.isDone.Store(true)
-	wake.Raise()
+	wake, usage := pending.wake, pending.usage
+	if pending.isDone.Store(true); usage.needsWakeup() {
+		wake.Raise()
+	}
 }
 
 // ResetForReuse keeps only the call's small buffers. It fails if the node may still

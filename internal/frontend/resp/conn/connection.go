@@ -105,6 +105,8 @@ type Conn struct {
 	unsentTokens []unsentToken
 	// Running describes the current command to the calls that it starts.
 	Running CommandSummary
+	// laterCommands follow the current command in its window.
+	laterCommands [][]string
 	// stalledAt is when the reader began to wait for the first call in the pipeline, or zero.
 	stalledAt time.Time
 	// receivedBytesAtStall is the budget's receivedBytes at stalledAt.
@@ -114,6 +116,8 @@ type Conn struct {
 	batchCount uint64
 	// ranCommandsAt is when the reader last finished a window of commands.
 	ranCommandsAt time.Time
+	// replyTimer ends a delay of the replies. It is nil before the first.
+	replyTimer *time.Timer
 	// authenticationTimer closes the connection. It is nil while the client has a role.
 	authenticationTimer *time.Timer
 }
@@ -190,6 +194,7 @@ func (c *Conn) completeHandshake() error {
 // runBatch runs the complete commands in input.
 func (c *Conn) runBatch(input []byte) (consumed int) {
 	var window [clientapi.MaxPrefetchKeys][]string
+	wasIdle := c.pipeline.count == 0
 	if c.batchCount++; c.batchCount == 1 && len(input) > 0 && input[0] != '*' {
 		c.Library.RecordInlineCommand()
 	}
@@ -215,7 +220,11 @@ func (c *Conn) runBatch(input []byte) (consumed int) {
 		}
 	}
 	c.hasPendingInput, c.burst.unparsed = consumed < len(input) || c.burst.held.size > 0 || c.skipped != nil || c.isClosing, nil
-	c.flushOutput()
+	if wasIdle && c.mayDelayReplies() {
+		c.delayReplies()
+	} else {
+		c.flushOutput()
+	}
 	return consumed
 }
 
@@ -242,7 +251,9 @@ func (c *Conn) runWindow(commands [][]string) {
 	c.endIfAbandoned()
 	c.server.commands.Add(uint64(len(commands)))
 	c.handler.PrefetchKeys(commands)
-	for _, arguments := range commands {
+	defer func() { c.laterCommands = nil }()
+	for index, arguments := range commands {
+		c.laterCommands = commands[index+1:]
 		if size := c.handler.GetTransaction().Size; size > smallBytes {
 			c.waitForCapacity(c.ctx, c.recentResultBytes+size)
 		} else {
@@ -294,6 +305,9 @@ func (c *Conn) flushNode() {
 
 // flushOutput also sends the replies that are ready.
 func (c *Conn) flushOutput() {
+	if c.endReplyDelay() {
+		c.wake.Raise()
+	}
 	c.flushNode()
 	var err error
 	sendSize := len(c.Output.Buffer) - c.countHeldBytes()

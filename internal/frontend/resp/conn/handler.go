@@ -47,6 +47,9 @@ func (c *Conn) GetAddresses() (remote, local net.Addr) {
 // GetBatchCount returns the number of reads so far. Commands of one read were sent without awaiting each other's replies.
 func (c *Conn) GetBatchCount() uint64 { return c.batchCount }
 
+// ListLaterCommands returns those that follow the current command in its window. They alias the input buffer.
+func (c *Conn) ListLaterCommands() [][]string { return c.laterCommands }
+
 // GetWakeup returns the signal that causes a call of HandleWakeup. Any goroutine may raise it.
 func (c *Conn) GetWakeup() wakeup.Signal { return c.wake }
 

@@ -97,7 +97,14 @@ type usage struct {
 	burstBytes atomic.Int64
 	// ownAwaitedBytes is the connection's part of awaitedBytes.
 	ownAwaitedBytes atomic.Int64
-	isExempt        atomic.Bool
+	// ownCallCount is its part of callCount. While delaysReplies is set, only the last of those calls wakes the responder.
+	ownCallCount            atomic.Int64
+	delaysReplies, isExempt atomic.Bool
+}
+
+func (u *usage) addCalls(delta int64) {
+	u.ownCallCount.Add(delta)
+	u.callCount.Add(delta)
 }
 
 // addBytes records that the connection holds delta bytes more. It never blocks.

@@ -121,7 +121,7 @@ func (c *Conn) SubmitCall(pending *Call) {
 		c.waitForEndOfBurst()
 	}
 	pending.isSubmitted, c.needsNodeFlush = true, true
-	c.usage.callCount.Add(1)
+	c.usage.addCalls(1)
 	pending.maxResultBytes = c.getMaxResultBytes(pending)
 	pending.isResultRequired = pending.maxResultBytes > 0 && !pending.isPureRead()
 	pending.Size += c.estimateResultBytes(pending)
@@ -180,6 +180,7 @@ func (c *Conn) runResponder(stop <-chan struct{}) {
 		case <-c.wake:
 		}
 		c.mutex.Lock()
+		c.endReplyDelay()
 		c.writeCompletedCalls()
 		c.handler.HandleWakeup()
 		c.flushOutput()

@@ -52,7 +52,7 @@ func (c *Conn) repeatCall(ctx context.Context, first *Call, size int) {
 	defer c.mutex.Unlock()
 	if isCharged && ctx.Err() == nil && !first.isCancelled && !c.isBroken {
 		first.Request.GetStep().MaxResultBytes, first.prepaidBytes = size, size
-		c.usage.callCount.Add(1)
+		c.usage.addCalls(1)
 		c.usage.addAwaitedBytes(first.maxResultBytes)
 		c.server.node.Submit(&first.Request)
 		c.server.node.Flush()

@@ -34,6 +34,8 @@ type Server struct {
 	budget      *budget
 	poller      socketPoller
 	resendGuard *goredis.Guard
+	// maxReplyDelay is the constant of that name, except in tests.
+	maxReplyDelay time.Duration
 
 	refusalWarnings, slowClientWarnings, retryWarnings rate.Sometimes
 
@@ -78,7 +80,7 @@ func NewServer(config Config, served Store) (*Server, error) {
 		return nil, err
 	}
 	config.applyDefaults()
-	s := &Server{config: config, node: served, startedAt: time.Now(), resendGuard: goredis.NewGuard()}
+	s := &Server{config: config, node: served, startedAt: time.Now(), resendGuard: goredis.NewGuard(), maxReplyDelay: maxReplyDelay}
 	s.budget = newBudget(&config, &s.openConnections)
 	s.refusalWarnings.Interval, s.slowClientWarnings.Interval, s.retryWarnings.Interval = warningInterval, warningInterval, warningInterval
 	if s.getMaxConnections() < config.MaxConnections {
