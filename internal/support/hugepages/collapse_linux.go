@@ -89,7 +89,7 @@ func collapseRange(start, end uintptr, pause func(workTime time.Duration) (isSto
 		startedAt := time.Now()
 		if !wasCollapsed[address] {
 			wasCollapsed[address] = true
-			touchFreeHugePage()
+			touchFreeHugePages(hugePageBytes)
 		}
 		switch _, _, errno := unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, unix.MADV_COLLAPSE); errno {
 		case 0, unix.EAGAIN:
@@ -108,15 +108,15 @@ func collapseRange(start, end uintptr, pause func(workTime time.Duration) (isSto
 	return nil
 }
 
-// touchFreeHugePage uses and frees the huge page that the next collapse will probably get. A hypervisor can take
+// touchFreeHugePages uses and frees the huge pages that the next collapse will probably get. A hypervisor can take
 // milliseconds to map a page at its first use, and a collapse blocks the heap's page faults. Errors only forgo that gain.
-func touchFreeHugePage() {
-	mapping, err := unix.Mmap(-1, 0, 2*hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+func touchFreeHugePages(byteCount int) {
+	mapping, err := unix.Mmap(-1, 0, byteCount+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return
 	}
-	if page := alignToHugePage(mapping)[:hugePageBytes]; unix.Madvise(page, unix.MADV_HUGEPAGE) == nil {
-		_ = unix.Madvise(page, unix.MADV_POPULATE_WRITE)
+	if pages := alignToHugePage(mapping)[:byteCount]; unix.Madvise(pages, unix.MADV_HUGEPAGE) == nil {
+		_ = unix.Madvise(pages, unix.MADV_POPULATE_WRITE)
 	}
 	_ = unix.Munmap(mapping)
 }

@@ -22,7 +22,7 @@ func TestMappingOfAnchorHasLargeAllocations(t *testing.T) {
 	require.NoError(t, err)
 	require.LessOrEqual(t, start, uintptr(unsafe.Pointer(&allocated[0])))
 	require.Less(t, uintptr(unsafe.Pointer(&allocated[len(allocated)-1])), end)
-	require.Less(t, end-start, uintptr(2*len(allocated)))
+	require.Less(t, uint64(end-start), readMetric("/memory/classes/total:bytes")+uint64(len(allocated)/2))
 }
 
 func TestCollapseKeepsContentsAndLeavesSparseMemoryAlone(t *testing.T) {

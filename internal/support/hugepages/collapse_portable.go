@@ -10,3 +10,5 @@ import (
 func isOnRequest() bool { return false }
 
 func collapseHeap(func(time.Duration) bool) error { return errors.ErrUnsupported }
+
+func prefaultHeap(uintptr) (uintptr, error) { return 0, errors.ErrUnsupported }

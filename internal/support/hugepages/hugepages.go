@@ -1,4 +1,4 @@
-// Package hugepages has the kernel back the dense parts of a Go heap with transparent huge pages.
+// Package hugepages has the kernel back the dense parts of a Go heap, and those that it is about to use, with transparent huge pages.
 //
 // A node reads records at random, so with small pages nearly every access also misses the TLB. In a
 // virtual machine that almost doubles its cost. The package changes neither the contents of the heap nor
