@@ -19,8 +19,6 @@ type flushSchedule struct {
 	byVoter map[clustermap.Incarnation]*flushGroup
 	// groups is in order of creation.
 	groups []*flushGroup
-	// newestVoters has the key of each partition under the current map, or 0 if that is not known yet.
-	newestVoters []clustermap.Incarnation
 }
 
 type flushGroup struct {
@@ -29,17 +27,6 @@ type flushGroup struct {
 	records []*dirtyRecord
 	// isAwaited is set once a barrier or the removal of a log waits for the group.
 	isAwaited bool
-}
-
-// findVoter saves the cache misses of reading the voters of partition.
-func (s *flushSchedule) findVoter(current *clustermap.Map, partition clustermap.PartitionID) clustermap.Incarnation {
-	if s.newestVoters == nil {
-		s.newestVoters = make([]clustermap.Incarnation, len(current.Partitions))
-	}
-	if s.newestVoters[partition] == 0 {
-		s.newestVoters[partition] = current.Partitions[partition].FindNewestVoter()
-	}
-	return s.newestVoters[partition]
 }
 
 func (s *flushSchedule) expediteAll() {
@@ -75,7 +62,7 @@ func (r *Router) scheduleFlush(record *dirtyRecord, now time.Duration) {
 	if record.isScheduled || record.state != notSending {
 		return
 	}
-	voter := r.flushes.findVoter(r.clusterMap, record.Partition)
+	voter := r.clusterMap.Partitions[record.Partition].FindNewestVoter()
 	group := r.flushes.byVoter[voter]
 	if group == nil {
 		group = &flushGroup{voter: voter, dueAt: r.shared.flushTimes.chooseTime(voter, now+r.logConfig.FlushInterval)}

@@ -98,7 +98,6 @@ func (r *Router) InstallMap(clusterMap *clustermap.Map) {
 		}
 	}
 	r.clusterMap, r.zoneRule = clusterMap, clusterMap.GetZoneRule()
-	clear(r.flushes.newestVoters)
 	if r.appender.InstallLogs(clusterMap.ListLogs(r.self)) {
 		r.flushes.expediteAll()
 	}
