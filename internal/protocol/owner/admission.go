@@ -45,6 +45,8 @@ type admitter struct {
 	replicator Replicator
 	entries    *entryTable
 	unverified *unverifiedHandles
+	// skippedAcquires may start later, since no other request keeps an order with them.
+	skippedAcquires []*task
 }
 
 // findFullWindow returns the class in which t needs its first slot, if that has none for it.
@@ -250,8 +252,14 @@ func (a *admitter) holdUntilDone(t *task, class admission.Class) *task {
 }
 
 // skipLateTask reports whether t has completed, or is too near its deadline to begin (B3).
-// It then still waits for its deadline, because its caller would only retry sooner.
+// It then still waits for its deadline or for restartSkippedAcquires, because its caller would only retry sooner.
 func (a *admitter) skipLateTask(t *task, class admission.Class) bool {
-	t.isSkipped = t.isDone() || !t.isRelease && !a.scheduler.CheckDeadline(class, t.deadline-a.now.Monotonic, t.timeout)
+	if t.isSkipped = t.isDone() || !t.isRelease && !a.canFinish(t, class); t.isSkipped && t.isUnorderedAcquire && t.isAwaited() {
+		a.skippedAcquires = append(a.skippedAcquires, t)
+	}
 	return t.isSkipped
+}
+
+func (a *admitter) canFinish(t *task, class admission.Class) bool {
+	return a.scheduler.CheckDeadline(class, t.deadline-a.now.Monotonic, t.timeout)
 }

@@ -57,6 +57,27 @@ func TestAcquireNearItsDeadlineIsNotSent(t *testing.T) {
 	require.Zero(t, acquires[1].AttemptCount)
 }
 
+func TestSkippedAcquireStartsAfterBacklogUnlessOrdered(t *testing.T) {
+	for _, isUnordered := range []bool{true, false} {
+		c := newTestCluster(t, func(config *Config) { config.MaxLookups, config.MaxWindowGrowth = 1, 1 })
+		c.raiseMedianLatency(func(index int) {
+			c.submit(nodeA, Request{Key: "earlier" + strconv.Itoa(index), Payload: &Acquire{}})
+		})
+		// Three latencies suffice only for an acquire that nothing waits behind.
+		acquires := c.submitAcquires(3, Request{Payload: &Acquire{}, Timeout: 8 * slowLatency, Unordered: isUnordered})
+		c.tick(5 * slowLatency)
+		c.runUntilIdle()
+		c.requireSuccess(acquires[2])
+		require.Zero(t, acquires[1].AttemptCount)
+
+		c.tick(time.Millisecond)
+		c.runUntilIdle()
+
+		require.Equal(t, isUnordered, acquires[1].isDone && acquires[1].Err == nil)
+		require.Empty(t, c.nodes[nodeA].admitter.skippedAcquires)
+	}
+}
+
 func TestLargeWriteFillsWindowAndCancelledWriteNeverRuns(t *testing.T) {
 	const slotCount, slotBytes = 4, 8 << 10
 	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = slotCount })

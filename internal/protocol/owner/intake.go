@@ -63,8 +63,7 @@ type intake struct {
 // submit starts t, or makes it wait. In that case the shard must claim t before it reads its request again.
 func (in *intake) submit(t *task) {
 	request, index := t.request, in.byKey
-	isUnorderedAcquire := t.isAcquire && request.Unordered
-	if isUnorderedAcquire {
+	if t.isUnorderedAcquire {
 		index = in.unorderedAcquires
 	}
 	class, mustWait := in.admitter.findFullWindow(t)
@@ -79,7 +78,7 @@ func (in *intake) submit(t *task) {
 	// Other requests wait for the end of a turn, and the writes before an acquire delay a takeover.
 	case w != nil && request.GetTurn() != clientapi.EndTurn && (!t.isAcquire || w.class == admission.Acquires):
 		w.addTask(t)
-	case mustWait && w == nil && (isUnorderedAcquire || in.origins.byKey[request.Key] == nil):
+	case mustWait && w == nil && (t.isUnorderedAcquire || in.origins.byKey[request.Key] == nil):
 		in.addKey(t, class, index)
 	default:
 		in.passToOrigin(request.Key)

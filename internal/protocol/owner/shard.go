@@ -272,6 +272,7 @@ func (shard *Shard) Tick() {
 	shard.expireSlots()
 	shard.tickTasks()
 	shard.origins.tick()
+	shard.intake.restartSkippedAcquires()
 	shard.tickPipelines()
 	shard.refillWorkBudget()
 	shard.home.RetransmitTransfers(shard.now.Monotonic)

@@ -39,6 +39,8 @@ type task struct {
 	inherited string
 	// isSkipped is set while an overload lets later requests go first (B2, B3).
 	isSkipped bool
+	// isUnorderedAcquire is set for an acquire with Request.Unordered, which is not safe to read in the intake.
+	isUnorderedAcquire bool
 	// locate is the outstanding lookup of a Locate, or nil.
 	locate *locateAttempt
 }

@@ -42,7 +42,7 @@ func (tasks *taskTable) add(request *Request) *task {
 		step.Results = slices.Grow(step.Results[:0], len(step.Operations))[:len(step.Operations)]
 	}
 	if acquire := request.AsAcquire(); acquire != nil {
-		t.isAcquire, t.conditionToken = true, acquire.Condition.Token
+		t.isAcquire, t.isUnorderedAcquire, t.conditionToken = true, request.Unordered, acquire.Condition.Token
 	}
 	t.isRelease, t.isTimed = request.GetAction() == clientapi.Release, t.isAcquire || len(request.GetOperations()) > 0
 	if !request.isInternal {

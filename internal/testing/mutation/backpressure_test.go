@@ -64,7 +64,11 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B2 an ordered acquire joins the backlog", "owner.TestOrderedAcquireIsNotOvertaken",
-		replaceText("protocol/owner", "t.isAcquire && request.Unordered", "t.isAcquire"),
+		replaceText("protocol/owner", "true, request.Unordered, acquire.Condition.Token", "true, true, acquire.Condition.Token"),
+	},
+	{
+		"B3 a skipped acquire waits beside an empty window", "owner.TestSkippedAcquireStartsAfterBacklogUnlessOrdered",
+		skipStatement("protocol/owner", "shard.intake.restartSkippedAcquires()"),
 	},
 	{
 		"B3 work that has begun fails at its deadline", "owner.TestFinishTimeoutExtendsOnlyWorkThatHasBegun",
