@@ -1,9 +1,21 @@
 # K1555: an owner on a narrow link completes nothing, and is expelled in a loop
 
-State: open
+State: fixed
 
 - **Found by** a model, as a tester of 581ae35d.
-- **Symptom.** An embedded node with 100,000 handles writes 1,000 times a second over a link with an eighth of the bandwidth that this needs. At most 0.1% of the writes succeed, with the link full, and the node is expelled two or three times a minute. With a third of the bandwidth, 48% succeed. No handle is fenced.
-- **Cause.** Not traced. By the code, the narrowest window of writes (`narrowLimit`) holds more than the link sends within the timeout. `recordExpulsion` delays the rejoin only of a node that is cut off, so a slow one returns at once, and its reclaims then take the link.
-- **Proposed fix,** untried. Let a window narrow further while nothing completes, and back off after every repeated expulsion.
-- **Test.** `TestSlowOwnerIsNotExpelledInLoop` is the expected failure. It shows the loop, five expulsions in a minute, and not the goodput.
+- **Symptom.** An embedded node with 100,000 handles writes 1,000 times a second over a link with an eighth of the bandwidth that this needs. At most 0.1% of the writes succeed, with the link full, and the node is expelled two or three times a minute.
+- **Causes,** traced by counting the node's bytes for each kind of message:
+  1. Each end of a congestion (B5) released a whole window, which is 7 s of that link, and slots expired while their writes were still queued.
+  2. The full link made the lease lapse. Writes that then awaited a confirmation (H8) held no slot, so 2,600 to 4,000 of them started with one answer.
+  3. After each rejoin, the reclaims queued 5 s of keys at once, gave up after 2 s, and left every handle to a resume.
+  4. After a rejoin, the baseline of the round trips was measured behind the queue. Padded pings then seemed prompt, and took half of the link in the simulator.
+  5. The same limit of 1 s applied again at once.
+- **Fix.** B22 bounds a slow node's windows by their completions. A write holds its slot through its confirmation. A slow node's reclaims have a window, and no overall timeout. Padded pings are spaced by their last delay. A member that has rejoined slow has a limit of 3 s, and its further expulsions back off.
+- **Cost.** A takeover from an owner that has rejoined slow may take 3 s for each round trip. One whose round trips stay above 1 s for another reason than its queue has only a few calls in flight, unless they complete in bursts. A link that narrows under load still needs some seconds for what was sent before the congestion showed, and can cause one expulsion.
+- **Rejected.**
+  - A lower floor in `narrowLimit` settles at the geometric mean of the window and the link, which was 0.7 s here and grows as the link narrows.
+  - Halving a window while its latency is high would close that of a node under a CPU quota, whose latency no window changes.
+  - A back-off after repeated pauses: a rejoin does not cause the next pause, so its devices would only lose up to 16 s each time.
+- **Wrong guesses.** B22 alone changed nothing, because of cause 2. Its first version ended 10 s after the last congestion, which it prevents, so a whole window followed.
+  It also applied to every slow node, on the guess that work completes in bursts after a fixed delay. Steady calls over a link of 300 ms do not, and timed out in a simulator seed. Measuring that delay in a nearly empty window failed too, because reports and pings filled the link meanwhile.
+- **Tests.** `TestOwnerOnNarrowLinkCompletesWhatItsLinkCarries`, `TestSlowOwnerIsNotExpelledInLoop`, `TestRepeatedExpulsionsOfSlowOwnerBackOff`, `TestSlowReclaimIsNotAbandoned`, `TestWindowOfSlowNodeFitsItsLink`, `TestDemotionAloneLimitsNoWindow`, `TestWritesThatAwaitConfirmationHoldSlots`.

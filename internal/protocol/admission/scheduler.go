@@ -31,6 +31,7 @@ type Scheduler struct {
 	start    StartFunc
 	classes  [classCount]classState
 	distance distance
+	slowNode slowNode
 }
 
 type classState struct {
@@ -214,7 +215,7 @@ func (s *Scheduler) startGroups(c *classState, maxCount int, now time.Duration) 
 }
 
 func (c *classState) getMaxGroupSize() int {
-	return c.limit * max(policies[c.class].groupFactor, 1) / groupsPerWindow
+	return c.limitByRate(c.limit*max(policies[c.class].groupFactor, 1)) / groupsPerWindow
 }
 
 // ResetBackOff makes slots expire by their window's prompt latency again, although nothing has completed.

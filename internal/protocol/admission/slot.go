@@ -64,6 +64,7 @@ func (s *Slot) Release() {
 func (s *Slot) Complete(now time.Duration) {
 	if s.window != nil {
 		s.window.recordLatency(now - s.startedAt)
+		s.window.rate.recordCompletion(max(s.weight, 1))
 	}
 	s.Release()
 }

@@ -17,6 +17,7 @@ type window struct {
 	limit, heldWeight int
 	distance          *distance
 	recovery          recovery
+	rate              rateLimit
 	// peerGrowth is the largest factor by which the size of the cluster widens the window.
 	peerGrowth int
 	// widenedLimit is the result of widenForLoads, or 0.
@@ -59,7 +60,7 @@ func (w *window) getLimit() int {
 	if c := w.competitor; c != nil && len(c.groups) > 0 {
 		limit = max(limit, w.narrowLimit(min(competitorSlotRatio*c.getLimit(), c.limit), 0))
 	}
-	return max(limit, w.getLimitForDistance(), w.getLimitForPeers(), w.widenedLimit)
+	return w.limitByRate(max(limit, w.getLimitForDistance(), w.getLimitForPeers(), w.widenedLimit))
 }
 
 // getLimitForPeers returns the slots that a large cluster needs, or 0. Some of its members are always slow, and their
@@ -138,6 +139,9 @@ func (w *window) recordTimeout(timeout time.Duration) {
 
 func (w *window) expireSlots(now time.Duration, config *Config) {
 	timeout := min(max(slotTimeoutMargin*w.promptLatency, w.stallTimeout, config.MinSlotTimeout), config.MaxSlotTimeout)
+	if w.rate.isActive {
+		timeout = max(timeout, minLimitedSlotTimeout)
+	}
 	wasFull := !w.hasFreeSlot()
 	w.hasFastCompletion = false
 	for oldest := w.sentinel.newer; oldest != &w.sentinel && now-oldest.startedAt >= timeout; oldest = w.sentinel.newer {

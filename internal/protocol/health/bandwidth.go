@@ -16,11 +16,13 @@ type bandwidthTest struct {
 	// delay is 0 unless the last minLateTestCount replies were late, since a stall and a queue can explain fewer.
 	lateCount int
 	delay     time.Duration
+	// lastDelay includes a reply that was not late only because its baseline was measured behind a queue.
+	lastDelay time.Duration
 }
 
 // begin returns the padding of the next ping, which is empty unless a test is due.
 func (t *bandwidthTest) begin(config *Config, timeout, now time.Duration) (padding string) {
-	interval := min(bandwidthTestSpacing*max(t.delay, config.SlowRoundTrip), config.ConnectionTimeout)
+	interval := min(bandwidthTestSpacing*max(t.lastDelay, config.SlowRoundTrip), config.ConnectionTimeout)
 	needsRepetition := t.lateCount > 0 && t.delay == 0
 	if t.sentAt != 0 || now < t.answeredAt+interval && !needsRepetition {
 		return ""
@@ -35,7 +37,7 @@ func (t *bandwidthTest) recordReply(sentAt, now time.Duration) {
 		return
 	}
 	delay := now - t.sentAt
-	t.sentAt, t.delay, t.answeredAt = 0, 0, now
+	t.sentAt, t.delay, t.lastDelay, t.answeredAt = 0, 0, delay, now
 	if delay <= t.timeout {
 		t.lateCount = 0
 	} else if t.lateCount++; t.lateCount >= minLateTestCount {

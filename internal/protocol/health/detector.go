@@ -55,6 +55,8 @@ type memberState struct {
 	isInherited bool
 	// isSlow omits a demotion that came during an excused silence, because it may be an effect of that.
 	isSlow bool
+	// hasRejoinedSlow is set if an expulsion has not ended its slowness (D7).
+	hasRejoinedSlow bool
 	// confirmedAt is the last renewal which showed that the member also receives grants.
 	renewedAt, confirmedAt time.Duration
 	// grantDueAt is when its renewals should show the oldest unconfirmed grant, or 0.
@@ -97,6 +99,7 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 		if state == nil {
 			state = &memberState{incarnation: member.Incarnation, confirmedAt: now + gracePeriod, report: Report{IsDiskFailed: member.Demotion.Has(clustermap.FailedDisk), DiskSpace: member.DiskSpace}}
 			state.isInherited = gracePeriod == 0
+			state.hasRejoinedSlow = member.GetProcess() != member.Incarnation && member.Demotion.Has(clustermap.Slow)
 			if member.Demotion.Has(clustermap.Saturated) {
 				state.saturation.begin(d.config.SaturationHold, now) // An earlier leader's hold begins anew.
 			}
@@ -115,6 +118,7 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 			}
 		}
 		state.demotion, state.zone = member.Demotion, member.Zone
+		state.hasRejoinedSlow = state.hasRejoinedSlow && member.Demotion.Has(clustermap.Slow)
 		state.isSlow = member.Demotion.Has(clustermap.Slow) && (state.isSlow || state.excusedUntil <= state.confirmedAt)
 		d.members, d.byIncarnation[member.Incarnation] = append(d.members, state), state
 		if state.isStable = member.IsStable(); state.isStable {

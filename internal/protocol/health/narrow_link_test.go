@@ -95,3 +95,15 @@ func TestSlowMemberDoesNotResignWhileRetransmissionsStallItsLinks(t *testing.T) 
 	require.False(t, hasResigned(4*time.Second))
 	require.True(t, hasResigned(13*time.Second))
 }
+
+// D2: after a rejoin, the baseline and so the timeout may include the link's queue.
+func TestPaddedPingsAreSpacedByTheirLastDelay(t *testing.T) {
+	const start, delay, timeout = time.Minute, time.Second, 4 * time.Second
+	config, test := DefaultConfig(), bandwidthTest{}
+	require.NotEmpty(t, test.begin(&config, timeout, start))
+
+	test.recordReply(start, start+delay)
+
+	require.Empty(t, test.begin(&config, timeout, start+5*delay))
+	require.NotEmpty(t, test.begin(&config, timeout, start+delay+config.ConnectionTimeout))
+}

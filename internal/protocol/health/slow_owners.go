@@ -9,11 +9,18 @@ import (
 // This file finds the members that are too slow to own records (D7). A demotion moves every other role, but each
 // takeover and each rebuild still needs the owner's answer, which waits in the same queues as its markers.
 
+// rejoinedRoundTripFactor raises the limit of a member that is still slow after an expulsion, so
+// that it is expelled again only if takeovers would time out.
+const rejoinedRoundTripFactor = 3
+
 // recordHandoverDelays adds the time since the last comparison for each member that answers
 // far too late, and subtracts it for the others, so that one prompt reply resets nothing.
 func (d *Detector) recordHandoverDelays(usualRoundTrip, interval time.Duration) {
-	limit := max(d.config.MaxRoundTrip, overloadDelayFactor*usualRoundTrip)
 	for _, state := range d.members {
+		limit := max(d.config.MaxRoundTrip, overloadDelayFactor*usualRoundTrip)
+		if state.hasRejoinedSlow {
+			limit = max(limit, rejoinedRoundTripFactor*d.config.MaxRoundTrip)
+		}
 		if state.observed.delays.exceed(limit) {
 			state.blockingTime += interval
 		} else {

@@ -89,6 +89,24 @@ func (a *admitter) findCongestedPeers(key string, class admission.Class) (conges
 	return admission.Peers{home, home}, a.host.IsCongested(home)
 }
 
+// updateRateLimits tells the scheduler whether the node's own link or processor is slow (B22).
+func (a *admitter) updateRateLimits() {
+	a.scheduler.UpdateRateLimits(a.isSlow(a.clusterMap), a.areMostPeersCongested, a.now.Monotonic)
+}
+
+// areMostPeersCongested counts the stable members, since only those are voters and homes. One alone may be the slow one.
+func (a *admitter) areMostPeersCongested() bool {
+	peerCount, congestedCount := 0, 0
+	for index := range a.clusterMap.Members {
+		if member := &a.clusterMap.Members[index]; member.IsStable() && member.Incarnation != a.self {
+			if peerCount++; a.host.IsCongested(member.Incarnation) {
+				congestedCount++
+			}
+		}
+	}
+	return 2*congestedCount > max(peerCount, 2)
+}
+
 // admitLookup reports whether o may send a lookup of class. If not, o waits.
 func (a *admitter) admitLookup(o *origin, class admission.Class) bool {
 	if !a.scheduler.IsQueued(o, class) && a.blockOrigin(o, class) {
@@ -214,8 +232,9 @@ func (a *admitter) admitLoad(o *origin, e *entry) bool {
 
 // holdSlotForConfirmation gives a slot to the confirmation of local reads, without a wait. Those of other nodes hold
 // slots at their origins. Here nothing would limit them, so they would keep every forwarded write out of the window.
+// A write that awaits a confirmation (H8) needs one too, or any number of them would start with its answer.
 func (a *admitter) holdSlotForConfirmation(p *pipeline) {
-	if !p.slot.IsHeld() && hasLocalOperation(p.confirming) {
+	if !p.slot.IsHeld() && (hasLocalOperation(p.confirming) || p.awaitsConfirmation) {
 		a.scheduler.Hold(&p.slot, admission.Writes, a.now.Monotonic)
 	}
 }

@@ -391,6 +391,25 @@ func TestWritesWithoutLeaseNeedNoConfirmationWhileOthersCommit(t *testing.T) {
 	require.EqualValues(t, 1, c.nodes[nodeB].Stats().Confirmations)
 }
 
+func TestWritesThatAwaitConfirmationHoldSlots(t *testing.T) {
+	const windowSize = 2
+	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = windowSize })
+	c.acquireKeys(4 * windowSize)
+	c.nodes[nodeB].hasLease = false
+	c.tick(time.Second)
+
+	var writes []*testRequest
+	for index := range 4 * windowSize {
+		writes = append(writes, c.submitIncrement(strconv.Itoa(index), 0))
+	}
+
+	require.EqualValues(t, windowSize, c.nodes[nodeB].Stats().Confirmations)
+	c.runUntilIdle()
+	for _, write := range writes {
+		c.requireSuccess(write)
+	}
+}
+
 func (c *testCluster) setVoters(first, second clustermap.Incarnation) {
 	partition := *c.clusterMap.Partitions[0]
 	partition.Voters = []clustermap.Replica{{Incarnation: first}, {Incarnation: second}}

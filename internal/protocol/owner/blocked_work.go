@@ -17,6 +17,7 @@ func (shard *Shard) expireSlots() {
 		shard.scheduler.ResetBackOff()
 	}
 	shard.scheduler.SetMemberCount(len(shard.clusterMap.Members))
+	shard.admitter.updateRateLimits()
 	shard.scheduler.ExpireSlots(shard.now.Monotonic)
 }
 

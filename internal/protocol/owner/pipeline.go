@@ -465,10 +465,10 @@ func (shard *Shard) OnConfirmed(key string, id uint64) {
 	if p.confirmingToken != 0 {
 		p.entry.startContention(shard.now.Monotonic).unissuedToken = p.confirmingToken
 	}
-	p.confirming, p.confirmingToken, p.awaitsConfirmation = nil, 0, false
-	if p.sent == nil && !p.slot.IsWaiting() {
+	if p.sent == nil && !p.slot.IsWaiting() && !p.awaitsConfirmation {
 		p.slot.Complete(shard.now.Monotonic)
 	}
+	p.confirming, p.confirmingToken, p.awaitsConfirmation = nil, 0, false
 	shard.advancePipeline(p.entry)
 	shard.admitWaitingWork()
 }

@@ -19,6 +19,8 @@ const (
 	reclaimVersion = 6
 	// minPageWeight is the least that a page counts towards Config.MaxReclaimedKeys.
 	minPageWeight = 32
+	// A slow node begins with minReclaimWindow keys. An answer within maxPromptReclaim widens that, and a later one narrows it.
+	minReclaimWindow, maxPromptReclaim = 256, 250 * time.Millisecond
 )
 
 // reclaimer has what the shard has yet to reclaim.
@@ -28,11 +30,13 @@ type reclaimer struct {
 	owner   reclaimingOwner
 
 	unsent []formerPartition
-	// pages await their answers, and weight is their share of Config.MaxReclaimedKeys.
-	pages  []*reclaimPage
-	weight int
+	// pages await their answers, and weight is their share of window, which is at most Config.MaxReclaimedKeys.
+	pages          []*reclaimPage
+	weight, window int
 	// progressAt is startedAt, or the monotonic time of the last answer that was not too early.
 	startedAt, progressAt time.Duration
+	// pausedUntil follows an answer that was too early.
+	pausedUntil time.Duration
 }
 
 // reclaimingOwner is what the reclaimer needs of its shard.
@@ -55,6 +59,7 @@ type reclaimPage struct {
 	// entries are those of the former table. One that has lost its handle since is no longer claimed.
 	entries []*entry
 	timer   lookup.RetryTimer
+	sentAt  time.Duration
 }
 
 func (p *reclaimPage) getWeight() int { return max(len(p.entries), minPageWeight) }
@@ -63,6 +68,9 @@ func (p *reclaimPage) getWeight() int { return max(len(p.entries), minPageWeight
 func (r *reclaimer) planReclaims(first *clustermap.Map, now time.Duration) {
 	if r.startedAt, r.progressAt = now, now; r.config.MaxReclaimedKeys == 0 || first.GetFormatVersion() < reclaimVersion {
 		return
+	}
+	if r.window = r.config.MaxReclaimedKeys; r.isSlow(first) {
+		r.window = min(r.window, minReclaimWindow)
 	}
 	for _, former := range r.handles.unverified.former {
 		for id, entries := range former.entries.byPartition {
@@ -95,13 +103,13 @@ func (r *reclaimer) removePages(matches func(*reclaimPage) bool) (removed *recla
 	return removed
 }
 
-// tick leaves the handles of lost pages to the sweep, and all others too if no home answers.
+// tick leaves the handles of lost pages to the sweep. A slow reclaim goes on, since their resumes would cost far more.
 func (r *reclaimer) tick() {
 	now := r.now.Monotonic
 	if !r.isActive() {
 		return
 	}
-	if r.owner.isDraining() || now-r.progressAt >= 2*r.config.MaxRetryInterval {
+	if r.owner.isDraining() {
 		r.unsent, r.pages, r.weight = nil, nil, 0
 		return
 	}
@@ -110,8 +118,7 @@ func (r *reclaimer) tick() {
 }
 
 func (r *reclaimer) sendReclaims() {
-	limit := r.config.MaxReclaimedKeys
-	for visitCount := 0; len(r.unsent) > 0 && r.weight < limit && visitCount < limit; {
+	for visitCount := 0; len(r.unsent) > 0 && r.weight < r.window && visitCount < r.config.MaxReclaimedKeys && r.now.Monotonic >= r.pausedUntil; {
 		next := collections.TakeFirst(&r.unsent)
 		entries := slices.Clone(next.former.entries.listPartition(next.id))
 		visitCount += len(entries)
@@ -131,7 +138,7 @@ func (r *reclaimer) sendReclaims() {
 
 func (r *reclaimer) sendReclaim(claimed formerPartition, entries []*entry) {
 	former, current := claimed.former, r.clusterMap.Partitions[claimed.id]
-	page := &reclaimPage{formerPartition: claimed, requestID: r.allocateID(), term: current.HomeTerm, home: current.Home, entries: entries}
+	page := &reclaimPage{formerPartition: claimed, requestID: r.allocateID(), term: current.HomeTerm, home: current.Home, entries: entries, sentAt: r.now.Monotonic}
 	page.timer.Schedule(r.now.Monotonic, r.config.getBackoff())
 	r.pages, r.weight = append(r.pages, page), r.weight+page.getWeight()
 	last := former.clusterMap.Partitions[claimed.id]
@@ -147,13 +154,15 @@ func (r *reclaimer) handleAnswer(message *lookup.ReclaimAnswer) {
 	case page == nil || r.owner.isDraining():
 		return
 	case message.IsTooEarly:
-		// The next tick fills the window again.
+		// The repeats become rarer while no home is ready.
+		r.pausedUntil = r.now.Monotonic + max(min((r.now.Monotonic-r.progressAt)/checkAgeDivisor, r.config.MaxRetryInterval), 1)
 		if !slices.Contains(r.unsent, page.formerPartition) {
 			r.unsent = append(r.unsent, page.formerPartition)
 		}
 		return
 	}
-	r.progressAt = r.now.Monotonic
+	r.progressAt, r.pausedUntil = r.now.Monotonic, 0
+	r.adjustWindow(page)
 	// The node's report to a later home has not listed these records (O8).
 	isValid := len(message.Sequences) == len(page.entries) && page.term == r.clusterMap.Partitions[page.id].HomeTerm
 	// The disks may lack a kept copy after a loss, also one of the former incarnation's log (R24).
@@ -172,6 +181,16 @@ func (r *reclaimer) handleAnswer(message *lookup.ReclaimAnswer) {
 		r.config.Logger.Info("handles reclaimed", "shard", r.config.Shard.Index, "count", r.stats.ReclaimedHandles,
 			"unverified_count", r.handles.unverified.count(), "duration", r.now.Monotonic-r.startedAt)
 	}
+}
+
+// adjustWindow keeps the queue on a narrow link short, or the node would be expelled again (D7).
+func (r *reclaimer) adjustWindow(answered *reclaimPage) {
+	if r.now.Monotonic-answered.sentAt <= maxPromptReclaim {
+		r.window += answered.getWeight()
+	} else if r.isSlow(r.clusterMap) {
+		r.window = max(r.window-answered.getWeight()/2, minReclaimWindow)
+	}
+	r.window = min(r.window, r.config.MaxReclaimedKeys)
 }
 
 // prefetchEntries overlaps the cache misses of restoreEntry, which are most of its cost.

@@ -159,15 +159,49 @@ func TestHandleResumesIfItsReclaimIsLost(t *testing.T) {
 	}
 }
 
-func TestSweepDoesNotWaitForHomeThatNeverAnswers(t *testing.T) {
+func TestSlowReclaimIsNotAbandoned(t *testing.T) {
+	c := newTestCluster(t, enableReclaims)
+	c.startCounter(nodeA)
+	node := c.nodes[c.rejoin(nodeA)]
+	delayed := c.packets
+	c.packets, c.congested = nil, homeNode
+
+	c.runFor(10 * DefaultConfig().MaxRetryInterval)
+	c.packets, c.congested = append(delayed, c.packets...), 0
+	c.runUntilIdle()
+
+	require.EqualValues(t, 1, node.Stats().ReclaimedHandles)
+	require.Zero(t, node.Stats().Loads)
+}
+
+func TestSweepResumesHandleOnceHomeHasConsumedItsLostReclaim(t *testing.T) {
 	c := newTestCluster(t, enableReclaims)
 	c.startCounter(nodeA)
 	node := c.nodes[c.rejoin(nodeA)]
 	c.packets, c.congested = nil, homeNode
-
 	c.runFor(3 * DefaultConfig().MaxRetryInterval)
 
-	require.Len(t, node.handles.unverified.all, 1)
+	c.congested = 0
+	c.runFor(100 * time.Millisecond)
+
+	require.Equal(t, 1, node.Stats().Handles)
+}
+
+func TestSlowNodeSendsFewReclaimsAtOnce(t *testing.T) {
+	c := newTestCluster(t, enableReclaims)
+	c.startCounter(nodeA)
+	previous := c.nodes[nodeA]
+	c.expel(nodeA)
+	previous.Close()
+	slow := clustermap.Member{Incarnation: clustermap.Incarnation(len(c.nodes) + 1), JoinEpoch: c.clusterMap.Epoch + 1, Process: nodeA, Demotion: clustermap.Slow}
+	c.changeMap(clustermap.Delta{Members: []clustermap.Member{slow}})
+
+	c.startIncarnation(slow.Incarnation, previous.config, previous.process)
+
+	reclaims := &c.nodes[slow.Incarnation].reclaims
+	require.Equal(t, minReclaimWindow, reclaims.window)
+	c.runUntilIdle()
+	require.Equal(t, minReclaimWindow+minPageWeight, reclaims.window, "after a prompt answer")
 }
 
 // B14: the calls hold no origin and no resume while they wait, and then use the window of writes.

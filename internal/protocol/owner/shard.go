@@ -137,6 +137,7 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 	shard.home, shard.reporter = home.New(homeConfig, self, host, tails, host.Now().Monotonic), home.NewReporter(config.getHomeConfig(), self, host)
 	shard.connectParts(shared.router)
 	shard.InstallMap(clusterMap)
+	shard.admitter.updateRateLimits()
 	shard.sweeper.lastRunAt = shard.now.Monotonic
 	shard.reclaims.sendReclaims()
 	shared.unverifiedShards.Or(uint32(sharding.Set(0).With(config.Shard.Index, process.unverified.count() > 0)))

@@ -78,3 +78,9 @@ func (n *shardState) getName(incarnation clustermap.Incarnation) string {
 func (n *shardState) isPartitionAvailable(key string) bool {
 	return n.host.GetTimeline().GetAcquirableSince(n.clusterMap.HashKey(key)) != presence.Never
 }
+
+// isSlow reports whether current shows this node as demoted for its round trips (D2).
+func (n *shardState) isSlow(current *clustermap.Map) bool {
+	member := current.FindMember(n.self)
+	return member != nil && member.Demotion.Has(clustermap.Slow)
+}

@@ -59,6 +59,7 @@ var allMutations = slices.Concat(
 	readBarrierMutations,
 	reclaimMutations,
 	hintMutations,
+	narrowLinkMutations,
 	recoveryMutations,
 	replicaSetMutations,
 	replicationMutations,

@@ -47,8 +47,8 @@ var reclaimMutations = []mutation{
 		forceTrue("protocol/owner", "page.term == r.clusterMap.Partitions[page.id].HomeTerm"),
 	},
 	{
-		"H27 the sweep waits for a silent home", "owner.TestSweepDoesNotWaitForHomeThatNeverAnswers",
-		forceFalse("protocol/owner", "now-r.progressAt >= 2*r.config.MaxRetryInterval"),
+		"H27 a slow reclaim is abandoned", "owner.TestSlowReclaimIsNotAbandoned",
+		replaceText("protocol/owner", "if r.owner.isDraining() {", "if r.owner.isDraining() || now-r.progressAt >= 2*r.config.MaxRetryInterval {"),
 	},
 	{
 		"B14 the calls of reclaimed handles bypass the window of writes", "owner.TestCallsAwaitReclaimInIntake",

@@ -10,21 +10,6 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
-func TestSlowOwnerIsNotExpelledInLoop(t *testing.T) {
-	skipLongSchedule(t)
-	runOnOrderedNetwork(t, newOrderedSettings(6, time.Millisecond), func(s *script) {
-		slow, epoch := s.nodes[4], s.invariants.newest.Epoch
-		s.takeOver(slow.process, "device")
-		s.startLookups(s.nodes)
-		s.runFor(time.Second)
-		slow.process.beginSlowLink(700 * time.Millisecond)
-		s.runFor(time.Minute)
-
-		expulsions := s.nodes[5].process.core.ListExpulsions(epoch)
-		knownissue.ExpectFailure(t, "K1555", func(t knownissue.T) { require.Less(t, len(expulsions), 3) })
-	})
-}
-
 // A crash loop always has such a node.
 func TestScanDoesNotAwaitNodeThatJoinedLaterAndCrashed(t *testing.T) {
 	runWithEphemeralNodes(t, newStaticSettings(3), 1, func(s *script, stable, _ []*node) {

@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,4 +55,96 @@ func TestOverloadOfAllNodesExpelsNobody(t *testing.T) {
 		s.runFor(30 * time.Second)
 		require.Empty(t, s.nodes[0].process.core.ListExpulsions(epoch))
 	})
+}
+
+// D7
+func TestSlowOwnerIsNotExpelledInLoop(t *testing.T) {
+	skipLongSchedule(t)
+	runOnOrderedNetwork(t, newOrderedSettings(6, time.Millisecond), func(s *script) {
+		slow, epoch := s.nodes[4], s.invariants.newest.Epoch
+		s.takeOver(slow.process, "device")
+		s.startLookups(s.nodes)
+		s.runFor(time.Second)
+		slow.process.beginSlowLink(700 * time.Millisecond)
+		s.runFor(time.Minute)
+
+		expulsions := s.nodes[5].process.core.ListExpulsions(epoch)
+		require.Less(t, len(expulsions), 3)
+	})
+}
+
+// D7. The node is too slow even for the limit of one that has rejoined.
+func TestRepeatedExpulsionsOfSlowOwnerBackOff(t *testing.T) {
+	skipLongSchedule(t)
+	runOnOrderedNetwork(t, newOrderedSettings(6, time.Millisecond), func(s *script) {
+		slow := s.nodes[4]
+		s.startLookups(s.nodes)
+		s.runFor(time.Second)
+		for range 3 {
+			slow.process.beginSlowLink(700 * time.Millisecond)
+			s.runFor(1500 * time.Millisecond)
+		}
+
+		var absences []time.Duration
+		for range 4 {
+			s.await("an expulsion", func() bool { return s.invariants.newest.FindMemberByName(slow.name) == nil })
+			expelledAt := s.now
+			s.await("the rejoin", func() bool { return s.invariants.newest.FindMemberByName(slow.name) != nil })
+			absences = append(absences, s.now-expelledAt)
+		}
+		require.Less(t, absences[0], time.Second)
+		require.Greater(t, absences[3], 3*time.Second)
+	})
+}
+
+// B22 and H27. The owner offers nine times what its link carries.
+func TestOwnerOnNarrowLinkCompletesWhatItsLinkCarries(t *testing.T) {
+	skipLongSchedule(t)
+	const keyCount, keyBytes, frameBytes, writesPerTick, bytesPerSecond = 1000, 200, 290, 3, 30_000
+	for name, isPaused := range map[string]bool{"member": false, "rejoined": true} {
+		t.Run(name, func(t *testing.T) {
+			runOnOrderedNetwork(t, newOrderedSettings(6, time.Millisecond), func(s *script) {
+				slow := s.listOthers(s.findLeader())[0]
+				var acquires []*attempt
+				for index := range keyCount {
+					acquires = append(acquires, s.startOperation(slow, &operation{key: fmt.Sprintf("%0*d", keyBytes, index), action: actionAcquire}))
+				}
+				s.await("the acquires", func() bool { return !slices.ContainsFunc(acquires, func(a *attempt) bool { return !a.isDone }) })
+				writeCount := 0
+				countCommits := func(duration time.Duration) (successCount int) {
+					for range duration / tickInterval {
+						for range writesPerTick {
+							held := acquires[writeCount%keyCount].operation
+							write := &operation{key: held.key, action: actionIncrement, token: held.token}
+							s.history.recordCall(write)
+							writeCount++
+							s.history.submit(slow.process, write, 2*time.Second, func() {
+								if write.err == nil {
+									successCount++
+								}
+							})
+						}
+						s.runFor(tickInterval)
+					}
+					return successCount
+				}
+				slow.process.beginNarrowLink(bytesPerSecond)
+				countCommits(8 * time.Second)
+				if isPaused {
+					resume := slow.process.beginStall(&slow.process.paused)
+					s.awaitExpulsion(slow)
+					resume()
+				}
+				epoch := s.invariants.newest.Epoch
+				countCommits(22 * time.Second)
+
+				const measuredSeconds = 10
+				successCount := countCommits(measuredSeconds * time.Second)
+
+				require.Empty(t, s.findLeader().process.core.ListExpulsions(epoch))
+				// Resumes and padded pings take a part of the link.
+				require.Greater(t, successCount, measuredSeconds*bytesPerSecond/(fullCopyCount*frameBytes)/4)
+			})
+		})
+	}
 }

@@ -53,7 +53,7 @@ type demotionRecord struct {
 	// The demotion ends at confirmedAt plus backoff.
 	confirmedAt, backoff time.Duration
 	wasExpelled          bool
-	// A node that has resigned, or that never renewed, stays out until rejoinAt, in case its links keep failing (M8).
+	// A node that has resigned, that never renewed, or that is expelled again while it is slow, stays out until rejoinAt (M8, D7).
 	rejoinDelay, rejoinAt time.Duration
 	// missedAdmission is set if the last incarnation never renewed.
 	missedAdmission bool
@@ -216,13 +216,15 @@ func (l *Leader) followDemotions(previous *clustermap.Map, change *messages.MapC
 // this is its first expulsion and a passing silence explains it (D5).
 func (l *Leader) recordExpulsion(member *clustermap.Member, entry *lease) {
 	isCutOff := entry.removalReason == clustermap.ReasonUnreachable || entry.awaitsFirstRenewal
-	if isCutOff {
+	// A pause ends by itself, but a slow member would be as slow at once, and each of its rejoins adds work (D7).
+	record := l.demotions.records[member.Name]
+	if isCutOff || record != nil && record.wasExpelled && member.Demotion.Has(clustermap.Slow) {
 		l.delayRejoin(l.getDemotionRecord(member))
 	}
 	if entry.hasFailedWithOthers {
 		return // The expulsion says nothing about this member.
 	}
-	record := l.getDemotionRecord(member)
+	record = l.getDemotionRecord(member)
 	if isCutOff || record.wasExpelled {
 		l.demote(record, clustermap.Flapping)
 	}
