@@ -8,8 +8,8 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
-// This file recycles the decoded messages of a takeover. Such a message has one shard, and belongs to its
-// delivery until that shard has handled it. Its handler may keep the contents of its fields, but not its address.
+// This file recycles the decoded messages of a takeover or a write. Such a message has one shard, of the owner or the voter, and
+// belongs to its delivery until that shard has handled it. Its handler may keep the contents of its fields, but not its address.
 
 type messagePool[T any] struct{ pool sync.Pool }
 
@@ -30,6 +30,7 @@ var (
 	lookupRequests messagePool[lookup.Request]
 	lookupAnswers  messagePool[lookup.Answer]
 	loadReplies    messagePool[replication.LoadReply]
+	writeRequests  messagePool[replication.WriteRequest]
 )
 
 // takeMessage is newMessage, except that its result may have been recycled.
@@ -41,6 +42,8 @@ func takeMessage(kind wire.Kind) wire.Message {
 		return lookupAnswers.take()
 	case replication.KindLoadReply:
 		return loadReplies.take()
+	case replication.KindWriteRequest:
+		return writeRequests.take()
 	}
 	return newMessage(kind)
 }
@@ -54,5 +57,7 @@ func recycleMessage(message wire.Message) {
 		lookupAnswers.put(message)
 	case *replication.LoadReply:
 		loadReplies.put(message)
+	case *replication.WriteRequest:
+		writeRequests.put(message)
 	}
 }
