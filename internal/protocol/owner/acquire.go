@@ -133,10 +133,10 @@ func (t *handleTable) finishAcquire(e *entry, acquire *Acquire, inherited string
 			acquire.Handle = new(Handle)
 		}
 		*acquire.Handle = Handle{key: e.key, token: e.sequence, connectionID: acquire.ConnectionID, onLost: acquire.OnLost, onChange: acquire.OnChange}
-		acquire.Handle.awaitsFirstWrite = record.AreReadOnly(acquire.Operations)
-		acquire.Handle.isUndelivered.Store(acquire.AwaitsDelivery)
+		acquire.Handle.setFlag(awaitsFirstWriteFlag, record.AreReadOnly(acquire.Operations))
+		acquire.Handle.setFlag(undeliveredFlag, acquire.AwaitsDelivery)
 		acquire.Handle.unproven = newUnprovenToken(acquire, inherited)
-		acquire.Handle.hasArmedInheritance = e.inheritance == session.ArmedInheritance
+		acquire.Handle.setFlag(armedInheritanceFlag, e.inheritance == session.ArmedInheritance)
 		t.attachHandle(e, acquire.Handle)
 	case t.unverified.isPending(resumed):
 		t.unverified.remove(resumed)

@@ -175,7 +175,7 @@ func (a *admitter) delaysTakeover(o *origin) bool {
 
 // awaitsFirstWrite reports whether request uses the handle of e, and that has yet to write.
 func (e *entry) awaitsFirstWrite(request *Request) bool {
-	return e.handle != nil && e.handle.awaitsFirstWrite && e.handle.token == request.GetToken()
+	return e.handle != nil && e.handle.hasFlag(awaitsFirstWriteFlag) && e.handle.token == request.GetToken()
 }
 
 // getVoterGroup returns one voter that stands for all of those of partition.

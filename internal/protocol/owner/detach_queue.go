@@ -15,7 +15,7 @@ import (
 
 // makeDetachment returns the detachment for a handle that has ended without a write.
 func makeDetachment(h *Handle) lookup.Detachment {
-	return lookup.Detachment{Token: h.token, IsUndelivered: h.isUndelivered.Load()}
+	return lookup.Detachment{Token: h.token, IsUndelivered: h.IsUndelivered()}
 }
 
 type queuedDetachment struct {

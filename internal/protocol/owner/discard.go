@@ -27,7 +27,7 @@ func (s *sessionEditor) inheritEvents(p *pipeline, token *session.Token, conditi
 // It reports whether it did.
 func (p *pipeline) dropInheritance(least session.Inheritance) bool {
 	e := p.entry
-	if e.inheritance < least || e.handle == nil || e.handle.isUndelivered.Load() {
+	if e.inheritance < least || e.handle == nil || e.handle.IsUndelivered() {
 		return false
 	}
 	e.inheritance = session.NoInheritance

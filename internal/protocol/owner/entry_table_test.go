@@ -14,6 +14,7 @@ import (
 )
 
 func TestEntryFitsItsSizeClass(t *testing.T) {
+	require.LessOrEqual(t, unsafe.Sizeof(Handle{}), uintptr(80), "the public handle, which adds 32 bytes, fills the size class of 112")
 	require.LessOrEqual(t, unsafe.Sizeof(entry{}), uintptr(160), "put what only a busy record needs in pipeline or contention")
 }
 

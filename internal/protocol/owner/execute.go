@@ -57,8 +57,8 @@ func (shard *Shard) executeTask(p *pipeline, t *task) error {
 	}
 	p.entry.countUse()
 	shard.stats.LocalOperations++
-	if p.entry.hasHandle(request.GetToken()) && p.entry.handle.awaitsFirstWrite && !record.AreReadOnly(request.GetOperations()) {
-		p.entry.handle.awaitsFirstWrite = false
+	if p.entry.hasHandle(request.GetToken()) && p.entry.handle.hasFlag(awaitsFirstWriteFlag) && !record.AreReadOnly(request.GetOperations()) {
+		p.entry.handle.setFlag(awaitsFirstWriteFlag, false)
 	}
 	s := step{operations: request.GetOperations(), results: request.GetResults(), usesHandle: request.GetToken() != 0}
 	s.isFenced = isFenced(request, p.entry) && !shard.handles.isResuming(p.entry, request.GetToken())

@@ -20,20 +20,36 @@ type Handle struct {
 	// connectionID is that of the acquire.
 	connectionID uint64
 	// lost is nil until someone asks for the channel or the handle ends.
-	lost       atomic.Pointer[chan struct{}]
-	lossReason atomic.Uint32
-	// awaitsFirstWrite is set from an acquire without changes until a write has run (B2). The shard's lock guards it.
-	awaitsFirstWrite bool
-	// hasArmedInheritance is set if the acquire has left armed an event of an earlier token (H22).
-	hasArmedInheritance bool
+	lost atomic.Pointer[chan struct{}]
+	// state has the clientapi.LossReason and the flags below. With a word more, the public handle would take the next size class.
+	state atomic.Uint32
 	// acquiredAt is in Unix seconds.
 	acquiredAt uint32
-	// isUndelivered is set from an acquire with Request.AwaitsDelivery until MarkDelivered.
-	isUndelivered atomic.Bool
-	onLost        func(*Handle)
-	onChange      func(*Handle)
+	onLost     func(*Handle)
+	onChange   func(*Handle)
 	// unproven is nil unless an event has depended on the delivery of token (H25).
 	unproven *unprovenToken
+}
+
+// The parts of Handle.state.
+const (
+	lossReasonMask = 0xff
+	// awaitsFirstWriteFlag is set from an acquire without changes until a write has run (B2).
+	awaitsFirstWriteFlag = 1 << 8
+	// armedInheritanceFlag is set if the acquire has left armed an event of an earlier token (H22).
+	armedInheritanceFlag = 1 << 9
+	// undeliveredFlag is set from an acquire with Request.AwaitsDelivery until MarkDelivered.
+	undeliveredFlag = 1 << 10
+)
+
+func (h *Handle) hasFlag(flag uint32) bool { return h.state.Load()&flag != 0 }
+
+func (h *Handle) setFlag(flag uint32, isSet bool) {
+	if isSet {
+		h.state.Or(flag)
+	} else {
+		h.state.And(^flag)
+	}
 }
 
 // EndedHandleCounts is indexed by clientapi.LossReason.
@@ -54,12 +70,12 @@ func (h *Handle) Token() uint64 { return h.token }
 // MarkDelivered declares that Shard.DiscardHandle will not be called for h. If it returns true,
 // the caller must submit a request through h, which then writes that to the record (H22).
 func (h *Handle) MarkDelivered() (needsRequest bool) {
-	h.isUndelivered.Store(false)
-	return h.hasArmedInheritance
+	h.setFlag(undeliveredFlag, false)
+	return h.hasFlag(armedInheritanceFlag)
 }
 
 // IsUndelivered reports whether h still awaits MarkDelivered.
-func (h *Handle) IsUndelivered() bool { return h.isUndelivered.Load() }
+func (h *Handle) IsUndelivered() bool { return h.hasFlag(undeliveredFlag) }
 
 // Lost returns a channel that is closed when the handle ends.
 func (h *Handle) Lost() <-chan struct{} {
@@ -71,7 +87,9 @@ func (h *Handle) Lost() <-chan struct{} {
 }
 
 // LossReason returns NotLost until the handle has ended.
-func (h *Handle) LossReason() clientapi.LossReason { return clientapi.LossReason(h.lossReason.Load()) }
+func (h *Handle) LossReason() clientapi.LossReason {
+	return clientapi.LossReason(h.state.Load() & lossReasonMask)
+}
 
 // Read returns the committed record if the handle is current and the node can
 // answer from memory. Otherwise the caller must submit the read.
@@ -86,7 +104,9 @@ func (h *Handle) Read() (record.Record, bool) {
 func (h *Handle) end(reason clientapi.LossReason, handles *unverifiedHandles) {
 	handles.endedCounts[reason]++
 	handles.unsent.addIfUnsent(h)
-	h.lossReason.Store(uint32(reason))
+	for state := h.state.Load(); !h.state.CompareAndSwap(state, state&^lossReasonMask|uint32(reason)); {
+		state = h.state.Load()
+	}
 	if channel := h.lost.Swap(closedChannel); channel != nil {
 		close(*channel)
 	}

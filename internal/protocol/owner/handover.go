@@ -92,7 +92,7 @@ func (shard *Shard) releaseOwnership(e *entry) {
 		return
 	}
 	message, committed, isIdle := e.pipeline.transfer, e.getCommitted(), e.pipeline.isIdle()
-	isUndelivered := e.handle != nil && e.handle.isUndelivered.Load()
+	isUndelivered := e.handle != nil && e.handle.IsUndelivered()
 	isDelivered := e.handle != nil && !isUndelivered
 	shard.removeEntry(e)
 	switch {

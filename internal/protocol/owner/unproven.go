@@ -58,7 +58,7 @@ type unsentReply struct {
 
 // addIfUnsent follows the end of h.
 func (u *unsentReplies) addIfUnsent(h *Handle) {
-	if h.unproven == nil || !h.isUndelivered.Load() {
+	if h.unproven == nil || !h.IsUndelivered() {
 		return
 	}
 	if u.byToken == nil {
@@ -79,7 +79,7 @@ func (u *unsentReplies) takeInherited(key string, token uint64) string {
 
 // endReplacedHandle ends h, whose token has been replaced or has ended. deliveredToken is that of the record, or 0 if it is unknown.
 func (p *Process) endReplacedHandle(h *unverifiedHandle, reason clientapi.LossReason, deliveredToken uint64) {
-	if p.unverified.End(h.key, h.token, reason) && h.unproven != nil && h.token > deliveredToken && !h.isUndelivered.Load() {
+	if p.unverified.End(h.key, h.token, reason) && h.unproven != nil && h.token > deliveredToken && !h.IsUndelivered() {
 		p.queueDetachment(h.key, lookup.Detachment{Token: h.token})
 	}
 }
@@ -100,7 +100,7 @@ func (p *Process) queueDueProofs(now time.Duration) {
 		switch reply := &unsent.all[index]; {
 		case unsent.byToken[keyToken{reply.key, reply.token}] == nil:
 			reply.Handle = nil
-		case !reply.isUndelivered.Load():
+		case !reply.IsUndelivered():
 			unsent.takeInherited(reply.key, reply.token)
 			p.queueDetachment(reply.key, lookup.Detachment{Token: reply.token})
 			reply.Handle = nil

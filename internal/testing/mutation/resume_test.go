@@ -28,11 +28,11 @@ var resumeMutations = []mutation{
 	},
 	{
 		"B2 a first write waits behind other writes", "owner.TestOnlyFirstWriteAfterAcquirePassesBacklog",
-		forceFalse("protocol/owner", "e.handle.awaitsFirstWrite && e.handle.token == request.GetToken()"),
+		forceFalse("protocol/owner", "e.handle.hasFlag(awaitsFirstWriteFlag) && e.handle.token == request.GetToken()"),
 	},
 	{
 		"B2 a read takes the position of a first write", "owner.TestOnlyFirstWriteAfterAcquirePassesBacklog",
-		replaceText("protocol/owner", "p.entry.handle.awaitsFirstWrite && !record.AreReadOnly(request.GetOperations())", "p.entry.handle.awaitsFirstWrite"),
+		replaceText("protocol/owner", "p.entry.handle.hasFlag(awaitsFirstWriteFlag) && !record.AreReadOnly(request.GetOperations())", "p.entry.handle.hasFlag(awaitsFirstWriteFlag)"),
 	},
 	{
 		"B2 an acquire waits with an earlier write of its key", "owner.TestAcquirePassesBacklogWithEarlierWriteOfItsKey",
