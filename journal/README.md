@@ -60,6 +60,7 @@ Decisions are in `design/`, series of measurements in `measurements/`, and bugs 
 - [One exchange confirms all reads](design/read-barrier.md): O24 to O26
 - [The CPU of a lightly loaded cluster](design/light-load.md)
 - [A large heap gets huge pages](design/huge-pages.md)
+- [Memory in the recovery from a crash](design/recovery-memory.md)
 - [The first read of an absent key writes nothing](design/misses.md): O17
 - [A committed acquire is final](design/final-acquires.md)
 - [An acquire that has waited yields to newer ones](design/late-acquires.md)

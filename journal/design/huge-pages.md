@@ -50,3 +50,5 @@ So a heap is now collapsed from 16 MiB, while the node's log paces its batches. 
 
 The first version delayed the last device after a crash, among nine nodes with 25,000 records each: 1.35, 1.16 and 1.27 s against 1.19, 1.03 and 1.11. A small heap is therefore left alone while requests wait.
 Seven further pairs then took 0.93 to 1.86 s with a median of 1.12, against 1.01 to 1.97 s with a median of 1.19.
+
+A growing heap now gets its huge pages [in advance](recovery-memory.md#prefaulting-ahead-of-the-heap).
