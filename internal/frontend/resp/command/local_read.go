@@ -44,6 +44,7 @@ func (c *client) readLocal(key string, options requestOptions) (record.Record, b
 		startedAt := time.Now()
 		c.WaitForReadRound(round)
 		c.Running.BarrierWait += time.Since(startedAt)
+		store.Prefetch(c.windowKeys) // Other connections have meanwhile evicted the first prefetch.
 		if current, isRead := store.ReadConfirmed(key, options.token, reads.ticket); isRead {
 			return current, true
 		}
