@@ -29,6 +29,19 @@ B applies only to a client that had all earlier replies, and holds a reply for a
 
 A read could instead stay local, and be completed when the writes are. That would suit all loads, but every wait of the reader and every later command on its key would have to resolve it first. It was not built.
 
+## Pipelines of reads
+
+The keys of a window were prefetched before its round, and other connections had evicted them by its end. They are now prefetched again. Cells are µs for each `GET`: the medians of 13 alternating runs, on each of two clusters.
+
+| Clients, pipeline, size | Before | After |
+|---|---|---|
+| 50, 16, 100 B | 2.87, 2.64 | 2.64, 2.35 |
+| 50, 32, 1 KiB | 3.09, 3.11 | 2.42, 2.54 |
+| 8, 64, 100 B | 2.32, 2.25 | 2.08, 2.19 |
+| 50, no pipeline | 24.8, 25.1 | 25.2, 24.4 |
+
+Omitting the first prefetch gained only in the second row, and would have to predict that a round follows.
+
 ## What remains
 
 - **The third sync.** Pipelines of 8 `SET`s take 68 µs against 47, with twice the syncs and three times the acknowledgements' packets.
