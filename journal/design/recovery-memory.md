@@ -5,9 +5,9 @@
 In `dense-6`, a survivor had about 950 MB of live objects and a collection's goal of 1,870 MB. In the first five seconds after the expulsion, it allocated 1.1 to 1.5 GB.
 `GODEBUG=gctrace=1`, `getrusage` and `/proc/self/smaps_rollup` showed three costs on 32 idle cores:
 
-- **Page faults.** A survivor took 200,000 to 340,000, mostly for the stacks of waiting callers, at about 5 µs of system time each.
+- **Page faults.** A survivor took 175,000 to 355,000, mostly for the stacks of waiting callers, at about 5 µs of system time each.
 - **Small pages.** Only a quarter to a third of the heap was in huge pages, since [the collapses](huge-pages.md) yield to a busy process.
-- **One or two collections,** each 300 to 450 ms long and 1.5 to 2.6 s of CPU. Only 20 to 80 MB are allocated between a cycle's start and its end, so the node all but stops.
+- **One or two collections,** typically 300 to 450 ms long and 1.5 to 2.6 s of CPU. Only 20 to 80 MB are allocated between a cycle's start and its end, so the node all but stops.
   93% of the assists were in callers, since each new goroutine does at least 64 KiB of scan work. The store's loops hardly assist, but wait for a processor.
 
 ## Prefaulting ahead of the heap
@@ -34,12 +34,13 @@ Four alternating pairs of `dense-6` on 32 cores, with no violation, unfinished o
 | The connected devices' p99, s | 11.3, 3.0, 1.5, 0.64 | 1.9, 1.3, 0.74, 0.67 |
 | Steady p99, ms | 7,952, 315, 65, 71 | 89, 44, 26, 32 |
 | A node's steady memory, MB | 2,251, 2,205, 2,140, 2,107 | 2,248, 2,169, 2,138, 2,148 |
-| Page faults of a survivor in 5 s | 175,000 to 253,000 | 15,000 to 45,000 |
+| Page faults of a survivor in 5 s | 175,000 to 247,000 | 15,000 to 45,000 |
 | Its anonymous memory in huge pages | 4% to 32% | 91% to 97% |
 
 The first run before was also the machine's first use of its memory, so the last two pairs are the fair ones: 0.3 and 2.0 s.
 
 **Its cost.** Three nodes with 250,000 records each took 862, 865 and 868 MB against 856, 851 and 856, and did 4%, 4% and 19% more operations for each CPU-second.
+A test program that grew to 1.1 GB within seconds had a peak of 1,274 and 1,257 MiB against 1,170 and 1,136, and 16 or 17 collections against 16.
 Where the hypervisor takes back free huge pages, each costs 2.7 ms. On five saturated cores of such a guest, nodes with and without prefaulting used equal CPU time in one recovery: 8% less in user mode, and that much more in the kernel.
 
 ## Fewer allocations
@@ -71,5 +72,5 @@ Values in shared chunks would add the copying of a compaction, and each string t
 
 ## What remains
 
-Each survivor still collects once in a recovery, for 160 to 460 ms, and all writes wait for it. A cycle takes 1.0 s of CPU with 60 MB of stacks to scan, and 1.7 to 2.3 s with 160 to 220 MB, so waiting callers are about half of it.
+Each survivor still collects once in a recovery, for 160 to 460 ms (once 675), and all writes wait for it. A cycle takes 1.0 s of CPU with 60 MB of stacks to scan, and 1.7 to 2.3 s with 160 to 220 MB, so waiting callers are about half of it.
 A survivor allocates about 1.1 GB in five seconds, against at most 850 MB of headroom. Its two largest sources are the new copy of a record in each write, which readers' strings require, and the application's own values.
