@@ -4,5 +4,5 @@ State: open
 
 - **Found by** models, in measurements of 581ae35d.
 - **Symptom.** Among 24 dense machines, one lost 65% of its time to the hypervisor and held the hot keys. The run ended with 2.6 million unfinished operations and 15 million errors. Calls by key on other nodes had a p99 of 18.5 s.
-- **Cause.** Every rebuild of a directory waits for the [slowest member](../design/slow-machines.md), which this one was in 219 of 356. It also kept its devices and got new ones, since the benchmark's balancer ignores the probe.
+- **Cause.** Every rebuild of a directory waits for the [slowest member](../design/slow-machines.md), which this one was in 219 of 356, although that [adds little](../design/slowest-report.md). It also kept its devices and got new ones, since the benchmark's balancer ignores the probe.
 - **Test.** None. It is a target of speed. The workloads `dense-slow-6`, `slow-owner-6` and `uneven-9` show it.
