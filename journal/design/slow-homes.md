@@ -26,7 +26,7 @@ In the simulator, five of 24 members get round trips of 300 ms in an overload. T
 
 The homes moved in the second second, and the demotion came in the fifth. The remaining slow acquires waited for slow voters. The rule's own gain on real machines was not isolated.
 
-**Cost.** A member that was slow only briefly causes two needless rebuilds, and then none for its hold and probation.
+**Cost.** A member that was slow only briefly causes two needless rebuilds, and then none for its hold.
 An even overload had [once suffered](saturation.md) from eager demotions. So 24 nodes ran on three cores, with a sixfold burst and a crash, in three alternating pairs. With D14 a run had two to four changes of homes, the crash's included, and without it one or two. Nothing else differed beyond the noise:
 
 | | Without | With |
@@ -34,3 +34,5 @@ An even overload had [once suffered](saturation.md) from eager demotions. So 24 
 | Goodput in the burst, thousands/s | 23.0, 24.0, 24.1 | 23.8, 24.0, 23.8 |
 | 99% of the lost devices resume, s | 6.6, 3.0, 2.4 | 2.8, 2.6, 2.9 |
 | The others' p99 in the burst, s | 2.4, 0.55, 0.52 | 0.77, 0.41, 1.4 |
+
+**What failed.** At first the probation of D8 followed the hold of D13, in clusters of any size. A repaired member of six then had no homes after 20 s. The hold is a probation already. The runs above had both.

@@ -38,7 +38,7 @@ func (c *testCluster) applyWithSlowMembers(slowCount int, duration time.Duration
 }
 
 // D14.
-func TestSlowMemberIsNoHomeUntilItsProbationEnds(t *testing.T) {
+func TestSlowMemberIsNoHomeUntilItRecovers(t *testing.T) {
 	c := newSettledCluster(t, 18, 6, 72)
 	epoch := c.current.Epoch
 
@@ -46,8 +46,6 @@ func TestSlowMemberIsNoHomeUntilItsProbationEnds(t *testing.T) {
 	require.Zero(t, c.applyWithSlowMembers(2, time.Minute))
 	require.Equal(t, epoch+1, c.current.Epoch)
 
-	c.run(8 * time.Second)
-	require.False(t, c.isHome("n0"))
 	c.run(3 * time.Second)
 	require.Equal(t, 72/18, c.measureDistribution().minHomes)
 }
@@ -60,7 +58,7 @@ func TestHalfOfMembersStayHomes(t *testing.T) {
 	epoch := c.current.Epoch
 	require.Equal(t, 9, c.applyWithSlowMembers(17, time.Minute))
 	require.False(t, c.isHome("n0"))
-	require.Equal(t, epoch, c.current.Epoch, "most members are on probation, and yet no home returns")
+	require.Equal(t, epoch, c.current.Epoch)
 }
 
 func TestSlowMemberOfSmallClusterStaysHome(t *testing.T) {
@@ -75,4 +73,11 @@ func TestSlowMemberStaysHomeWhileLogIsBlocked(t *testing.T) {
 	c.expel(listHolderNames(c.current.Logs[len(c.current.Logs)-1])...)
 	require.Positive(t, c.current.CountBlockedLogs())
 	require.Equal(t, 1, c.applyWithSlowMembers(1, time.Second))
+}
+
+func TestSlowMemberOfSmallClusterRegainsHomesAfterItsProbation(t *testing.T) {
+	c := newSettledCluster(t, 6, 2, 60)
+	c.setDemotion("n0", clustermap.Slow)
+	c.setDemotion("n0", 0)
+	require.Equal(t, 1, c.applyWithSlowMembers(1, 11*time.Second))
 }

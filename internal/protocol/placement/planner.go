@@ -351,8 +351,7 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 		}
 	}
 	recordLosses(draft, input.AcceptedLoss, p.disks.emptyStarts)
-	p.probations.update(&p.config, draft, input.SlowHolders, now)
-	p.rebalanceAt = min(p.rebalanceAt, p.probations.findNextEnd())
+	p.probations.update(&p.config, draft, now)
 	assignOrphanedHomes(draft, p.probations, input.SlowHolders)
 	if p.layout.update(draft, input) {
 		p.rebalanceAt = min(p.rebalanceAt, now+p.config.RebalanceDelay)
@@ -369,6 +368,9 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 		} else if moveCount+rebalanceHomes(draft, p.probations, input.SlowHolders, max(1, p.config.MaxHomeMoves)) > 0 {
 			p.rebalanceAt = now + p.config.RebalanceInterval
 		}
+	}
+	if len(selectSlowHomes(draft, input.SlowHolders)) > 0 {
+		p.rebalanceAt = min(p.rebalanceAt, now+p.config.RebalanceDelay) // No map shows when they recover.
 	}
 	p.layout.hasPostponedSet = false
 	for id := range draft.Partitions {

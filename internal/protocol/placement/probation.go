@@ -2,7 +2,6 @@ package placement
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -16,11 +15,11 @@ const probationFactor = 5
 // A process that rejoins after its expulsion has a backlog, and its handles to resume.
 type probations map[clustermap.Incarnation]time.Duration
 
-// update follows the members of draft, of which slow count as demoted (D14).
-func (p probations) update(config *Config, draft *clustermap.Map, slow []clustermap.Incarnation, now time.Duration) {
+// update follows the members of draft.
+func (p probations) update(config *Config, draft *clustermap.Map, now time.Duration) {
 	for member := range draft.ListStableMembers() {
 		hasJustRejoined := member.JoinEpoch == draft.Epoch && member.GetProcess() != member.Incarnation
-		if member.Demotion.Has(clustermap.Slow|clustermap.Saturated|clustermap.Late) || slices.Contains(slow, member.Incarnation) {
+		if member.Demotion.Has(clustermap.Slow | clustermap.Saturated | clustermap.Late) {
 			p[member.Incarnation] = never
 		} else if p[member.Incarnation] == never || hasJustRejoined {
 			p[member.Incarnation] = now + probationFactor*config.RebalanceDelay

@@ -83,8 +83,8 @@ var transientMutations = []mutation{
 		forceTrue("protocol/placement", "2*(remainingCount-1) >= stableCount"),
 	},
 	{
-		"D14 a slow member regains homes without a probation", "placement.TestSlowMemberIsNoHomeUntilItsProbationEnds",
-		forceFalse("protocol/placement#update", "slices.Contains(slow, member.Incarnation)"),
+		"D14 a member that has recovered regains no homes", "placement.TestSlowMemberIsNoHomeUntilItRecovers",
+		forceFalse("protocol/placement", "len(selectSlowHomes(draft, input.SlowHolders)) > 0"),
 	},
 	{
 		"D8 few members get all homes", "placement.TestMembersOnProbationGainHomesIfTheyAreMost",
