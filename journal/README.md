@@ -79,6 +79,7 @@ Decisions are in `design/`, series of measurements in `measurements/`, and bugs 
 - [A holder's file continues without its live batches](design/holder-continuations.md)
 - [A busy lane has several pollers](design/several-pollers.md)
 - [A node with many peers spaces its writes](design/write-spacing.md)
+- [The CPU of a connected device's write](design/write-cpu.md): R1, L4
 - [Slow peers do not set a node's windows](design/slow-peers-and-windows.md)
 - [Triples of voters, and the proxied writes that owner logs replaced](design/proxied-writes.md): R13, R15
 - [Writes commit in the log of their owner](design/owner-log.md): L1 to L14
