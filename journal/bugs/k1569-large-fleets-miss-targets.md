@@ -9,7 +9,7 @@ State: open
 
 ## The burst
 
-The fleet needed 160 cores where v0.3.0 needed 136, and its median write took 55 ms instead of 35. The p99 is that of the few machines which this saturates, since two of 120 have 1.7% of the calls.
+The fleet needed 160 cores where v0.3.0 needed 133, and its median write took 55 ms instead of 35. The p99 is that of the few machines which this saturates, since two of 120 have 1.7% of the calls.
 Each of them probably also delayed its partners, whose reads and writes now wait for every holder of their logs. D13 ends that.
 
 `fleet-events` without events, cut to 48 nodes, 600,000 records and 200,000 operations/s, ran three times in turn on one guest of 32 cores, whose host was busy. Figures are µs for each operation, and the parts are medians of the profiles.
@@ -19,14 +19,14 @@ Each of them probably also delayed its partners, whose reads and writes now wait
 | All | 99, 98, 105 | 115, 140, 115 | 105, 110, 106 |
 | The transport, with its system calls | 23.5 | 28.2 | 24.2 |
 | The read barrier | | 2.6 | |
-| `core` and `node`, which have the shards' queues | 8.1 | 12.8 | 10.9 |
+| `core` and `node`, which have the shards' queues | 8.0 | 12.6 | 10.9 |
 | Collapses to huge pages | | 2.6 | 3.0 |
-| The owner, its log and replication | 25.8 | 25.0 | 22.2 |
+| The owner, its log and replication | 25.0 | 27.1 | 24.0 |
 | The collector | 2.3 | 1.3 | 1.2 |
 
 The run of 140 µs fell behind, to 170,000 operations/s and a write's p99 of 5.8 s. Its logs were not kept, so its cause is unknown. No run had a violation or an unfinished operation.
 
-So over half of the growth is the price of [confirmed reads](k4-stale-read-after-stopped-clocks.md), and not of the third copy. The collapses are paid once, about 0.5 s for each node, and yield on a saturated one. The shards' queues gain nothing on two processors. None of these was changed.
+So over half of the growth is the price of [confirmed reads](k4-stale-read-after-stopped-clocks.md), and not of the third copy. The collapses are paid once, about 0.5 s for each node, and yield on a saturated one. Neither was changed.
 
 ## The rack
 
