@@ -57,3 +57,24 @@ func TestEveryFollowerContactsEveryMember(t *testing.T) {
 		}
 	}
 }
+
+// M2: on starved processors, every leader is late.
+func TestLeadersThatAreOnlyLateStopCausingElections(t *testing.T) {
+	const lateness, period, periodCount = 700 * time.Millisecond, 2 * time.Second, 20
+	c := startCluster(t, 5)
+	electionCount := 0
+	for range periodCount {
+		c.waitUntil("a leader", func() bool { return c.findLeader() != nil })
+		late := c.findLeader()
+		late.pause(lateness)
+		if c.run(period); c.findLeader() != late {
+			electionCount++
+		}
+	}
+	require.Less(t, electionCount, periodCount/2)
+
+	c.run(time.Minute)
+	for _, follower := range c.listFollowers() {
+		require.Equal(t, DefaultConfig().ElectionTimeout, follower.layer.coordinator.GetElectionTimeout())
+	}
+}

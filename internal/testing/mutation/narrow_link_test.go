@@ -1,6 +1,6 @@
 package mutation
 
-// narrowLinkMutations let a slow owner fill its link, or be expelled in a loop (B22, D7).
+// narrowLinkMutations let a slow owner fill its link, or be expelled or deposed in a loop (B22, D7, M2).
 var narrowLinkMutations = []mutation{
 	{
 		"B22 a slow node keeps its windows", "admission.TestWindowOfSlowNodeFitsItsLink",
@@ -33,6 +33,10 @@ var narrowLinkMutations = []mutation{
 	{
 		"D7 a slow member always rejoins at once", "simulator.TestRepeatedExpulsionsOfSlowOwnerBackOff",
 		forceFalse("protocol/membership/leader", "record != nil && record.wasExpelled"),
+	},
+	{
+		"M2 a late leader never raises the election timeout", "membership.TestLeadersThatAreOnlyLateStopCausingElections",
+		skipStatement("protocol/membership/coordinator", "c.suspicions.recordMessage(from, c.member.Now.Monotonic, c.getMemoryPeriod())"),
 	},
 	{
 		"H27 a slow node sends a whole window of reclaims", "owner.TestSlowNodeSendsFewReclaimsAtOnce",

@@ -93,6 +93,7 @@ type Coordinator struct {
 	exits      exitState
 	heartbeats heartbeatLog
 	campaigns  campaignSeries
+	suspicions suspicions
 	keepalive  keepaliveCycle
 	// tickCredit accumulates until the leader ticks Raft.
 	tickCredit time.Duration

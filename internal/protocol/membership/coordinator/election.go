@@ -18,6 +18,8 @@ const (
 	campaignMemoryLeases = 20
 	// maxTimeoutDoublings lets an election outlast a sync of LogWriteTimeout.
 	maxTimeoutDoublings = 5
+	// maxSuspicionDoublings bounds the delay of an election after a real loss, at 4.8 s.
+	maxSuspicionDoublings = 4
 )
 
 // campaignSeries counts the campaigns that have followed each other closely.
@@ -35,19 +37,60 @@ func (s *campaignSeries) getCount(now time.Duration) int {
 
 func (c *Coordinator) recordCampaign() {
 	now := c.member.Now.Monotonic
-	c.campaigns = campaignSeries{c.campaigns.getCount(now) + 1, now + campaignMemoryLeases*c.member.GetLeaseDuration()}
+	c.campaigns = campaignSeries{c.campaigns.getCount(now) + 1, now + c.getMemoryPeriod()}
+}
+
+// suspicions counts the leaders that this coordinator has timed out, and then heard again. On starved
+// processors every leader is that late, and each election adds work and withholds the leases.
+type suspicions struct {
+	// leaderID is the last leader that was timed out, at suspectedAt, until it is heard.
+	leaderID    uint64
+	suspectedAt time.Duration
+	// falseCount was reached at countedAt, and falls by one in each period.
+	falseCount int
+	countedAt  time.Duration
+}
+
+func (s *suspicions) getFalseCount(now, period time.Duration) int {
+	if s.falseCount == 0 {
+		return 0
+	}
+	return max(s.falseCount-int((now-s.countedAt)/period), 0)
+}
+
+// recordMessage ignores a leader that was silent for a whole period, since no timeout would have waited for it.
+func (s *suspicions) recordMessage(from uint64, now, period time.Duration) {
+	if from != s.leaderID {
+		return
+	}
+	if s.leaderID = 0; now-s.suspectedAt < period {
+		s.falseCount, s.countedAt = min(s.getFalseCount(now, period)+1, BaseTimeoutCampaignCount+maxSuspicionDoublings), now
+	}
+}
+
+func (c *Coordinator) getMemoryPeriod() time.Duration {
+	return campaignMemoryLeases * c.member.GetLeaseDuration()
+}
+
+// timeOutLeader lets this coordinator vote for another.
+func (c *Coordinator) timeOutLeader() {
+	if c.HasLeader() {
+		c.suspicions.leaderID, c.suspicions.suspectedAt = c.role.Lead, c.member.Now.Monotonic
+	}
+	_ = c.Node.ForgetLeader() // It fails only with lease-based reads.
 }
 
 // GetElectionTimeout grows with the lease, and in a large cluster with repeated
 // campaigns. Members without a leader load the coordinators and each other, so a
 // timeout that congestion has exceeded once would otherwise be exceeded for ever.
 // It also doubles with each term that fails, until a vote fits into it on any disk
-// and link. Safety does not depend on it. See journal/measurements/scaling.md.
+// and link, and with each false suspicion of a leader. Safety does not depend on it. See journal/measurements/scaling.md.
 func (c *Coordinator) GetElectionTimeout() time.Duration {
 	m := c.member
 	leaseFactor := min(max(float64(m.GetLeaseDuration())/float64(m.Config.LeaseDuration), 1), member.MaxLeaseScale)
 	backoff := min(1+max(c.campaigns.getCount(m.Now.Monotonic)-BaseTimeoutCampaignCount, 0), m.GetMap().GetSizeFactor())
-	backoff = max(backoff, 1<<min(max(c.leaderlessTermCount-BaseTimeoutCampaignCount, 0), maxTimeoutDoublings))
+	failureCount := max(c.leaderlessTermCount, c.suspicions.getFalseCount(m.Now.Monotonic, c.getMemoryPeriod()))
+	backoff = max(backoff, 1<<min(max(failureCount-BaseTimeoutCampaignCount, 0), maxTimeoutDoublings))
 	return time.Duration(float64(m.Config.ElectionTimeout) * leaseFactor * float64(backoff))
 }
 

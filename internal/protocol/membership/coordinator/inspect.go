@@ -53,4 +53,4 @@ func (c *Coordinator) IsBlocked() bool { return c.barrierCount > 0 }
 func (c *Coordinator) ExpediteCampaign() { c.CampaignAt = 0 }
 
 // ForgetCampaigns ends the series that raises the election timeout.
-func (c *Coordinator) ForgetCampaigns() { c.campaigns = campaignSeries{} }
+func (c *Coordinator) ForgetCampaigns() { c.campaigns, c.suspicions = campaignSeries{}, suspicions{} }

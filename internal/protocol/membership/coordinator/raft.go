@@ -88,10 +88,10 @@ func (c *Coordinator) tickRaft() {
 	case c.unsyncedBallotCount > 0:
 		c.resetElectionTimer()
 	case now >= c.CampaignAt:
-		_ = c.Node.ForgetLeader() // It fails only with lease-based reads.
+		c.timeOutLeader()
 		c.campaign()
 	case now >= c.leaderDeadline && c.HasLeader():
-		_ = c.Node.ForgetLeader()
+		c.timeOutLeader()
 	}
 	c.ProcessReady()
 	c.pruneStarts()
@@ -114,6 +114,7 @@ func (c *Coordinator) stepRaft(from uint64, payload []byte) {
 	if isFromLeader := message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgApp; isFromLeader && c.hasLeaderExited(message.GetTerm()) {
 		return
 	}
+	c.suspicions.recordMessage(from, c.member.Now.Monotonic, c.getMemoryPeriod())
 	if message.GetType() == raftpb.MsgSnap {
 		if err := validateSnapshot(message.GetSnapshot().GetData(), &c.member.Config); err != nil {
 			c.member.Stop(err)
