@@ -20,9 +20,14 @@ type bandwidthTest struct {
 	lastDelay time.Duration
 }
 
-// begin returns the padding of the next ping, which is empty unless a test is due.
-func (t *bandwidthTest) begin(config *Config, timeout, now time.Duration) (padding string) {
-	interval := min(bandwidthTestSpacing*max(t.lastDelay, config.SlowRoundTrip), config.ConnectionTimeout)
+// begin returns the padding of the next ping, which is empty unless a test is due. isDemoted says whether
+// either end is demoted as slow. Until then, longer intervals would delay that demotion.
+func (t *bandwidthTest) begin(config *Config, isDemoted bool, timeout, now time.Duration) (padding string) {
+	delay := t.delay
+	if isDemoted {
+		delay = t.lastDelay
+	}
+	interval := min(bandwidthTestSpacing*max(delay, config.SlowRoundTrip), config.ConnectionTimeout)
 	needsRepetition := t.lateCount > 0 && t.delay == 0
 	if t.sentAt != 0 || now < t.answeredAt+interval && !needsRepetition {
 		return ""

@@ -35,6 +35,12 @@ func (d *directory) newHeader() wire.Header {
 	return header
 }
 
+// isSelfSlow reports whether the node is demoted as slow.
+func (d *directory) isSelfSlow() bool {
+	member := d.clusterMap.FindMember(d.self)
+	return member != nil && member.Demotion.Has(clustermap.Slow)
+}
+
 // InstallMap makes FindPeer return a Peer for each member. self is 0 while the node is none.
 func (m *Monitor) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarnation) {
 	m.directoryMutex.Lock()

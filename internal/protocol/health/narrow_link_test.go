@@ -100,10 +100,10 @@ func TestSlowMemberDoesNotResignWhileRetransmissionsStallItsLinks(t *testing.T) 
 func TestPaddedPingsAreSpacedByTheirLastDelay(t *testing.T) {
 	const start, delay, timeout = time.Minute, time.Second, 4 * time.Second
 	config, test := DefaultConfig(), bandwidthTest{}
-	require.NotEmpty(t, test.begin(&config, timeout, start))
+	require.NotEmpty(t, test.begin(&config, true, timeout, start))
 
 	test.recordReply(start, start+delay)
 
-	require.Empty(t, test.begin(&config, timeout, start+5*delay))
-	require.NotEmpty(t, test.begin(&config, timeout, start+delay+config.ConnectionTimeout))
+	require.Empty(t, test.begin(&config, true, timeout, start+5*delay))
+	require.NotEmpty(t, test.begin(&config, true, timeout, start+delay+config.ConnectionTimeout))
 }

@@ -118,13 +118,13 @@ func (r *roundTrips) needsSample(config *Config, isActive bool, now time.Duratio
 
 // beginBandwidthTest returns the padding of the next ping. Only a prompt reply before each test
 // shows that its size makes it late. One queue would otherwise delay several tests, whose result lasts for seconds.
-func (r *roundTrips) beginBandwidthTest(config *Config, timeout, now time.Duration) (padding string) {
+func (r *roundTrips) beginBandwidthTest(config *Config, isDemoted bool, timeout, now time.Duration) (padding string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.lastDelay > timeout {
 		return ""
 	}
-	return r.bandwidth.begin(config, timeout, now)
+	return r.bandwidth.begin(config, isDemoted, timeout, now)
 }
 
 func (r *roundTrips) getPaddedDelay() time.Duration {
@@ -198,7 +198,7 @@ func (m *Monitor) sampleRoundTrips(now time.Duration) (measured []RoundTrip) {
 		delay, peak, isKnown := peer.roundTrips.summarizeSamples(since, now)
 		// Padding would only add to a queue. It begins before the window is full, or the first reports would show a narrow link as fast.
 		if limit := max(m.config.SlowRoundTrip, slowDelayFactor*baseline); baseline != 0 && delay <= limit && isDue {
-			ping.Padding = peer.roundTrips.beginBandwidthTest(&m.config, limit, now)
+			ping.Padding = peer.roundTrips.beginBandwidthTest(&m.config, peer.isDemotedAsSlow() || current.isSelfSlow(), limit, now)
 		}
 		if isKnown {
 			measured = append(measured, RoundTrip{peer.getMember().Incarnation, max(delay, peer.roundTrips.getPaddedDelay()), baseline, peak})

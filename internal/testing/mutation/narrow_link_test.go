@@ -24,7 +24,7 @@ var narrowLinkMutations = []mutation{
 	},
 	{
 		"D2 padded pings ignore their last delay", "health.TestPaddedPingsAreSpacedByTheirLastDelay",
-		replaceText("protocol/health", "max(t.lastDelay, config.SlowRoundTrip)", "max(t.delay, config.SlowRoundTrip)"),
+		skipStatement("protocol/health", "delay = t.lastDelay"),
 	},
 	{
 		"D7 a member that has rejoined slow has the same limit", "simulator.TestSlowOwnerIsNotExpelledInLoop",
