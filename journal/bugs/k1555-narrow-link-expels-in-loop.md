@@ -10,7 +10,7 @@ State: fixed
   3. After each rejoin, the reclaims queued 5 s of keys at once, gave up after 2 s, and left every handle to a resume.
   4. After a rejoin, the baseline of the round trips was measured behind the queue. Padded pings then seemed prompt, and took half of the link in the simulator.
   5. The same limit of 1 s applied again at once.
-- **Fix.** B22 bounds a slow node's windows by their completions. A write holds its slot through its confirmation. A slow node's reclaims have a window, and no overall timeout. Padded pings are spaced by their last delay. A member that has rejoined slow has a limit of 3 s, and its further expulsions back off.
+- **Fix.** B22 bounds a slow node's windows by their completions. A write holds its slot through its confirmation. A slow node's reclaims have a window, and no overall timeout. After a demotion, padded pings are spaced by their last delay. A member that has rejoined slow has a limit of 3 s, and its further expulsions back off.
 - **Cost.** A takeover from an owner that has rejoined slow may take 3 s for each round trip. One whose round trips stay above 1 s for another reason than its queue has only a few calls in flight, unless they complete in bursts. A link that narrows under load still needs some seconds for what was sent before the congestion showed, and can cause one expulsion.
 - **Rejected.**
   - A lower floor in `narrowLimit` settles at the geometric mean of the window and the link, which was 0.7 s here and grows as the link narrows.
@@ -18,4 +18,5 @@ State: fixed
   - A back-off after repeated pauses: a rejoin does not cause the next pause, so its devices would only lose up to 16 s each time.
 - **Wrong guesses.** B22 alone changed nothing, because of cause 2. Its first version ended 10 s after the last congestion, which it prevents, so a whole window followed.
   It also applied to every slow node, on the guess that work completes in bursts after a fixed delay. Steady calls over a link of 300 ms do not, and timed out in a simulator seed. Measuring that delay in a nearly empty window failed too, because reports and pings filled the link meanwhile.
+  Spacing all padded pings by their last delay made a demotion take 8 to 10 s while members changed.
 - **Tests.** `TestOwnerOnNarrowLinkCompletesWhatItsLinkCarries`, `TestSlowOwnerIsNotExpelledInLoop`, `TestRepeatedExpulsionsOfSlowOwnerBackOff`, `TestSlowReclaimIsNotAbandoned`, `TestWindowOfSlowNodeFitsItsLink`, `TestDemotionAloneLimitsNoWindow`, `TestWritesThatAwaitConfirmationHoldSlots`.

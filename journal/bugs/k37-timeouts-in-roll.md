@@ -16,5 +16,6 @@ State: open
 
 - **[A roll of 24 dense nodes](../measurements/dense-roll.md)** was aborted, since readiness and a drain waited for full copies. Those causes are fixed (K1320 to K1323).
 - **Dense rolls are far worse.** A whole roll of 24 dense nodes had 7.8 million errors, and an earlier one cost a starved node 22,957 sessions. At 581ae35d, five steps had 164,644 errors, mostly on restarted nodes, to which `leastconn` sends all of a step's million devices.
+- **Two likely causes were removed with [K1555](k1555-narrow-link-expels-in-loop.md):** a slow owner was expelled in a loop, and gave up its reclaims after 2 s. No roll was run for that change.
 - **What remains:** the benchmark's balancer keeps a full share of devices on a machine that cannot serve them. A roll on even machines has not been run at this load.
 - **Test:** none, since it needs separate machines.
