@@ -98,6 +98,7 @@ const (
 	// as many more slots it gets an equal share of the commits (journal/design/admission-shares.md).
 	competitorSlotRatio = 2
 	// Up to successorQueueFactor windows of loads wait, which fills a group for each of 30 sets of voters.
+	// If a long round trip has widened the window further, one such window waits.
 	successorQueueFactor = 4
 
 	// Above targetLatency for each round trip, or its callers' timeout over

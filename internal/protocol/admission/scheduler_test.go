@@ -115,6 +115,17 @@ func TestEachClassStartsWhileAllOthersAreBacklogged(t *testing.T) {
 	}
 }
 
+func TestLongRoundTripLetsOneWindowOfLoadsWait(t *testing.T) {
+	const limit, growth = 8, 16
+	s := newTestScheduler(limit)
+	s.distance.maxGrowth, s.distance.roundTrip = growth, growth*baseRoundTrip
+	s.submitMany(Loads, 2*limit*growth-1)
+	require.Equal(t, limit*growth, s.CountFreeSlots(Acquires))
+
+	s.submit(Loads, "last")
+	require.Zero(t, s.CountFreeSlots(Acquires))
+}
+
 func TestWindowOfAcquiresWidensOnlyDuringBacklogOfWrites(t *testing.T) {
 	s := newTestScheduler(1024)
 	acquires := &s.classes[Acquires]

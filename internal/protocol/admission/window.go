@@ -49,7 +49,7 @@ func (w *window) initialize(class Class, limit int, d *distance) {
 func (w *window) hasFreeSlot() bool { return w.heldWeight < w.getLimit() }
 
 func (w *window) getLimit() int {
-	if next := w.successor; next != nil && next.memberCount >= successorQueueFactor*next.limit*w.distance.getGrowth() {
+	if next := w.successor; next != nil && next.memberCount >= max(successorQueueFactor, w.distance.getGrowth())*next.limit {
 		return 0
 	}
 	target := policies[w.class].getTarget()

@@ -24,7 +24,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B2 any number of loads wait", "owner.TestBacklogOfLoadsHoldsBackLookups",
-		forceFalse("protocol/admission", "next.memberCount >= successorQueueFactor*next.limit*w.distance.getGrowth()"),
+		forceFalse("protocol/admission", "next.memberCount >= max(successorQueueFactor, w.distance.getGrowth())*next.limit"),
 	},
 	{
 		"B5 unblocked work joins the tail of its queue", "admission.TestUnblockedWorkStartsFirst",
