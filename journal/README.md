@@ -41,6 +41,7 @@ Decisions are in `design/`, series of measurements in `measurements/`, and bugs 
 - [Withdrawn tokens, which final acquires replaced](design/failed-acquires.md): H21 to H23
 - [A takeover is one commit](design/takeovers.md): H2
 - [Takeovers after a crash stay single, and get cheaper](design/cheap-takeovers.md): R4, R11, B12
+- [A long backlog of loads widens its windows](design/recovery-windows.md): B2, B3, B18
 - [Shards install a map in parallel, and a tail is indexed without decoding it](design/crash-critical-path.md): O8, L9, S1
 - [A new home still waits for every report](design/slowest-report.md): O8, L9
 - [No reader waits for a shard's installation](design/map-installation.md): M1, S1

@@ -1,9 +1,11 @@
-# K1568: a dense cluster recovers slowly from a lost zone or a power cut
+# K1568: a dense cluster recovers slowly from a power cut
 
 State: open
 
 - **Found by** models, in measurements of 581ae35d.
-- **Symptom.** After a lost zone, half of the devices need 15 to 21 s, and 99% need 82 s, or do not finish in the run. After a [power cut](../measurements/cold-loads.md), half need 80 s, and 36 million operations stay unfinished.
-- **Cause.** Inferred: mostly the timeouts of waiting calls, as in [K1470](k1470-overload-outlasts-burst.md), which take 40% of the CPU. By the code, a load also waits in three queues, and the last (B18) turns last-in-first-out after 1 s, which starves the old loads that retries keep alive.
-- **Proposed fix,** untried. Let a request wait once, and finish granted work in order.
-- **Test.** None. It is a target of speed. The workloads `dense-half-zone-loss` and `dense-half-power-loss` show it.
+- **Symptom.** On 24 machines, 99% of the devices needed 82 s after a lost zone, and half needed 80 s after a power cut.
+- **Now.** In one run each, all devices resumed 31.5 s after a lost zone, which meets the target of 40 s. After a power cut, half needed 39 s, 99% 74 s and all 94 s, against a target of 60 s.
+- **Causes that are fixed.** Waiting calls timed out and retried ([K1470](k1470-overload-outlasts-burst.md)), the [windows of loads](../design/recovery-windows.md) left processors idle, and the scrub hardly [filled the page cache](../design/disk-reads.md#a-cold-cache).
+- **What remains** is [CPU time](../measurements/cold-loads.md#with-wider-windows-cheaper-waiting-and-a-voter-on-every-node). About 20 s pass before the first load, a healthy machine then needs 35 to 45 s for its 520,000 devices, and one that lost 38% to the hypervisor needed 70 s.
+- **Wrong guess.** The order of a set's waiting loads hardly mattered.
+- **Test.** None. It is a target of speed. The workload `dense-half-power-loss` shows it.

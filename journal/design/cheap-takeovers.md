@@ -53,6 +53,25 @@ No function had over 6%. Frames already share packets, and a shard handles up to
 
 Most of the remaining allocations are those of decoded messages, and the time is spread over cache misses, system calls and wake-ups in every layer.
 
+## Less garbage
+
+A takeover still allocated 7.2 KB in 31 objects, of which 1.4 KB stay. The survivors of a dense crash stall while one of them collects, so bytes count for more than their CPU time.
+
+| Source | Bytes | Change |
+|---|---|---|
+| The entries that a voter reads, and the result of a chain | 1,130 | The voter lends each load's read a buffer, until it has encoded the reply |
+| The voter's request, read, closure and reply | 560 | Reused |
+| The decoded lookup, grant and reply | 460 | Recycled once their shard has handled them |
+| The origin | 260 | Reused from the next tick on, when no caller can hold it |
+| The reports for the absent process (H19) | 240 | Pages, in place of one growing slice |
+| An event timer for the token that the acquire replaces | 170 | Not set. The first attempt above had missed a second path to it |
+| The loaded value, which the first write replaces | 1,150 | **Stays.** Results, request logs and flushes may refer to it, so a pool would risk a wrong value |
+
+That leaves 4.3 KB in 19 objects. Both builds of `BenchmarkTakeovers` ran at once on five cores of a busy guest, where one build alone varied from 43 to 73 µs: 68.3, 63.0 and 64.5 µs before, and 65.6, 59.8 and 60.9 µs after.
+
+**50 µs is missed there, by about a sixth.** Of 58 µs on a later build, the shards took 23, the voters 10, the poller 6, the reads 6, the disk's writes 5, the callers 4 and the collector 2.
+No step that could be removed has over 1.5%. Each of the nine handlers begins with cache misses on the record's entry, task or index row, and batched messages would not remove those.
+
 ## The dense crash
 
 `scripts/bench-variant ./roamkv workloads/dense-6.json` kills one of six nodes with 500,000 devices each, at 250,000 operations/s. The runs were profiled, on an otherwise idle guest of 32 cores.

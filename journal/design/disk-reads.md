@@ -54,6 +54,20 @@ Merging is needed because a voter now drains its connection while reads are pend
 
 A real disk with a cold cache was not measured.
 
+## A cold cache
+
+After a power cut, each load is a random read, and a voter serves a third of its records. Meanwhile the scrub read the same segments in order, but in only an eighth of the disk's time, to leave the disk to those loads.
+Now each read of an unverified segment lets it read 64 KiB without a pause. A disk takes about as long for that as for the random read, so at worst, when the data exceeds the cache, one pass doubles the disk's work.
+
+`BenchmarkColdLoads` reads a third of the copies with 32 goroutines. The builds alternated on the real disk, and ran at once on the model.
+
+| Disk | Before, s | After, s |
+|---|---|---|
+| A guest's virtual disk, with 8 MiB of readahead and its host's cache; 1.5 million copies | 2.7, 3.1, 3.4 | 1.7, 2.2, 3.7 |
+| A model with a page cache, 16,000 reads a second and 500 MB/s; 900,000 copies | 8.1, 8.1, 8.1 | 2.9, 2.9, 2.8 |
+
+A real disk with such limits was not measured. Sorting the queued reads by location was not built: a few thousand of them hardly ever share a page.
+
 ## Hung calls
 
 One wrapper counts every call of the file system, and the control loop reports the disk as failed when one lasts 5 s. The same detector

@@ -76,3 +76,17 @@ One run at 13c1487e, with a CPU profile of each node every 15 s. Two of the elev
 
 With K1480 fixed, `dense-half-power-loss` ran again on 24 machines, of which ten lost 20% to 51%. It had 0 violations in 193 million calls, and 0 false expulsions. The benchmark needed about 20 s to generate its schedule again. The nodes joined about 5 s after their start, and the first devices wrote after about 12 s.
 Each voter kept one triple. A node loaded 2,200 to 7,300 records a second, half of the devices had resumed about 80 s after the nodes' start, and 36 million operations were unfinished.
+
+## With wider windows, cheaper waiting and a voter on every node
+
+One run of `dense-half-power-loss` at aa77e072 on 24 machines, without final reads, had no violation and no unfinished operation. Half of the devices resumed 39 s after the cut, 99% after 74 s and all after 94 s.
+The processes started 11 s after the cut, and the first loads came 8 to 12 s later.
+
+| Machines | Busy; withheld; idle | Loads a second | No acquire waits, s after the cut |
+|---|---|---|---|
+| 19 of them, of which three were examined | 73% to 86%; 1%; 10% to 24% | 8,000 to 24,000 | 54 to 66 |
+| Three | 63% to 79%; 5% to 23%; 12% to 24% | 5,000 to 17,000 | 72 |
+| One | 40% to 57%; 33% to 45%; 10% | 6,000 | 90 |
+
+**CPU time is now the limit.** The same traffic without a recovery keeps a machine 47% busy, with its tunnel, so the last one has almost nothing to spare once most of its devices are back.
+No other node had a backlog meanwhile. Their last devices, at 82 to 90 s, are presumably those that had waited on that machine and then reconnected. The benchmark's balancer ignored the probe.
