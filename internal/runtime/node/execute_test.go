@@ -42,8 +42,21 @@ func TestCallsReturnAtTheirDeadlinesWhileCoreIsBusy(t *testing.T) {
 	require.EqualValues(t, 1, count)
 }
 
-// Enough callers have short deadlines that the later ones do not watch their contexts.
+// The node is so busy that the later callers do not watch their contexts.
 func TestFloodOfShortDeadlinesReportsOutcomesTruthfully(t *testing.T) {
+	checkOutcomesOfFlood(t, context.WithTimeout)
+}
+
+// A cancellation races with the start of its request, its timeout and the delay of its failure.
+func TestFloodOfCancellationsReportsOutcomesTruthfully(t *testing.T) {
+	checkOutcomesOfFlood(t, func(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+		ctx, cancel := context.WithTimeout(parent, timeout)
+		time.AfterFunc(timeout*3/4, cancel)
+		return ctx, cancel
+	})
+}
+
+func checkOutcomesOfFlood(t *testing.T, withTimeout func(context.Context, time.Duration) (context.Context, context.CancelFunc)) {
 	const callerCount, callsPerCaller = 5000, 3
 	embedded := testcluster.Start(t, testcluster.Options{}).Node(0)
 	var callers errgroup.Group
@@ -51,7 +64,7 @@ func TestFloodOfShortDeadlinesReportsOutcomesTruthfully(t *testing.T) {
 	for index := range callerCount {
 		callers.Go(func() error {
 			for callIndex := range callsPerCaller {
-				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(1+callIndex*50)*time.Millisecond)
+				ctx, cancel := withTimeout(t.Context(), time.Duration(1+callIndex*50)*time.Millisecond)
 				_, err := embedded.Increment(ctx, strconv.Itoa(index%500), "count", 1)
 				switch cancel(); {
 				case err == nil:
@@ -120,4 +133,21 @@ type floodContext struct {
 func (c floodContext) Deadline() (time.Time, bool) {
 	c.startedCount.Add(1)
 	return time.Now().Add(500 * time.Millisecond), true
+}
+
+func TestCallOnBusyNodeDoesNotCreateChannelOfContext(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
+	cluster.Internal(0).PollAllContexts()
+
+	require.NoError(t, cluster.Node(0).Set(unwatchedContext{t.Context(), t}, "key", "value"))
+}
+
+type unwatchedContext struct {
+	context.Context
+	t *testing.T
+}
+
+func (c unwatchedContext) Done() <-chan struct{} {
+	c.t.Error("the call watches its context")
+	return c.Context.Done()
 }
