@@ -97,6 +97,7 @@ The others cover separate resources: the Go scheduler, clients' buffers and the 
 - [A failure waits only for a processor](design/deadlines.md): B7
 - [An owner with too little CPU](design/overloaded-owner.md): B2, B5
 - [Timeouts keep a node overloaded](design/timeouts-in-overload.md): B7, B19
+- [Failures wait for spare capacity](design/delayed-failures.md): B7, B19, O26
 - [Requests wait in an intake](design/intake.md): B3, B7, B14 to B16
 - [A crash's takeovers must not stall other records](design/recovery-time.md)
 - [Where the time to resume goes](measurements/resume-trace.md): B12

@@ -54,7 +54,7 @@ func (n *Node) Execute(ctx context.Context, request *owner.Request) error {
 	if err := ctx.Err(); err != nil && request.GetAction() != clientapi.Release {
 		return WrapUnavailable(err)
 	}
-	waiter := n.beginCall(ctx, request)
+	waiter := n.beginCall(ctx, request, n.core.IsBacklogged())
 	n.postCall(request, waiter)
 	for {
 		if waiter.contextDone == nil {
@@ -76,8 +76,8 @@ func (n *Node) Execute(ctx context.Context, request *owner.Request) error {
 }
 
 // beginCall prepares request, and returns what its caller waits on.
-func (n *Node) beginCall(ctx context.Context, request *owner.Request) *completion {
-	waiter, isBacklogged := completions.Get().(*completion), n.core.IsBacklogged()
+func (n *Node) beginCall(ctx context.Context, request *owner.Request, isBacklogged bool) *completion {
+	waiter := completions.Get().(*completion)
 	waiter.stepCount.Store(1)
 	waiter.pacer, waiter.ctx, waiter.maxDelay = n.failures, ctx, maxFailureDelay
 	request.Done, request.Unordered, request.Deadline = waiter.onDone, true, 0
