@@ -79,13 +79,13 @@ func (p *logPlanner) needsLogs(m *clustermap.Map) bool {
 	return (p.needsStableLogs(m) || m.CountStableMembers() < len(m.Members)) && m.Settings.AwaitedBackup == "" && isPlaced(m)
 }
 
-// getKeptLogMemberCount is a third below MinLogMemberCount, so that the loss of one zone in three changes nothing.
-func (c *Config) getKeptLogMemberCount() int { return c.MinLogMemberCount - c.MinLogMemberCount/3 }
+// computeKeptLogMemberCount returns a third less than minMemberCount, so that the loss of one zone in three changes nothing.
+func computeKeptLogMemberCount(minMemberCount int) int { return minMemberCount - minMemberCount/3 }
 
 func (p *logPlanner) needsStableLogs(m *clustermap.Map) bool {
 	minMemberCount := p.config.MinLogMemberCount
 	if m.MayHaveLogs() {
-		minMemberCount = p.config.getKeptLogMemberCount()
+		minMemberCount = computeKeptLogMemberCount(minMemberCount)
 	}
 	return m.CountStableMembers() >= minMemberCount
 }

@@ -79,7 +79,7 @@ func (l *layout) computeSelectionSize(settings clustermap.Settings, candidateCou
 	nodesPerTriple := replicaCount * max(1, int(settings.NodesPerVoter))
 	tripleCount := (candidateCount + nodesPerTriple - 1) / nodesPerTriple
 	size := max(replicaCount, l.config.MinVoterNodeCount, tripleCount*replicaCount)
-	if candidateCount >= l.config.getKeptLogMemberCount() {
+	if candidateCount >= computeKeptLogMemberCount(l.config.MinLogMemberCount) {
 		return max(size, int(settings.MinVoterCount))
 	}
 	return size

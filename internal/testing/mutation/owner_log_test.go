@@ -8,7 +8,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L1 logs end at the size at which they begin", "simulator.TestLogsBeginAndEndWithClusterSize",
-		skipStatement("protocol/placement", "minMemberCount = p.config.getKeptLogMemberCount()"),
+		skipStatement("protocol/placement", "minMemberCount = computeKeptLogMemberCount(minMemberCount)"),
 	},
 	{
 		"L1 the nodes of a returning zone stay without groups", "placement.TestGroupsReturnAfterRoll",

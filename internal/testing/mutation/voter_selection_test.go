@@ -8,7 +8,7 @@ var voterSelectionMutations = []mutation{
 	},
 	{
 		"R12 a dense cluster has half as many voters", "placement.TestMinVoterCountAppliesToClustersThatCanHaveLogs",
-		forceFalse("protocol/placement#computeSelectionSize", "candidateCount >= l.config.getKeptLogMemberCount()"),
+		forceFalse("protocol/placement#computeSelectionSize", "candidateCount >= computeKeptLogMemberCount(l.config.MinLogMemberCount)"),
 	},
 	{
 		"R12 a coordinator is selected like any node", "placement.TestSelectionAvoidsCoordinators",
