@@ -69,7 +69,9 @@ A takeover still allocated 7.2 KB in 31 objects, of which 1.4 KB stay. The survi
 
 That leaves 4.3 KB in 19 objects. Both builds of `BenchmarkTakeovers` ran at once on five cores of a busy guest, where one build alone varied from 43 to 73 µs: 68.3, 63.0 and 64.5 µs before, and 65.6, 59.8 and 60.9 µs after.
 
-**50 µs is missed there, by about a sixth.** Of 58 µs on a later build, the shards took 23, the voters 10, the poller 6, the reads 6, the disk's writes 5, the callers 4 and the collector 2.
+With the later changes to writes and memory, that was 62.0, 74.9 and 56.9 µs against 54.0, 67.4 and 49.2 µs, with 4.0 KB in 17 objects. Run in turn, it was 55.8 and 55.9 µs against 39.1 and 54.1 µs.
+
+**So 50 µs is reached only while the host is quiet, and the gain is about an eighth.** Of 58 µs in one profile, the shards took 23, the voters 10, the poller 6, the reads 6, the disk's writes 5, the callers 4 and the collector 2.
 No step that could be removed has over 1.5%. Each of the nine handlers begins with cache misses on the record's entry, task or index row, and batched messages would not remove those.
 
 ## The dense crash
