@@ -2,6 +2,7 @@ package roamkv
 
 import (
 	"context"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
@@ -20,19 +21,24 @@ type recordRef struct {
 // read returns the record, from local memory if nothing requires a request.
 func (r recordRef) read(ctx context.Context, option Option, turn clientapi.Turn) (record.Record, error) {
 	option.requestID, option.hasZeroRequestID = "", false
+	var timeout time.Duration
 	if option == (Option{confirmRead: option.confirmRead}) && turn == clientapi.NoTurn && ctx.Err() == nil {
-		if encoded, ok := r.readLocal(ctx, option.confirmRead); ok {
+		encoded, remainingTimeout, isRead := r.readLocal(ctx, option.confirmRead)
+		if isRead {
 			return encoded, nil
 		}
+		timeout = remainingTimeout
 	}
 	c := r.prepareRead(option, turn)
+	c.request.Timeout = timeout
 	c.executeStep(ctx)
 	result, err := c.finishStep()
 	return result.Record(), err
 }
 
 // readLocal returns the record if this node may answer from its memory, under its lease or after a round of the read barrier.
-func (r recordRef) readLocal(ctx context.Context, distrustsLease bool) (encoded record.Record, isRead bool) {
+// Otherwise it returns the timeout of the request.
+func (r recordRef) readLocal(ctx context.Context, distrustsLease bool) (encoded record.Record, timeout time.Duration, isRead bool) {
 	switch {
 	case distrustsLease:
 	case r.handle != nil:
@@ -41,7 +47,7 @@ func (r recordRef) readLocal(ctx context.Context, distrustsLease bool) (encoded 
 		encoded, isRead = r.node.internal.ReadLocal(r.key)
 	}
 	if isRead {
-		return encoded, true
+		return encoded, 0, true
 	}
 	return r.node.internal.ReadAfterRound(ctx, r.findReference())
 }

@@ -13,12 +13,23 @@ const (
 	// timeoutsPerProcessor in each second take about 3% of it, with their retries.
 	timeoutsPerProcessor = 1000
 	maxTimeoutFactor     = 4
+	// minDeductedWait exceeds the time of a round whose witnesses are not late.
+	minDeductedWait = 50 * time.Millisecond
 )
 
 // scaleTimeout returns the default timeout of a call that waits beside callerCount others.
 func scaleTimeout(configured time.Duration, callerCount, processorCount int) time.Duration {
 	needed := time.Duration(callerCount) * time.Second / time.Duration(timeoutsPerProcessor*processorCount)
 	return max(configured, min(needed/maxTimeoutFactor, configured)*maxTimeoutFactor)
+}
+
+// getRemainingTimeout returns the Request.Timeout of a read that has spent waitedTime in rounds of the barrier (O26).
+// After a short wait that is 0, which selects the default.
+func getRemainingTimeout(configured, waitedTime time.Duration, callerCount int) time.Duration {
+	if waitedTime < minDeductedWait {
+		return 0
+	}
+	return max(scaleTimeout(configured, callerCount, initialProcessorCount)-waitedTime, tickInterval)
 }
 
 // extendDefaultTimeout reports whether it has counted the caller in callerCounts.noDeadlineCount. It may then have set request.Timeout.

@@ -41,5 +41,11 @@ func (n *Node) GetReadDelay() time.Duration { return n.core.GetLinkMonitor().Get
 // LacksMembers is lacksMembers.
 func LacksMembers(n *Node) bool { return lacksMembers(n) }
 
+// HasCapacityUnderLoad is the pacer's check of spare capacity, while the processors have no idle time.
+func HasCapacityUnderLoad(n *Node) bool { return newCapacityCheck(n)(time.Hour) }
+
+// IsBacklogged reports whether requests wait for slots.
+func IsBacklogged(n *Node) bool { return n.core.IsBacklogged() }
+
 // PollAllContexts keeps further calls from watching their contexts, as on a busy node. It also keeps delayed failures from returning.
 func (n *Node) PollAllContexts() { n.failures.isDelaying.Store(true) }

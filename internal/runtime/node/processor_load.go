@@ -17,6 +17,15 @@ type processorLoad struct {
 	sampledAt, processTime time.Duration
 }
 
+// newCapacityCheck returns the hasSpareCapacity of the pacer of n. Retries displace no work on a node
+// that lacks most members, because no request can succeed there. The application may keep its processors busy.
+func newCapacityCheck(n *Node) func(cycleTime time.Duration) bool {
+	var load processorLoad
+	return func(cycleTime time.Duration) bool {
+		return load.sampleIdleness(n.clock.getElapsed(), cycleTime) || !n.core.IsBacklogged() || lacksMembers(n)
+	}
+}
+
 // sampleIdleness reports whether over half of the processors' time has recently been idle.
 // now is an elapsed time, and cycleTime that of the pacer's last round and its sleep for roundInterval.
 func (l *processorLoad) sampleIdleness(now, cycleTime time.Duration) (isIdle bool) {

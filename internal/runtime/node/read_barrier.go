@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
@@ -54,21 +55,21 @@ func (n *Node) joinReadRound(target owner.Reference, ticket ReadTicket, otherKey
 	return round
 }
 
-// ReadAfterRound is ReadConfirmed for one read, which waits for its round. If it returns false, use Execute.
-func (n *Node) ReadAfterRound(ctx context.Context, target owner.Reference) (record.Record, bool) {
-	for ticket := n.TakeReadTicket(); ; {
-		round := n.joinReadRound(target, ticket, nil, true)
+// ReadAfterRound is ReadConfirmed for one read, which waits for its round. If isRead is false, use Execute with timeout.
+func (n *Node) ReadAfterRound(ctx context.Context, target owner.Reference) (current record.Record, timeout time.Duration, isRead bool) {
+	for ticket, startedAt := n.TakeReadTicket(), n.clock.getElapsed(); ; {
+		round := n.joinReadRound(target, ticket, nil, n.timeout > MaxReadRoundTime)
 		if round == nil {
-			return "", false
+			return "", getRemainingTimeout(n.timeout, n.clock.getElapsed()-startedAt, int(n.callers.noDeadlineCount.Load())), false
 		}
 		select {
 		case <-round:
 		case <-n.sharedContexts.chooseOrAdd(ctx.Done(), n.closed):
 			n.failures.waitForReturn(ctx)
-			return "", false
+			return "", 0, false
 		}
-		if current, isRead := n.core.ReadConfirmed(target, ticket); isRead {
-			return current, true
+		if current, isRead = n.core.ReadConfirmed(target, ticket); isRead {
+			return current, 0, true
 		}
 	}
 }

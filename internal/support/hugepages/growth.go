@@ -1,7 +1,9 @@
 package hugepages
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"runtime/metrics"
 	"sync"
 	"syscall"
@@ -26,23 +28,25 @@ type heapSample struct {
 	objects, stacks, free uint64
 	// goal is the value of objects at which a collection ends.
 	goal uint64
-	// retained counts towards limit, which is GOMEMLIMIT.
+	// retained counts towards limit, which is the least of GOMEMLIMIT and the available memory.
 	retained, limit uint64
 }
 
-func readHeapSample() heapSample {
+// readHeapSample takes an availableBytes of 0 as unlimited.
+func readHeapSample(availableBytes int64) heapSample {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 		{Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/gomemlimit:bytes"},
 	}
 	metrics.Read(samples)
 	get := func(index int) uint64 { return samples[index].Value.Uint64() }
-	return heapSample{objects: get(0), stacks: get(1), free: get(2), goal: get(3), retained: get(4) - get(5), limit: get(6)}
+	limit := min(get(6), uint64(cmp.Or(availableBytes, math.MaxInt64)))
+	return heapSample{objects: get(0), stacks: get(1), free: get(2), goal: get(3), retained: get(4) - get(5), limit: limit}
 }
 
 // predictDemand returns how many bytes the heap will take from its free pages within
 // a second at its present rate, unless a collection frees some first. It returns 0 for
-// a small heap, and near GOMEMLIMIT, where an extension could hasten a collection.
+// a small heap, and near the limit, where an extension could hasten a collection or exceed a cgroup's memory.
 func (s heapSample) predictDemand(previous heapSample, elapsed time.Duration) uint64 {
 	extrapolate := func(earlier, later uint64) uint64 {
 		return uint64(float64(later-min(earlier, later)) / elapsed.Seconds())
@@ -56,12 +60,12 @@ func (s heapSample) predictDemand(previous heapSample, elapsed time.Duration) ui
 }
 
 // PrefaultHeapUntil gives a growing heap its next pages in advance, as huge ones, until stop is closed.
-// It returns early in the same cases as CollapseHeapUntil.
-func PrefaultHeapUntil(stop <-chan struct{}) {
+// It returns early in the same cases as CollapseHeapUntil. availableBytes is the memory that the process may use, or 0 if unknown.
+func PrefaultHeapUntil(stop <-chan struct{}, availableBytes int64) {
 	if !isOnRequest() {
 		return
 	}
-	previous, previousAt := readHeapSample(), time.Now()
+	previous, previousAt := readHeapSample(availableBytes), time.Now()
 	var prefaultedEnd uintptr
 	for timer := time.NewTimer(idleSampleInterval); ; {
 		select {
@@ -69,7 +73,7 @@ func PrefaultHeapUntil(stop <-chan struct{}) {
 		case <-stop:
 			return
 		}
-		sample, now := readHeapSample(), time.Now()
+		sample, now := readHeapSample(availableBytes), time.Now()
 		demand := sample.predictDemand(previous, now.Sub(previousAt))
 		previous, previousAt = sample, now
 		if demand < sample.free+extensionBytes/2 {

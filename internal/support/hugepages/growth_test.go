@@ -2,6 +2,7 @@ package hugepages
 
 import (
 	"math"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -27,4 +28,14 @@ func TestDemandFollowsGrowthUntilTheNextCollection(t *testing.T) {
 		test.change(&sample)
 		require.Equal(t, test.expectedMebibytes*mebibyte, sample.predictDemand(previous, time.Second/2), name)
 	}
+}
+
+// K1962: a container often has a cgroup's limit and no GOMEMLIMIT.
+func TestLimitIsLeastOfAvailableMemoryAndRuntimeLimit(t *testing.T) {
+	const runtimeLimit = 1 << 40
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(runtimeLimit))
+
+	require.EqualValues(t, runtimeLimit, readHeapSample(0).limit)
+	require.EqualValues(t, runtimeLimit, readHeapSample(2*runtimeLimit).limit)
+	require.EqualValues(t, runtimeLimit/2, readHeapSample(runtimeLimit/2).limit)
 }

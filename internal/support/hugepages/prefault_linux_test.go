@@ -18,14 +18,14 @@ import (
 func TestExtensionIsFreeHeapThatTheCollectorDoesNotCount(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	debug.FreeOSMemory()
-	before := readHeapSample()
+	before := readHeapSample(0)
 
 	end := extendHeap()
 
 	require.Eventually(t, func() bool {
-		return readHeapSample().free >= extensionBytes-hugePageBytes
+		return readHeapSample(0).free >= extensionBytes-hugePageBytes
 	}, time.Minute, time.Millisecond)
-	after := readHeapSample()
+	after := readHeapSample(0)
 	require.Less(t, after.objects, before.objects+extensionBytes/4)
 	require.Less(t, after.stacks, before.stacks+extensionBytes/4)
 	heapStart, heapEnd, err := findMapping(uintptr(unsafe.Pointer(heapAnchor)))

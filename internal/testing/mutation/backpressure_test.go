@@ -123,6 +123,10 @@ var backPressureMutations = []mutation{
 		forceFalse("runtime/node", "p.hasSpareCapacity(cycleTime)"),
 	},
 	{
+		"B7 a busy application delays failures in an outage", "node.TestIsolatedNodeHasCapacityForFailuresUnderLoad",
+		forceFalse("runtime/node#newCapacityCheck", "lacksMembers(n)"),
+	},
+	{
 		"B7 a failure is delayed for any time", "node.TestDelayOfFailureIsBounded",
 		forceTrue("runtime/node", "now < oldest.delay.GetDueAt()"),
 	},
