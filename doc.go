@@ -83,8 +83,9 @@
 // # Handle errors
 //
 // Every call honours its context, or [Config.Timeout] if the context has no
-// deadline, which an overload can extend. It returns later only while the
-// process has no CPU to spare.
+// deadline, which an overload can extend. While the process has no CPU to
+// spare and thousands of calls fail each second, a failure can return up to
+// 20 seconds after the deadline. A cancelled call is not delayed.
 // [Handle.Release] and [Handle.Abandon] treat an ended context as one without a deadline.
 // During a recovery, a call waits instead of failing at once. Test
 // errors with [errors.Is]:
