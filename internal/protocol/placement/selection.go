@@ -79,7 +79,8 @@ func (l *layout) computeSelectionSize(settings clustermap.Settings, candidateCou
 	nodesPerTriple := replicaCount * max(1, int(settings.NodesPerVoter))
 	tripleCount := (candidateCount + nodesPerTriple - 1) / nodesPerTriple
 	size := max(replicaCount, l.config.MinVoterNodeCount, tripleCount*replicaCount)
-	if candidateCount >= computeKeptLogMemberCount(l.config.MinLogMemberCount) {
+	// InitialNodeCount keeps an outage from concentrating the replicas on about half of the remaining nodes.
+	if max(candidateCount, int(settings.InitialNodeCount)) >= computeKeptLogMemberCount(l.config.MinLogMemberCount) {
 		return max(size, int(settings.MinVoterCount))
 	}
 	return size

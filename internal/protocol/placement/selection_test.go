@@ -74,6 +74,24 @@ func TestMinVoterCountAppliesToClustersThatCanHaveLogs(t *testing.T) {
 	}
 }
 
+// K1970
+func TestMinVoterCountOutlastsLongAbsences(t *testing.T) {
+	for _, test := range []struct{ nodeCount, absentCount int }{{16, 1}, {18, 6}} {
+		c := newEmptyCluster(t, test.nodeCount, 1024)
+		c.current.Settings.NodesPerVoter, c.current.Settings.MinVoterCount = 2, 48
+		c.config.MinLogMemberCount = 24
+		c.changeLeader()
+		c.apply(Input{Joiners: makeJoiners(0, test.nodeCount, 6)})
+		c.runUntilStable()
+
+		c.expel(listNames(makeJoiners(0, test.absentCount, 6))...)
+		c.runUntilStable()
+		c.passRetirementDelay()
+
+		require.Len(t, c.listVoterNodes(), test.nodeCount-test.absentCount)
+	}
+}
+
 func TestSelectionAvoidsCoordinators(t *testing.T) {
 	coordinators := newSubsetCluster(t, 24, 8, 64, testNodesPerVoter).listVoterNodes()[:3]
 	c := newEmptyCluster(t, 24, 64)

@@ -8,7 +8,11 @@ var voterSelectionMutations = []mutation{
 	},
 	{
 		"R12 a dense cluster has half as many voters", "placement.TestMinVoterCountAppliesToClustersThatCanHaveLogs",
-		forceFalse("protocol/placement#computeSelectionSize", "candidateCount >= computeKeptLogMemberCount(l.config.MinLogMemberCount)"),
+		forceFalse("protocol/placement#computeSelectionSize", "max(candidateCount, int(settings.InitialNodeCount)) >= computeKeptLogMemberCount(l.config.MinLogMemberCount)"),
+	},
+	{
+		"R12 one absent node of 16 retires six voters", "placement.TestMinVoterCountOutlastsLongAbsences",
+		replaceText("protocol/placement", "max(candidateCount, int(settings.InitialNodeCount))", "candidateCount"),
 	},
 	{
 		"R12 a coordinator is selected like any node", "placement.TestSelectionAvoidsCoordinators",
