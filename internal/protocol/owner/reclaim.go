@@ -113,8 +113,23 @@ func (r *reclaimer) tick() {
 		r.unsent, r.pages, r.weight = nil, nil, 0
 		return
 	}
-	r.removePages(func(page *reclaimPage) bool { return page.timer.IsDue(now, r.host, page.home) })
+	r.removePages(func(page *reclaimPage) bool {
+		isLost := page.timer.IsDue(now, r.host, page.home)
+		if isLost {
+			r.listHandles(page)
+		}
+		return isLost
+	})
 	r.sendReclaims()
+}
+
+// listHandles passes the handles of lost to the sweep at once, since a blocked log keeps other pages pending for any time (L10).
+func (r *reclaimer) listHandles(lost *reclaimPage) {
+	for _, e := range lost.entries {
+		if e.handle != nil {
+			r.handles.unverified.listEntry(lost.former, e)
+		}
+	}
 }
 
 func (r *reclaimer) sendReclaims() {

@@ -187,6 +187,22 @@ func TestSweepResumesHandleOnceHomeHasConsumedItsLostReclaim(t *testing.T) {
 	require.Equal(t, 1, node.Stats().Handles)
 }
 
+func TestLostReclaimDoesNotWaitForAnotherHome(t *testing.T) {
+	c := newTestCluster(t, enableReclaims)
+	c.startCounter(nodeA)
+	node := c.nodes[c.rejoin(nodeA)]
+	// The test cluster has one partition, so unanswered stands for the page of another.
+	unanswered := &reclaimPage{home: nodeC}
+	unanswered.timer.Schedule(c.now.Monotonic, node.config.getBackoff())
+	node.reclaims.pages = append(node.reclaims.pages, unanswered)
+	c.packets, c.congested = nil, nodeC
+
+	c.runFor(time.Second)
+
+	require.True(t, node.reclaims.isActive())
+	require.Equal(t, 1, node.Stats().Handles)
+}
+
 func TestSlowNodeSendsFewReclaimsAtOnce(t *testing.T) {
 	c := newTestCluster(t, enableReclaims)
 	c.startCounter(nodeA)

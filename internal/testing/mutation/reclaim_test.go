@@ -47,6 +47,10 @@ var reclaimMutations = []mutation{
 		forceTrue("protocol/owner", "page.term == r.clusterMap.Partitions[page.id].HomeTerm"),
 	},
 	{
+		"H27 a lost page waits for a silent home", "owner.TestLostReclaimDoesNotWaitForAnotherHome",
+		skipStatement("protocol/owner", "r.listHandles(page)"),
+	},
+	{
 		"H27 a slow reclaim is abandoned", "owner.TestSlowReclaimIsNotAbandoned",
 		replaceText("protocol/owner", "if r.owner.isDraining() {", "if r.owner.isDraining() || now-r.progressAt >= 2*r.config.MaxRetryInterval {"),
 	},
