@@ -11,6 +11,7 @@ State: fixed
   4. After a rejoin, the baseline of the round trips was measured behind the queue. Padded pings then seemed prompt, and took half of the link in the simulator.
   5. The same limit of 1 s applied again at once.
 - **Fix.** B22 bounds a slow node's windows by their completions. A write holds its slot through its confirmation. A slow node's reclaims have a window, and no overall timeout. After a demotion, padded pings are spaced by their last delay. A member that has rejoined slow has a limit of 3 s, and its further expulsions back off.
+- **Result.** The same case completes 13% of its writes with 12% of the bandwidth, and has no expulsion. A shorter run, which includes more of the first burst, had 8%. The goodput beside a node with 4% of a core was unchanged with an earlier version of B22: 8,030 to 8,229 operations/s before, and 8,028 to 8,127 after.
 - **Cost.** A takeover from an owner that has rejoined slow may take 3 s for each round trip. One whose round trips stay above 1 s for another reason than its queue has only a few calls in flight, unless they complete in bursts. A link that narrows under load still needs some seconds for what was sent before the congestion showed, and can cause one expulsion.
 - **Rejected.**
   - A lower floor in `narrowLimit` settles at the geometric mean of the window and the link, which was 0.7 s here and grows as the link narrows.

@@ -16,3 +16,18 @@ That includes a will beside the wills of another node, and an expiry beside othe
 
 The search after a departure used to visit every stored key at once, twice, in the second in which the takeovers begin. Each partition now remembers its shortest limit, and is searched only when that can have passed: after 42 s at the defaults.
 A write with a near deadline lists its key, where it used to cause a search of its partition.
+
+## Results
+
+Three stable nodes and the clients shared three cores of a busy machine. The unrelated work is 200 wills, and ten expiries a second that the feed returns. Each figure is the latest of one run.
+
+| Backlog | Before | After |
+|---|---|---|
+| A million keys with one deadline | Wills 43 s late | Wills 0.2 and 0.3 s, expiries 1.6 and 1.6 s |
+| A million keys with one time to live | Not run | Wills 0.2 s, expiries 1.5 s |
+| A crash with 200,000 handles | Expiries 9.2 s | Expiries 1.1 s |
+| A crash with 500,000 handles, before the cohorts were cut to 4,096 keys | Not run | Wills 0.2 s, expiries 1.2 s |
+| A crash with 500,000 wills | Not run | Wills 0.4 s, expiries 1.9 s. With 5,000 unrelated wills, and tests on the same cores: 2.1 and 2.2 s |
+| `SET … EX 2` at 80% of the write capacity | The backlog grew without bound | No backlog. The writes slow to 51% and 54% |
+
+After a crash of one of four nodes with 300,000 records, 99% of the devices resumed after 3.5, 3.0, 3.7, 2.7, 2.5 and 4.2 s before, and 4.1, 3.8, 2.3, 2.5, 3.5 and 3.4 s after. The means are equal, so the later search has no gain that these runs can show.
