@@ -24,6 +24,10 @@ import (
 // wakes an idle processor, which would cost a quiet node too much.
 const minYieldFrames = 12
 
+// Above maxYieldProcessorCount the shards and pollers leave processors to the other goroutines, and a yield
+// would only put the peers behind the callers. See journal/design/saturated-node.md.
+const maxYieldProcessorCount = 3
+
 // maxBatchFrames ends a batch within a pass, so that the goroutines that its frames wake need not wait for the rest.
 const maxBatchFrames = 512
 
@@ -117,9 +121,9 @@ func (p *poller) run() {
 	outerEpoll, err := p.outerEpoll.SyscallConn()
 	pollRound := func(uintptr) (isPacing bool) {
 		frameCount := p.pollUntilEmpty()
-		if p.lane == wire.DataLane && frameCount >= minYieldFrames && t.pacer.isPacing.Load() && runtime.GOMAXPROCS(0) == 1 {
-			// A timer puts the poller in front of all runnable goroutines, so on the only processor it would starve
-			// the sync loop (journal/design/recovery-time.md). Otherwise a yield only puts the peers behind the callers.
+		if p.lane == wire.DataLane && frameCount >= minYieldFrames && t.pacer.isPacing.Load() && runtime.GOMAXPROCS(0) <= maxYieldProcessorCount {
+			// A timer puts the poller in front of all runnable goroutines, so on a
+			// busy processor it would starve the sync loop. See journal/design/recovery-time.md.
 			runtime.Gosched()
 		}
 		return p.lane == wire.DataLane && p.decidePacing(frameCount)
