@@ -109,6 +109,7 @@ The others cover separate resources: the Go scheduler, clients' buffers and the 
 - [Demoting the slow machines, and no others](design/transient-signals.md): D10 to D12
 - [A slow member must not hold the logs of others](design/slow-holders.md): D13
 - [Homes leave a slow member before its demotion](design/slow-homes.md): D14
+- [A saturated node serves its peers first, and does not set their windows](design/saturated-node.md): B2, B4, B23
 - [A saturated member sheds work](design/saturation.md): B10
 - [Leases and compaction on a saturated processor](design/overload.md)
 - [One memory budget for all Redis clients](design/client-memory.md)
