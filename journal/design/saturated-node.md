@@ -6,10 +6,10 @@ In a crash of the dense fleet, 12 of 48 machines lost 25% to 50% of their time t
 
 | Where | What | Cause |
 |---|---|---|
-| Every healthy node | 18,000 to 35,000 calls by key waited for a slot, so each machine's p99 was seconds | A forward needs its home, its owner and that owner's holders, so over half met a slow node. Those answer in bursts. The lower quartile rose, the window narrowed, and its slots expired later |
+| Every healthy node | 18,000 to 35,000 calls by key waited for a slot, so each machine's p99 was seconds | A forward needs its home, its owner and that owner's holders, so most meet a slow node. The lower quartile then rises, the window narrows, and its slots expire later. A model showed that; the windows themselves were not recorded |
 | A saturated node | Its own writes fell to 20 to 900 a second, and up to 15,000 forwarded writes waited for a slot | Its latency was the wait for a processor, but its windows narrowed to an eighth for it |
 | Its shards | In one trace they ran for 24% of the time, and waited for the read barrier's mutex for 19%, up to 245 ms at once | Thousands of reads queued for that mutex, and each needed a processor to pass it on |
-| Its shards' queues, on one machine | A message waited for 100 to 250 ms on average, and then again at each hop | Each acknowledgement started the next waiting write. The poller also yielded behind all runnable callers |
+| Its shards' queues, in the pinned model below | A message waited for 100 to 250 ms on average, and then again at each hop | Each acknowledgement started the next waiting write. The poller also yielded behind all runnable callers |
 
 ## Changes
 
@@ -33,9 +33,9 @@ The lowest sixteenth without the added slots failed there too, and left 135 call
 | The connected devices' p99, s | 8.3, 1.2, 1.3 | 1.6, 1.3, 1.7 |
 | The p99 outside the events, ms | 5,134; 108; 124 | 16, 41, 44 |
 
-**On 24 real machines,** with these and many other changes, no healthy node queued forwards. The two saturated nodes kept committing 9,000 or more a second, had at most 47 forwarded writes waiting at any second, and ended their backlogs during the peak.
+**On 24 real machines,** with these and many other changes, no healthy node queued more than 271 forwards. The two saturated nodes kept committing 9,000 or more a second, had at most 195 forwarded writes waiting, and ended their backlogs during the peak.
 
-**No gain of the other four, each alone, could be measured.** The model had six nodes with owner logs and 300,000 records. One was pinned, and offered more than it could serve: 46,000 operations/s with four processors on one core, or 90,000 with two on two.
+**No gain of the other four, each alone, could be measured.** The model had six nodes with owner logs and 300,000 records. One was pinned, and offered more than it could serve: about 50,000 operations/s with four processors on one core, or 90,000 with two on two.
 A peer crashed, and its devices reconnected over 4 s. Each row includes those above it. The figures are medians and ranges of five runs, with the variants side by side on rotating cores. A sixth run, in which the host withheld much, timed out or gave half these rates.
 
 | Variant | One core: thousand operations/s | Its last device, s after the reconnects | Two cores: thousand operations/s |
@@ -45,7 +45,7 @@ A peer crashed, and its devices reconnected over 4 s. Each row includes those ab
 | 3, from two processors | 27 (26 to 43) | 3.0 (0.9 to 4.3) | 75 (69 to 82) |
 | 4 | 33 (25 to 42) | 1.3 (0.7 to 2.2) | 78 (70 to 85) |
 | 5 | 33 (19 to 44) | 2.7 (0.3 to 5.2) | 75 (65 to 83) |
-| Not kept: time slices | 28 (26 to 35) | 3.6 (1.8 to 4.1) | |
+| Not kept: time slices | 28 (26 to 35) | 3.3 (1.8 to 4.1) | |
 | Not kept: that, and new writes first | 32 (22 to 44) | 3.0 (0.8 to 4.4) | |
 
 The pinned core's speed varied more than any variant, and the others' p99 by key was 0.5 to 3.2 s in all of them. The changes are kept for the fleet's counters and for `dense-6`.
