@@ -3,7 +3,7 @@
 State: fixed
 
 - **Found by** a model, as a tester of the prefaulting. No release has it.
-- **Symptom.** An application with 260 MiB of live heap that allocated blocks of 5 MB peaked at 562 MiB instead of 522. In a container with a limit between those, the kernel would kill it. That was inferred from the code, and not run in a cgroup.
+- **Symptom.** While an application's live heap grew to 900 MiB, its resident memory was up to 103 and 111 MiB above that, against 61 and 64 without prefaulting. The kernel could thus kill a container that is close to its limit. That was inferred from the code, and not run in a cgroup.
 - **Cause.** The prefaulting stopped only near `GOMEMLIMIT`, which many containers do not set.
 - **Fix.** It also stops within 128 MiB of the cgroup's limit or the host's memory.
 - **Test.** `TestLimitIsLeastOfAvailableMemoryAndRuntimeLimit`.
