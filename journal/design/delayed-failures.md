@@ -85,5 +85,5 @@ A call still allocates its ticket of 160 bytes, which is 1% of a dense node's CP
 - **Each collection stalls all three nodes,** since every write needs them. That causes the remaining dips, in which goodput halves.
 - **The Redis port is unchanged, and misses 80%.** Its waiting commands stay in their sockets, so a node's memory stayed under 320 MB. Single runs on one processor:
   - 4,000 connections with pipelines of 64 completed 18 to 41 thousand commands a second at deadlines from 250 ms to none. 32 connections completed 35 to 76. Equal shares give each connection one call at a time, so all pipelines finish late.
-  - 9,000 connections without pipelines and with deadlines of 250 ms completed almost nothing in 6 s. Most had not connected, and whether the node (B11) or the client caused that was not traced.
+  - 9,000 connections without pipelines and with deadlines of 250 ms completed almost nothing in 6 s. With a second core for the client they complete about half of the peak ([K1902](../bugs/k1902-redis-goodput-falls-in-overload.md)).
   - The scaled run above with `--interface=resp` kept 75% of its peak with 1 s and without deadlines. With 250 ms it kept 47%, and left 431,000 operations unfinished. Its client runs in the node's process, and sends commands whose callers have given up.

@@ -55,10 +55,13 @@ func (q *inputQueue) takeInput(buffer []byte) (size int, arrived arrival) {
 func (s *socket) readAhead() { s.readAheadUpTo(maxReadAheadBytes) }
 
 func (s *socket) readAheadUpTo(maxBytes int) {
-	var chunk [readAheadChunkBytes]byte
+	// A local array would escape to the heap. In an overload, a connection reads ahead once for each call.
+	buffer := piecePool.Get().(*[pieceBytes]byte)
+	defer piecePool.Put(buffer)
+	chunk := buffer[:readAheadChunkBytes]
 	_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which IsDisconnected reports
 		for s.mayReadAhead(maxBytes) {
-			size, arrival, _ := s.age.readInput(descriptor, chunk[:]) // after an error, Read finds the end of the input
+			size, arrival, _ := s.age.readInput(descriptor, chunk) // after an error, Read finds the end of the input
 			if s.isDrained = size <= 0; s.isDrained {
 				s.burstBytes = 0
 				return
@@ -88,9 +91,11 @@ func (s *socket) hasBlockedInput() bool {
 // hasPendingInput reports whether the kernel's input may keep the receive window closed. Any goroutine may call it.
 // After a backlog even one byte can, because the kernel frees a segment only once all of it has been read.
 func (s *socket) hasPendingInput() (hasInput bool) {
-	var chunk [readAheadChunkBytes]byte
+	buffer := piecePool.Get().(*[pieceBytes]byte)
+	defer piecePool.Put(buffer)
+	chunk := buffer[:readAheadChunkBytes]
 	_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which IsDisconnected reports
-		size, _, _ := unix.Recvfrom(int(descriptor), chunk[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		size, _, _ := unix.Recvfrom(int(descriptor), chunk, unix.MSG_PEEK|unix.MSG_DONTWAIT)
 		hasInput = size == len(chunk) || size > 0 && s.age.mayHaveBacklog()
 	})
 	return hasInput
