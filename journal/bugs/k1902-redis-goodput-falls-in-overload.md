@@ -17,6 +17,8 @@ State: open
   - *The benchmark.* Its client shares each connection among 1,024 calls, and keeps it open after a timeout. The node's count of commands equalled the client's successes, errors and timeouts together, and the timeouts were 40% in the first 15 s. So the node runs every abandoned command, and nothing tells it their deadlines.
 - **Fixed in part.** A connection that waited for its calls allocated 16 KiB for each of them, to read ahead. That took 9% of the CPU with those pipelines. With a pooled buffer, three alternating runs needed 152 to 154 MB instead of 174 to 186.
   They completed 41, 37 and 54 thousand commands a second against 30, 38 and 40, which is within the noise. `TestChecksOfEmptySocketAllocateNoBuffer` pins it.
+- **Since then,** in one run each on quieter cores, with deadlines of 250 ms, 1 s and 2 s: the 9,000 connections completed 20, 16 and 22 thousand a second, against 22 to 34 for 256. The 4,000 pipelining ones completed 42, 44 and 67, against 124 for 32, in under 240 MB.
+  Once they had left, a small load had about its full rate within 2 s. But up to 20,000 pipelined commands a second got errors, which were not traced. A listen queue that is never empty may make a new connection's input seem older than its time limit.
 - **Wrong guess.** The first run of 9,000 connections completed almost nothing, but its generator had one core. The table's had two, and used 57% to 140% of one. The two slow runs of pipelines came before it also had several source addresses, so it may have contributed to those.
 - **Tried, in one run each, and not kept.**
 
