@@ -104,22 +104,32 @@ func TestOverwriteDoesNotAllocate(t *testing.T) {
 	}))
 }
 
+func countAllocatedBytes(run func()) int {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	run()
+	runtime.ReadMemStats(&after)
+	return int(after.TotalAlloc - before.TotalAlloc)
+}
+
 func TestGrowthAllocatesFewCopies(t *testing.T) {
 	keys := make([]string, 10_000)
 	for number := range keys {
 		keys[number] = "device:" + strconv.Itoa(1_000_000+number)
 	}
 	var table Table
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	for _, key := range keys {
-		table.Put(key, math.MaxUint64, math.MaxUint64)
-	}
-	runtime.ReadMemStats(&after)
+	allocatedBytes := countAllocatedBytes(func() {
+		for _, key := range keys {
+			table.Put(key, math.MaxUint64, math.MaxUint64)
+		}
+	})
+	// Under the race detector, slices.Grow allocates twice.
+	const blockBytes = 1 << 20
+	allocationsPerBlock := countAllocatedBytes(func() { runtime.KeepAlive(allocateBlock(blockBytes)) }) / blockBytes
 	capacityBytes := 0
 	for _, block := range table.listBlocks() {
 		capacityBytes += cap(block)
 	}
 	require.Less(t, capacityBytes, table.CountRowBytes()*9/8)
-	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), 4*table.CountRowBytes())
+	require.Less(t, allocatedBytes/allocationsPerBlock, 4*table.CountRowBytes())
 }
