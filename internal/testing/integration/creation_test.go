@@ -1,12 +1,14 @@
 package integration
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,7 +56,9 @@ func TestDiskOfDeletedClusterIsRefused(t *testing.T) {
 			createAgain(t, cluster, 0, 1, 2)
 			cluster.Restart(0, 1, 2)
 
-			opened, err := roamkv.Open(t.Context(), cluster.Config(3))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			opened, err := roamkv.Open(ctx, cluster.Config(3))
 			if err == nil {
 				defer opened.Close()
 			}
