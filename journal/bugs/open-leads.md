@@ -15,9 +15,12 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - In simulator seed 4100208156 at d26ff3af, two of three nodes lost their disks, and 115 ms later the leader got a false notice of its own exit. The lease table's time had stopped with its rounds, so both still seemed to renew, and it apparently proposed a set of those two (R20).
   That set committed once they had returned, and awaited a declaration (R8). It takes three failures at once. Judging the renewals by the monotonic clock would narrow the window to half a lease.
 - In simulator seed 4101071905 at 23de76d3, all nodes became slow together, and two were demoted as `late` after 230 ms, while the usual round trip still was the earlier one (D6). It was not traced further.
+- Simulator seed 9700236 at 1d4c0c4f fails the rule of H19. By its trace the rule is too strict: it expects repeats of a report that only answered a locate, for a token whose detach cannot commit.
+- A node of 581ae35d logs "an envelope was not passed to OpenEnvelope" for frames from its own address in its first two seconds. The loopback still opens no envelope.
 
 ## From the code
 
+- Without a leader, reclaims to a dead home can fill their window (H27). The handles that were not yet sent then resume only at their first use or on a report.
 - A second failed closure does not renew its logged marker, so a plain id that is reused just before the marker is dropped could still commit late (K700).
 - Merging lists of exits removes no entry. After a false exit notice, a node that skips maps might take a paused process for exited (K680).
 - A member that is expelled during the wait for a removal's map is recorded as removed (K751).
