@@ -16,6 +16,7 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
   That set committed once they had returned, and awaited a declaration (R8). It takes three failures at once. Judging the renewals by the monotonic clock would narrow the window to half a lease.
 - In simulator seed 4101071905 at 23de76d3, all nodes became slow together, and two were demoted as `late` after 230 ms, while the usual round trip still was the earlier one (D6). It was not traced further.
 - Simulator seed 9700236 at 1d4c0c4f fails the rule of H19. By its trace the rule is too strict: it expects repeats of a report that only answered a locate, for a token whose detach cannot commit.
+- Simulator seed 8208658 at 784b98dd fails the rule of O4, the only one of 12,000. An eviction had stopped the record 25 ms before its release, and the rule counts that timeout only from the transfer, which arrived 20 ms later.
 - A node of 581ae35d logs "an envelope was not passed to OpenEnvelope" for frames from its own address in its first two seconds. The loopback still opens no envelope.
 
 ## From the code

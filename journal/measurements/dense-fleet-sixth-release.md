@@ -8,3 +8,5 @@ The first run had nodes with idle cores and latencies of 10 s. Which of their qu
 Do whole turns for sockets, the removal of logs from slow members, and one node for each voter shorten those tails? The same short run alternates between them on the same machines.
 
 At 240 nodes, does one node for each voter cost more in packets than it gains in a burst (`fleet-burst-crash`, both settings on the same 120 machines)?
+
+Among 1,000 nodes, does the loss of a rack still take 16 s after the changes to rebuilds (`growth-crashes-1000`)?
