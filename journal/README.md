@@ -189,7 +189,7 @@ Each file `bugs/kN-TITLE.md` has one bug that was known at 54dce99 or found late
 - [The third release against the second, on one machine](measurements/third-release-figures.md)
 - [The fifth release against the fourth and the baseline, on one machine](measurements/fifth-release-figures.md)
 - [New simulator seeds and all mutations, for the fifth release](measurements/fifth-release-simulation.md)
-- [The dense fleet for the sixth release](measurements/dense-fleet-sixth-release.md)
+- [Where the time goes in the dense fleet, for the sixth release](measurements/dense-fleet-sixth-release.md)
 - [The fixes for lost data and full disks, against the fifth release](measurements/sixth-release-fixes.md)
 - [A fair set-up for Valkey and etcd](measurements/peer-setup.md)
 - [The commit that later ones are compared with](measurements/baseline.md)

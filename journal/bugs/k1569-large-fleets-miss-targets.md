@@ -4,7 +4,7 @@ State: open
 
 - **Found by** models, in measurements of 581ae35d.
 - **Symptom.** In a fourfold burst at 240 nodes, the others' p99 was 4 to 5 s, against 0.56 s in v0.3.0, and all devices resumed 2.7 to 8.5 s after a crash. Among 1,000, 20 lost nodes took 16 s, and an earlier run collapsed with 926,000 unfinished operations. See the [runs](../measurements/fleets-fifth-release.md).
-- **Now.** In one run of `fleet-burst-crash` with [D13](../design/slow-holders.md), the others' p99 in the burst was 0.47 s. 99% of the devices resumed in 1.6 s, but all only in 5.6 s, against a target of 5 s. With every node a voter, the p99 on the same machines was 4.8 s. The 1,000 nodes have not run again.
+- **Now.** In one run of `fleet-burst-crash` with [D13](../design/slow-holders.md), the others' p99 in the burst was 0.47 s. 99% of the devices resumed in 1.6 s, but all only in 5.6 s, against a target of 5 s. With every node a voter, the p99 on the same machines was 4.8 s. [Among 1,000 nodes](../measurements/dense-fleet-sixth-release.md#1000-nodes), 99% resumed 3.5 s after the loss of a rack, and the last after 23 s, on a machine that lost 68% of its time.
 - **Test.** None. It is a target of speed. The workloads `fleet-events`, `fleet-burst-crash` and `growth-crashes-1000` show it.
 
 ## The burst

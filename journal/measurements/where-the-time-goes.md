@@ -1,5 +1,7 @@
 # Where the time goes in the dense fleet's crash
 
+This is the table of the fifth release. [The sixth](dense-fleet-sixth-release.md) has its own.
+
 **Method.** One run of the whole `dense-fleet-crash` at ad199c09, on 48 virtual machines of 8 cores: 24 million connected devices and 56 million offline ones.
 A user-space tunnel on the same cores gave a round trip of 2 ms when idle. Each machine sampled `/proc` and probed the tunnel, and each node printed its counters every second. The report was patched to list every node.
 The machines hashed from 4,663 to 13,099 MB/s. The run had 0 violations in 297 million calls, 0 false expulsions and 0 unfinished operations, but 13 million calls failed and were retried.
