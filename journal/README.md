@@ -191,6 +191,7 @@ Each file `bugs/kN-TITLE.md` has one bug that was known at 54dce99 or found late
 - [New simulator seeds and all mutations, for the fifth release](measurements/fifth-release-simulation.md)
 - [Where the time goes in the dense fleet, for the sixth release](measurements/dense-fleet-sixth-release.md)
 - [The fixes for lost data and full disks, against the fifth release](measurements/sixth-release-fixes.md)
+- [The sixth release's speed against the fifth, on one machine](measurements/sixth-release-speed.md)
 - [A fair set-up for Valkey and etcd](measurements/peer-setup.md)
 - [The commit that later ones are compared with](measurements/baseline.md)
 - [A check of the promises that shares no code with the tests](measurements/independent-check.md)
