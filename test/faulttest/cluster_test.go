@@ -23,6 +23,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 const (
@@ -92,6 +93,8 @@ type cluster struct {
 	isPinned                 atomic.Bool
 	// skippedChecks describes the failures that requireUnlessStalled attributed to the machine.
 	skippedChecks []string
+	// shortStallRefusals describes the failures of K1980, which are reported after all other checks.
+	shortStallRefusals []string
 
 	// nextCrashAt is the earliest time of the next kill. crashMutex guards it.
 	crashMutex  sync.Mutex
@@ -107,6 +110,7 @@ func runScenario(t *testing.T, options clusterOptions, script func(*cluster)) {
 	c := createCluster(t, options)
 	c.repairAll()
 	c.runRound(script)
+	knownissue.AllowFailure(t, "K1980", func(t knownissue.T) { require.Empty(t, c.shortStallRefusals) })
 	if len(c.skippedChecks) > 0 {
 		t.Skipf("the history is correct, but a stall of the machine prevented these checks: %q", c.skippedChecks)
 	}

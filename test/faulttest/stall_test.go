@@ -3,12 +3,14 @@ package faulttest
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 	"github.com/roamkv/roamkv/test/internal/stalls"
 )
 
@@ -73,12 +75,27 @@ func (c *cluster) requireNoFailureUnlessStalled(key string, isFailure func(*oper
 			succeededAt[o.Node] = o.ReturnedAt
 			continue
 		}
+		if isRefusedAfterShortStall(o) && len(c.shortStallRefusals) < maxShortStallRefusals {
+			c.shortStallRefusals = append(c.shortStallRefusals, fmt.Sprint(description, ", but: ", o))
+			continue
+		}
 		during := interval{o.CalledAt, o.ReturnedAt}
 		if last, found := succeededAt[o.Node]; found && last.Before(o.CalledAt) {
 			during.start = last
 		}
 		c.requireUnlessStalled(false, during, fmt.Sprint(description, ", but: ", o), faulty...)
 	}
+}
+
+// maxShortStallRefusals keeps K1980 from excusing a defect that refuses many acquires.
+const maxShortStallRefusals = 3
+
+// isRefusedAfterShortStall reports whether o is an acquire that H24 refused after a wait of 10 to 200 ms (K1980).
+func isRefusedAfterShortStall(o *operation) bool {
+	const maxAcquireStall, maxAcquireWait = 10 * time.Millisecond, 200 * time.Millisecond
+	duration := o.ReturnedAt.Sub(o.CalledAt)
+	return o.Reply.Outcome == call.Unavailable && strings.Contains(o.Reply.Error, "the acquire has waited in this node") &&
+		duration >= maxAcquireStall && duration < maxAcquireWait
 }
 
 // getDepartureInterval returns the time of the last departure of target, or the zero interval.
